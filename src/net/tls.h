@@ -1,0 +1,50 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace ferry::net {
+
+// Who a certificate speaks for. Its common name is "kind:name", such as "host:r0h0".
+struct Identity {
+  std::string kind;  // "host", "controller" or "store"
+  std::string name;
+
+  bool operator==(const Identity&) const = default;
+};
+
+// The identity of a finished handshake's verified peer.
+std::optional<Identity> peer_identity(const SSL* ssl);
+
+// One program's side of mutual TLS 1.3, from a folder with ca.pem, cert.pem and key.pem.
+// Thread-safe.
+class Credentials {
+ public:
+  static Result<std::unique_ptr<Credentials>> load(const std::filesystem::path& folder);
+
+  // Reads the folder again. Open connections are untouched, and a failure changes nothing.
+  Result<> reload();
+
+  // For either end of a new connection. It demands the peer's certificate.
+  std::shared_ptr<SSL_CTX> context() const;
+  Identity identity() const;
+
+ private:
+  explicit Credentials(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  const std::filesystem::path folder_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+// Empties this thread's queue of OpenSSL errors into a short sentence.
+std::string take_tls_error();
+
+}  // namespace ferry::net

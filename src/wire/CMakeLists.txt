@@ -1,0 +1,1 @@
+ferry_protos(ferry_messages control.proto guest.proto)
