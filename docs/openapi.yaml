@@ -1,0 +1,453 @@
+openapi: 3.0.3
+info:
+  title: Ferry
+  version: "1"
+  description: |
+    Any controller answers for the whole fleet. A 4xx changes nothing. A 503 means that a cell has
+    no leader or that the store is out of reach: the request may or may not have taken effect, and
+    is safe to repeat, here or at another controller (give a job an Idempotency-Key).
+    Times are Unix seconds. A field that does not apply is left out.
+security:
+  - token: []
+
+paths:
+  /v1/status:
+    get:
+      summary: The fleet at a glance. Answers even while cells have no leader, and then omits their counts.
+      responses:
+        "200": {description: The fleet, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/hosts:
+    get:
+      summary: Hosts, by name
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: rack, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One host
+      responses: &host
+        "200": {description: The host, content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{id}/cordon:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Give the host no new guests, responses: *host}
+  /v1/hosts/{id}/uncordon:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: "Put the host back in service, also after a drain or a declared death", responses: *host}
+  /v1/hosts/{id}/patched:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Tell a rolling job that this host's patch is done, responses: *host}
+  /v1/hosts/{id}/declare-dead:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Swear that the host's memory is gone. Guests that depend on it become lost.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                incarnation: {type: string, description: The boot that is dead; by default the last one seen}
+      responses: *host
+
+  /v1/vms:
+    get:
+      summary: Guests, by name
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: host, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Vm"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a guest. Poll it until it is running. The same request again is harmless.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/VmRequest"}}}
+      responses:
+        "201": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One guest
+      responses:
+        "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Destroy a guest, or what is kept of a lost one. Poll it until it answers 404.
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/verify:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Have the guest's host replay it. Poll the guest until its `verification` is not pending.
+      responses:
+        "202": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/migrations:
+    get:
+      summary: Migrations in flight and those that ended lately, by id
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: active, in: query, description: Only those that have not ended, schema: {type: boolean}}
+        - {name: job, in: query, schema: {type: string}}
+        - {name: vm, in: query, schema: {type: string}}
+        - {name: host, in: query, description: Either end, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Migration"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/migrations/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One migration, with its page map, missing ranges and timeline
+      responses:
+        "200": {description: The migration, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs:
+    get:
+      summary: Jobs, oldest first
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/state"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Start a job, or with `dry_run` only show its plan
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The same key and body give the same job again; another body gives 409.
+          schema: {type: string, maxLength: 128}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses:
+        "200": {description: A dry run's plan, content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+        "201": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One job, with the reason for each guest that waits
+      responses: &job
+        "200": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/pause:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Start no more moves, responses: *job}
+  /v1/jobs/{id}/resume:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Undo a pause, responses: *job}
+  /v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: "Abort moves before handover, let the others finish, and end", responses: *job}
+
+  /v1/events:
+    get:
+      summary: What happened, in one order that all controllers share. `kind=audit` is the audit trail.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - {name: after, in: query, description: "An event's id, or `start`; by default the newest `limit` events", schema: {type: string}}
+        - {name: follow, in: query, description: "Stream one event a line, and an empty line each second", schema: {type: boolean}}
+        - {name: kind, in: query, schema: {type: string}}
+        - {name: job, in: query, schema: {type: string}}
+        - {name: migration, in: query, schema: {type: string}}
+        - {name: vm, in: query, schema: {type: string}}
+        - {name: host, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Events, oldest first
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Event"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get: {summary: The process answers, security: [], responses: {"200": {description: Alive}}}
+  /readyz:
+    get:
+      summary: The store answers, and every cell has a leader
+      security: []
+      responses: {"200": {description: Ready}, "503": {description: "Not ready, and why"}}
+  /metrics:
+    get: {summary: "This controller, and the cells that it leads, for Prometheus", responses: {"200": {description: Metrics}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A read-only token may GET and ask for dry runs.}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
+    after: {name: after, in: query, description: The last page's `next`, schema: {type: string}}
+    partial: {name: partial, in: query, description: Leave out cells with no leader instead of answering 503, schema: {type: boolean}}
+    cell: {name: cell, in: query, schema: {type: string}}
+    state: {name: state, in: query, description: One state or several joined by commas, schema: {type: string}}
+  responses:
+    Error:
+      description: "400 malformed, 401 no token, 403 read-only, 404, 405, 409 not in this state, 413, 422 can't be done, 503"
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+
+  schemas:
+    Page:
+      type: object
+      required: [items]
+      properties:
+        next: {type: string, description: Present if there is more; pass it as `after`}
+        unavailable_cells: {type: array, items: {type: string}}
+    Counts: {type: object, description: "`total`, and a count for each state that occurs", additionalProperties: {type: integer}}
+    Status:
+      type: object
+      required: [controller, role, time, store_reachable, cells, hosts, vms, migrations]
+      properties:
+        controller: {type: string, description: The one that answered}
+        role: {type: string, enum: [admin, read-only], description: What the caller's token may do}
+        time: {type: number}
+        store_reachable: {type: boolean}
+        controllers: {type: array, items: {type: string}, description: Those alive}
+        cells:
+          type: array
+          items:
+            type: object
+            required: [id, available]
+            properties:
+              id: {type: string}
+              available: {type: boolean}
+              leader: {type: string}
+              term: {type: integer}
+              hosts: {type: integer}
+        hosts: {$ref: "#/components/schemas/Counts"}
+        vms: {$ref: "#/components/schemas/Counts"}
+        migrations: {$ref: "#/components/schemas/Counts"}
+
+    Host:
+      type: object
+      required: [id, rack, cell, state, reachable, safe_to_reboot, memory_mib, used_mib, vms]
+      properties:
+        id: {type: string}
+        rack: {type: string}
+        cell: {type: string}
+        state: {type: string, enum: [in_service, cordoned, draining, safe_to_reboot, patching, unreachable, dead, quarantined]}
+        reachable: {type: boolean}
+        safe_to_reboot: {type: boolean, description: The latched verdict of its own agent}
+        patched: {type: boolean, description: A rolling job has finished with it}
+        patch_level: {type: string}
+        incarnation: {type: string}
+        address: {type: string}
+        memory_mib: {type: integer}
+        used_mib: {type: integer}
+        vms: {type: integer}
+        migrations_in: {type: integer}
+        migrations_out: {type: integer}
+        reason: {type: string, description: Why it is in this state}
+
+    VmRequest:
+      type: object
+      required: [id, memory_mib]
+      properties:
+        id: {type: string}
+        memory_mib: {type: integer, minimum: 1}
+        vcpus: {type: integer, default: 1}
+        host: {type: string, description: By default one with room}
+        cell: {type: string}
+        huge_pages: {type: boolean, default: true}
+        priority: {type: integer, default: 0}
+        anti_affinity: {type: string}
+        workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
+    Vm:
+      type: object
+      required: [id, cell, state, memory_mib, vcpus]
+      properties:
+        id: {type: string}
+        cell: {type: string}
+        host: {type: string, description: "Where it runs, or last ran"}
+        state: {type: string, enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting]}
+        generation: {type: integer}
+        memory_mib: {type: integer}
+        vcpus: {type: integer}
+        priority: {type: integer}
+        anti_affinity: {type: string}
+        migration: {type: string, description: "The one that moves it, or lost it"}
+        reason: {type: string}
+        verification:
+          type: object
+          required: [result]
+          properties:
+            result: {type: string, enum: [pending, verified, corrupt, unverified]}
+            reason: {type: string}
+
+    Migration:
+      type: object
+      required: [id, cell, vm, source, destination, state]
+      properties:
+        id: {type: string}
+        cell: {type: string}
+        job: {type: string}
+        vm: {type: string}
+        memory_mib: {type: integer}
+        source: {type: string}
+        source_rack: {type: string}
+        destination: {type: string}
+        destination_rack: {type: string}
+        mode: {type: string, enum: [postcopy, warm]}
+        state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost]}
+        presumed_lost: {type: boolean}
+        reason: {type: string}
+        started_at: {type: number}
+        ended_at: {type: number}
+        epoch: {type: integer}
+        pauses: {type: integer}
+        paused_for_s: {type: number}
+        blocked_vcpus: {type: integer}
+        stall_s: {type: number}
+        stale_frames: {type: integer}
+        bytes_total: {type: integer, description: An estimate of the non-zero bytes}
+        bytes_done: {type: integer}
+        pages_missing: {type: integer}
+        page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}
+        missing_ranges: {type: array, items: {type: array, items: {type: integer}}, description: "If lost: [first page, count] pairs"}
+        timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
+
+    JobRequest:
+      type: object
+      required: [kind]
+      properties:
+        kind: {type: string, enum: [migrate, evacuate, rolling]}
+        vm: {type: string, description: For migrate}
+        destination: {type: string, description: For migrate; by default the planner's choice}
+        hosts: {type: array, items: {type: string}, description: "For evacuate and rolling: hosts, racks, or `all`"}
+        mode: {type: string, enum: [postcopy, warm], default: postcopy}
+        max_in_flight: {type: integer, minimum: 1}
+        max_per_host: {type: integer, minimum: 1}
+        max_hosts_down: {type: integer, minimum: 1}
+        bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
+        fill: {type: boolean, description: Start as many as the ceilings allow}
+        dry_run: {type: boolean}
+    Waiting:
+      type: array
+      items:
+        type: object
+        required: [vm, reason]
+        properties: {vm: {type: string}, host: {type: string}, reason: {type: string}}
+    Plan:
+      type: object
+      required: [fits, moves, unplaced]
+      properties:
+        fits: {type: boolean}
+        bytes_total: {type: integer}
+        moves:
+          type: array
+          items:
+            type: object
+            required: [vm, source, destination]
+            properties:
+              vm: {type: string}
+              source: {type: string}
+              destination: {type: string}
+              memory_mib: {type: integer}
+        unplaced: {$ref: "#/components/schemas/Waiting"}
+    Job:
+      type: object
+      required: [id, kind, state, request, created_at]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [migrate, evacuate, rolling]}
+        state:
+          type: string
+          enum: [running, paused, cancelling, cancelled, completed, failed]
+          description: The last three are final. A completed job may have lost guests; see `vms.lost`.
+        reason: {type: string}
+        request: {$ref: "#/components/schemas/JobRequest"}
+        created_by: {type: string}
+        created_at: {type: number}
+        ended_at: {type: number}
+        cells: {type: array, items: {type: string}}
+        vms:
+          type: object
+          properties:
+            total: {type: integer}
+            waiting: {type: integer}
+            moving: {type: integer}
+            paused: {type: integer, description: Of those moving}
+            moved: {type: integer}
+            lost: {type: integer}
+        hosts:
+          type: object
+          properties: {total: {type: integer}, done: {type: integer}}
+        bytes_total: {type: integer}
+        bytes_done: {type: integer}
+        bytes_per_s: {type: number}
+        time_left_s: {type: number}
+        stall_s: {type: number, description: Summed over its migrations so far}
+        waiting: {$ref: "#/components/schemas/Waiting"}
+
+    Event:
+      type: object
+      required: [id, time, kind, message]
+      properties:
+        id: {type: string}
+        time: {type: number}
+        kind: {type: string, enum: [leader, host, vm, migration, job, audit]}
+        state: {type: string, description: The state that its subject entered}
+        message: {type: string}
+        cell: {type: string}
+        host: {type: string}
+        vm: {type: string}
+        job: {type: string}
+        migration: {type: string}
+        epoch: {type: integer}
+        controller: {type: string}
+        term: {type: integer}
+        user: {type: string, description: "For audit: the token's name"}
