@@ -20,4 +20,5 @@ include(cmake/targets.cmake)
 # Lowest layer first: a folder includes only folders above it in this list.
 add_subdirectory(src/base)
 add_subdirectory(src/wire)
+add_subdirectory(src/fleet)
 add_subdirectory(src/net)

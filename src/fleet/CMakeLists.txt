@@ -1,0 +1,2 @@
+ferry_protos(ferry_fleet_messages api.proto records.proto)
+target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "fleet/effects.h"
+#include "fleet/settings.h"
+
+namespace ferry::fleet {
+
+struct Reign {
+  CellId cell;
+  Term term;
+  Time start;
+  double start_unix_s = 0;           // only for showing times
+  std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
+};
+
+// Which part of a list to show, in order of name. An empty filter matches everything.
+struct Query {
+  std::string after;
+  size_t limit = SIZE_MAX;
+  std::string state;  // a state's name; or, for migrations and jobs, "active"
+  std::string host;   // a host or a rack
+  std::string job;
+  std::string vm;
+};
+
+// The mind of one cell's leader, for one term. It does no I/O and reads no clock: give it what
+// happened, then call poll() and do what that says. One thread at a time.
+class Cell {
+ public:
+  // `records` is all that the store has for this cell, however old or empty.
+  Cell(Reign reign, Settings settings, const std::vector<records::Record>& records);
+  ~Cell();
+
+  // Call before the first report of each connection, and pass each connection's reports in order.
+  void handle_connected(const HostId& host, Time now);
+  void handle_disconnected(const HostId& host, Time now);
+  // The caller has checked that it comes from the host that it names.
+  void handle_report(const wire::Report& report, Time now);
+  // Each command gets exactly one reply. A job's names that this cell doesn't know are ignored,
+  // and the reply is not_found if it knows none.
+  void handle_command(CommandId id, const api::Command& command, Time now);
+  void handle_written();
+  void handle_probe(const Probe& probe, Power power, Time now);
+  // How the patch command ended; `failure` is empty if it succeeded.
+  void handle_patched(const Patch& patch, const std::string& failure, Time now);
+
+  // Also runs the timers and the planner. Call it after each input or run of inputs, and every 10
+  // to 50 ms besides; it costs next to nothing when nothing is due.
+  Effects poll(Time now);
+
+  // Views, as of the latest input.
+  api::CellStatus status() const;
+  bool has_host_or_rack(const std::string& name) const;
+  std::optional<api::Host> host(const HostId& name) const;
+  std::optional<api::Vm> vm(const VmId& name) const;
+  std::optional<api::Migration> migration(const MigrationId& id) const;
+  std::optional<api::Job> job(const JobId& id) const;
+  std::vector<api::Host> hosts(const Query& query = {}) const;
+  std::vector<api::Vm> vms(const Query& query = {}) const;
+  std::vector<api::Migration> migrations(const Query& query = {}) const;
+  std::vector<api::Job> jobs(const Query& query = {}) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ferry::fleet
