@@ -26,8 +26,10 @@ struct Reign {
 struct Query {
   std::string after;
   size_t limit = SIZE_MAX;
-  std::string state;  // a state's name; or, for migrations and jobs, "active"
-  std::string host;   // a host or a rack
+  std::vector<std::string> states;
+  bool active = false;  // migrations and jobs: only those that have not ended
+  std::string host;
+  std::string rack;
   std::string job;
   std::string vm;
 };
@@ -45,8 +47,8 @@ class Cell {
   void handle_disconnected(const HostId& host, Time now);
   // The caller has checked that it comes from the host that it names.
   void handle_report(const wire::Report& report, Time now);
-  // Each command gets exactly one reply. A job's names that this cell doesn't know are ignored,
-  // and the reply is not_found if it knows none.
+  // Each command gets exactly one reply, once what it did is recorded. A job's names that this cell
+  // doesn't know are ignored, and the reply is not_found if it knows none.
   void handle_command(CommandId id, const api::Command& command, Time now);
   void handle_written();
   void handle_probe(const Probe& probe, Power power, Time now);

@@ -13,7 +13,7 @@ struct Settings {
   uint32_t max_in_flight = 0;  // this cell's share of the fleet's ceiling; 0 = none
 
   Duration silence_limit = 3s;  // without a report, a host is unreachable
-  Duration presume_lost_after = 60s;
+  Duration presume_lost_after = 300s;
   Duration probe_interval = 2s;
   Duration settle_time = 2s;        // how long a new leader waits for hosts before it plans
   Duration census_time = 10s;       // and for hosts that its store may never have heard of
