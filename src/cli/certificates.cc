@@ -1,0 +1,153 @@
+#include "cli/certificates.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+#include "cli/files.h"
+
+namespace ferry::cli {
+namespace {
+
+using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+// Valid from a day ago, so that a machine with a slow clock accepts a new certificate.
+constexpr int kBackdatedDays = 1;
+
+bool is_ip_address(const std::string& address) {
+  in6_addr parsed;
+  return inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
+         inet_pton(AF_INET6, address.c_str(), &parsed) == 1;
+}
+
+void add_extension(X509* certificate, X509* issuer, int id, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str());
+  FERRY_CHECK(extension != nullptr && X509_add_ext(certificate, extension, -1) == 1);
+  X509_EXTENSION_free(extension);
+}
+
+std::string alternative_names(const std::vector<std::string>& addresses) {
+  std::vector<std::string> names;
+  for (const auto& address : addresses) {
+    names.push_back((is_ip_address(address) ? "IP:" : "DNS:") + address);
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+void set_common_name(X509* certificate, const std::string& name) {
+  // A plain UTF-8 string, because OpenSSL's own conversion stops at 64 bytes.
+  FERRY_CHECK(X509_NAME_add_entry_by_NID(
+                  X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
+                  reinterpret_cast<const unsigned char*>(name.data()), name.size(), -1, 0) == 1);
+}
+
+void set_random_serial(X509* certificate) {
+  uint64_t serial = 0;
+  FERRY_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1);
+}
+
+template <typename Write>
+std::string to_text(Write write) {
+  const Bio memory(BIO_new(BIO_s_mem()), BIO_free);
+  FERRY_CHECK(write(memory.get()) == 1);
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &data);
+  return std::string(data, size);
+}
+
+Bio from_text(const std::string& text) {
+  return Bio(BIO_new_mem_buf(text.data(), text.size()), BIO_free);
+}
+
+}  // namespace
+
+Certificate Certificate::self_signed(const Subject& subject) { return make(subject, nullptr); }
+
+Certificate Certificate::issue(const Subject& subject) const { return make(subject, this); }
+
+Certificate Certificate::make(const Subject& subject, const Certificate* issuer) {
+  Certificate made;
+  made.key_.reset(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  made.certificate_.reset(X509_new(), X509_free);
+  if (issuer == nullptr) issuer = &made;
+  X509* raw = made.certificate_.get();
+  X509* signer = issuer->certificate_.get();
+
+  X509_set_version(raw, X509_VERSION_3);
+  set_random_serial(raw);
+  set_common_name(raw, subject.common_name);
+  X509_set_issuer_name(raw, X509_get_subject_name(signer));
+  X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdatedDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(raw), subject.lifetime.count(), 0, nullptr);
+  FERRY_CHECK(X509_set_pubkey(raw, made.key_.get()) == 1);
+
+  const auto add = [&](int id, const std::string& value) { add_extension(raw, signer, id, value); };
+  add(NID_subject_key_identifier, "hash");
+  add(NID_authority_key_identifier, "keyid");
+  if (subject.is_authority) {
+    add(NID_basic_constraints, "critical,CA:TRUE");
+    add(NID_key_usage, "critical,keyCertSign");
+  } else {
+    add(NID_basic_constraints, "critical,CA:FALSE");
+    add(NID_key_usage, "critical,digitalSignature");
+    add(NID_ext_key_usage, "serverAuth,clientAuth");
+  }
+  if (!subject.addresses.empty()) add(NID_subject_alt_name, alternative_names(subject.addresses));
+  FERRY_CHECK(X509_sign(raw, issuer->key_.get(), EVP_sha256()) > 0);
+  return made;
+}
+
+Result<Certificate> Certificate::load(const std::filesystem::path& folder) {
+  const auto certificate = read_file(folder / "cert.pem");
+  if (!certificate) return fail(certificate.error());
+  const auto key = read_file(folder / "key.pem");
+  if (!key) return fail(key.error());
+
+  Certificate loaded;
+  loaded.certificate_.reset(
+      PEM_read_bio_X509(from_text(*certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  loaded.key_.reset(PEM_read_bio_PrivateKey(from_text(*key).get(), nullptr, nullptr, nullptr),
+                    EVP_PKEY_free);
+  if (!loaded.certificate_ || !loaded.key_ ||
+      X509_check_private_key(loaded.certificate_.get(), loaded.key_.get()) != 1) {
+    return fail("cert.pem and key.pem in " + folder.string() + " are not a pair");
+  }
+  return loaded;
+}
+
+std::string Certificate::certificate_pem() const {
+  return to_text([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
+}
+
+std::string Certificate::key_pem() const {
+  return to_text([&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::chrono::days Certificate::days_left() const {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate_.get()));
+  return std::chrono::days(seconds < 0 ? days - 1 : days);
+}
+
+bool Certificate::serves(const std::string& address) const {
+  X509* raw = certificate_.get();
+  return is_ip_address(address) ? X509_check_ip_asc(raw, address.c_str(), 0) == 1
+                                : X509_check_host(raw, address.c_str(), 0, 0, nullptr) == 1;
+}
+
+std::string random_hex(size_t bytes) {
+  std::vector<unsigned char> random(bytes);
+  FERRY_CHECK(RAND_bytes(random.data(), random.size()) == 1);
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+}  // namespace ferry::cli
