@@ -1,1 +1,7 @@
 ferry_library(ferry_net tls.cc LINKS ferry_base OpenSSL::SSL Threads::Threads)
+
+find_package(Boost 1.81 REQUIRED)
+ferry_library(ferry_control_net
+  channel.cc controller_link.cc event_loop.cc http.cc http_server.cc monitoring.cc tcp.cc
+  LINKS ferry_net ferry_messages Boost::headers)
+ferry_test(control_net_test http_test.cc LINKS ferry_control_net)

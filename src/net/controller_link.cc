@@ -1,0 +1,168 @@
+#include "net/controller_link.h"
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <random>
+
+#include "base/check.h"
+#include "net/channel.h"
+#include "wire/link.pb.h"
+
+namespace ferry::net {
+namespace {
+
+constexpr Duration kRedialPause = 100ms;
+// After a controller has turned us away. Handshakes cost too much to repeat at the usual pace.
+constexpr Duration kRefusedPause = 400ms;
+
+}  // namespace
+
+// Any controller can be the guide: it stays connected and says who leads whenever that changes, so
+// an election costs each host two handshakes however long it takes. A guide that leads is the
+// leader. Meanwhile one attempt at a time goes to the guide's leader, or in search of a guide.
+class ControllerLink::State {
+ public:
+  State(EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
+        OnOrders on_orders)
+      : loop_(loop),
+        credentials_(credentials),
+        controllers_(std::move(controllers)),
+        on_orders_(std::move(on_orders)),
+        next_controller_(std::random_device{}()),
+        redial_(loop) {
+    FERRY_CHECK(!controllers_.empty());
+  }
+
+  void report(wire::Report report) {
+    const std::lock_guard lock(mutex_);
+    const bool already_posted = handed_over_.has_value();
+    handed_over_ = std::move(report);
+    if (already_posted) return;
+    loop_.post([this, stopped = stopped_] {
+      if (!*stopped) take_report();
+    });
+  }
+
+  void stop() {
+    loop_.run_and_wait([this] {
+      *stopped_ = true;
+      redial_.cancel();
+      drop(attempt_);
+      drop(guide_);
+    });
+  }
+
+  std::atomic<bool> has_leader = false;
+
+ private:
+  static void drop(ChannelPtr& channel) {
+    if (channel) std::exchange(channel, nullptr)->close("no longer wanted");
+  }
+
+  void take_report() {
+    wire::ToController message;
+    {
+      const std::lock_guard lock(mutex_);
+      *message.mutable_report() = *std::exchange(handed_over_, std::nullopt);
+    }
+    const bool first = newest_report_.empty();
+    hello_.mutable_hello()->set_version(kLinkVersion);
+    hello_.mutable_hello()->set_cell(message.report().cell());
+    hello_.mutable_hello()->set_highest_term(message.report().highest_term());
+    newest_report_ = message.SerializeAsString();
+    if (first) dial();
+    if (has_leader) guide_->send_newest(newest_report_);
+  }
+
+  void dial() {
+    if (attempt_ || (guide_ && leader_address_.empty())) return;
+    const std::string& address =
+        guide_ ? leader_address_ : controllers_[next_controller_++ % controllers_.size()];
+    auto channel = Channel::dial(loop_, credentials_, address,
+                                 {.on_open = std::bind_front(&State::on_open, this),
+                                  .on_frame = std::bind_front(&State::on_frame, this),
+                                  .on_close = [this](auto& closed, auto&) { on_close(closed); }});
+    if (!channel) return dial_after(kRedialPause);
+    attempt_ = *channel;
+    attempt_opened_ = false;
+  }
+
+  void dial_after(Duration pause) {
+    redial_.after(jittered(pause), [this] { dial(); });
+  }
+
+  void on_open(const ChannelPtr& channel, const Identity& peer) {
+    attempt_opened_ = true;
+    if (peer.kind != "controller") return channel->close("not a controller");
+    channel->send(hello_.SerializeAsString());
+  }
+
+  void on_frame(const ChannelPtr& channel, std::string_view frame) {
+    wire::ToAgent message;
+    if (!message.ParseFromArray(frame.data(), frame.size())) return channel->close("a bad frame");
+    if (message.has_leader()) {
+      follow(channel, message.leader());
+    } else if (message.has_orders() && channel == guide_ && has_leader) {
+      on_orders_(std::move(*message.mutable_orders()));
+    }
+  }
+
+  void follow(const ChannelPtr& channel, const wire::ToAgent::Leader& leader) {
+    const bool redirected_again = channel == attempt_ && guide_;
+    if (channel == attempt_) {
+      drop(guide_);
+      guide_ = std::exchange(attempt_, nullptr);
+    }
+    drop(attempt_);
+    has_leader = leader.here();
+    leader_address_ = leader.here() ? "" : leader.address();
+    if (has_leader) return guide_->send_newest(newest_report_);
+    // Two controllers may point at each other for a moment.
+    if (redirected_again) return dial_after(kRefusedPause);
+    dial();
+  }
+
+  void on_close(const ChannelPtr& channel) {
+    if (channel == attempt_) {
+      attempt_ = nullptr;
+      dial_after(attempt_opened_ ? kRefusedPause : kRedialPause);
+    } else if (channel == guide_) {
+      guide_ = nullptr;
+      has_leader = false;
+      dial_after(kRedialPause);
+    }
+  }
+
+  EventLoop& loop_;
+  const Credentials& credentials_;
+  const std::vector<std::string> controllers_;
+  const OnOrders on_orders_;
+  const std::shared_ptr<bool> stopped_ = std::make_shared<bool>(false);
+
+  std::mutex mutex_;
+  std::optional<wire::Report> handed_over_;
+
+  // The rest belongs to the loop's thread.
+  wire::ToController hello_;
+  std::string newest_report_;
+  size_t next_controller_;
+  Timer redial_;
+  ChannelPtr guide_;
+  std::string leader_address_;
+  ChannelPtr attempt_;
+  bool attempt_opened_ = false;
+};
+
+ControllerLink::ControllerLink(EventLoop& loop, const Credentials& credentials,
+                               std::vector<std::string> controllers, OnOrders on_orders)
+    : state_(std::make_unique<State>(loop, credentials, std::move(controllers),
+                                     std::move(on_orders))) {}
+
+ControllerLink::~ControllerLink() { state_->stop(); }
+
+void ControllerLink::report(wire::Report report) { state_->report(std::move(report)); }
+
+bool ControllerLink::has_leader() const { return state_->has_leader; }
+
+}  // namespace ferry::net

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "net/tls.h"
+#include "wire/control.pb.h"
+
+namespace ferry::net {
+
+constexpr uint32_t kLinkVersion = 1;
+
+// An agent's connection to the leader of its cell, whichever controller that is and however often
+// it changes. It starts dialling at the first report, which names the cell. Thread-safe; any number
+// of links may share one loop.
+class ControllerLink {
+ public:
+  // Runs on the loop's thread, and never after the destructor has returned. Judging the term,
+  // the sequence and the incarnation is the caller's business.
+  using OnOrders = std::function<void(wire::Orders)>;
+
+  // `controllers` holds at least one "IP:PORT". The loop and the credentials outlive the link.
+  ControllerLink(EventLoop& loop, const Credentials& credentials,
+                 std::vector<std::string> controllers, OnOrders on_orders);
+  ~ControllerLink();
+
+  // Replaces any report still unsent. The newest is sent again to each new leader.
+  void report(wire::Report report);
+
+  bool has_leader() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "net/event_loop.h"
+
+// Addresses are "IP:PORT" or "[IPv6]:PORT". Sockets are non-blocking, closed on exec, and send
+// without delay.
+namespace ferry::net {
+
+Result<> check_address(const std::string& address);
+
+// The socket turns writable once the attempt has ended, well or badly.
+Result<Fd> start_connecting(const std::string& address);
+
+// Hands each new connection to `on_accept`, on the loop's thread, until it is destroyed.
+class Listener {
+ public:
+  using Accept = std::function<void(Fd)>;
+
+  static Result<std::unique_ptr<Listener>> open(EventLoop& loop, const std::string& address,
+                                                Accept on_accept);
+  ~Listener();
+
+  uint16_t port() const;
+
+ private:
+  class State;
+  explicit Listener(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ferry::net
