@@ -1,0 +1,21 @@
+"""The fleet's certificates and tokens, made by `ferry init` as an operator would."""
+
+from lab import sandbox, system
+
+FOLDER = sandbox.ROOT / "fleet"
+AUTHORITY = FOLDER / "ca.pem"
+TOKENS = FOLDER / "tokens"
+ADMIN_TOKEN = FOLDER / "admin.token"
+CLI_CONFIG = FOLDER / "admin.toml"
+
+
+def tls_dir(kind, name):
+    """`kind` is `hosts`, `controllers` or `store`. A store member has its controller's name."""
+    return FOLDER / kind / name
+
+
+def make(topology):
+    arguments = ["--host", ",".join(topology.hosts)]
+    for name, place in topology.controllers.items():
+        arguments += [f"--{kind}={name}={place.address}" for kind in ("controller", "store")]
+    system.run(system.program("ferry"), "init", FOLDER, *arguments)

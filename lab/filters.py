@@ -1,0 +1,112 @@
+"""The nftables rules of all the faults in force, replaced as a whole at every change."""
+
+import itertools
+import threading
+from dataclasses import dataclass
+
+from lab import system
+from lab.network import port
+from lab.topology import LANE_PORT
+
+REINJECTED_MARK = 1
+
+
+@dataclass(frozen=True)
+class Rules:
+    entering: tuple = ()  # for a packet that has just left its sender
+    leaving: tuple = ()  # for one that is about to reach its receiver
+    sets: tuple = ()
+    rank: int = 0  # lower ranks see a packet first
+
+
+class Filters:
+    """A target is a machine, a rack or a (source, destination) pair. Methods return the undo."""
+
+    def __init__(self, topology, network):
+        self._topology = topology
+        self._network = network
+        self._lock = threading.Lock()
+        self._numbers = itertools.count()
+        self._in_force = {}
+
+    def cut(self, targets, one_way=None):
+        drops = [f"{match} drop" for match in self._crossing(targets, one_way)]
+        return self._add(Rules(drops, drops))
+
+    def lose(self, targets, percent):
+        chance = f"numgen random mod 1000000 < {round(percent * 10000)}"
+        return self._add(Rules([f"{match} {chance} drop" for match in self._crossing(targets)]))
+
+    def unplug(self, names):
+        """Nothing at all, ARP included, passes to or from these machines or racks."""
+        drops = []
+        for name in names:
+            if name in self._topology.racks:
+                drops.append(f"iifgroup {self._network.group(name)} drop")
+            else:
+                drops.append(f'iifname {{ "{port(name)}", "wire-{name}" }} drop')
+        return self._add(Rules(drops, drops))
+
+    def divert_open_streams(self, targets, device):
+        """Sends lanes to `device`, unless their SYN is seen from now on."""
+        fresh = f"fresh_{next(self._numbers)}"
+        dialler, answer = "ip saddr . tcp sport", "ip daddr . tcp dport"
+        rules = []
+        for match in self._touching(targets):
+            rules += [
+                f'{match} tcp dport {LANE_PORT} {dialler} != @{fresh} fwd to "{device}"',
+                f'{match} tcp sport {LANE_PORT} {answer} != @{fresh} fwd to "{device}"',
+            ]
+        note = f"tcp dport {LANE_PORT} tcp flags & (syn | ack) == syn add @{fresh} {{ {dialler} }}"
+        return self._add(Rules([note], rules, [fresh], rank=1))
+
+    def divert_all_streams(self, targets, device):
+        rules = [
+            f'{match} tcp {end} {LANE_PORT} meta mark != {REINJECTED_MARK} fwd to "{device}"'
+            for match in self._touching(targets)
+            for end in ("sport", "dport")
+        ]
+        return self._add(Rules(leaving=rules, rank=2))
+
+    def _crossing(self, targets, one_way=None):
+        """Matches for what crosses the targets' edge. Into a pair means toward its destination."""
+        matches = []
+        for target in targets:
+            if not isinstance(target, str):
+                source, destination = (self._topology.places[name].address for name in target)
+                inward = f"ip saddr {source} ip daddr {destination}"
+                outward = f"ip saddr {destination} ip daddr {source}"
+            else:
+                here = self._addresses(target)
+                inward = f"ip daddr {here} ip saddr != {here}"
+                outward = f"ip saddr {here} ip daddr != {here}"
+            matches += {"in": [inward], "out": [outward], None: [inward, outward]}[one_way]
+        return matches
+
+    def _touching(self, targets):
+        racks = [self._addresses(t) for t in targets if t in self._topology.racks]
+        return self._crossing(targets) + [f"ip saddr {rack} ip daddr {rack}" for rack in racks]
+
+    def _addresses(self, name):
+        return self._topology.subnets.get(name) or self._topology.places[name].address
+
+    def _add(self, rules):
+        number = next(self._numbers)
+        kind = "{ type ipv4_addr . inet_service; flags dynamic; size 1000000; }"
+        with self._lock:
+            self._in_force[number] = rules
+            self._load([f"add set netdev lab {name} {kind}" for name in rules.sets], [])
+
+        def remove():
+            with self._lock:
+                del self._in_force[number]
+                self._load([], [f"delete set netdev lab {name}" for name in rules.sets])
+
+        return remove
+
+    def _load(self, before, after):
+        lines = ["flush chain netdev lab entering", "flush chain netdev lab leaving", *before]
+        for rules in sorted(self._in_force.values(), key=lambda rules: rules.rank):
+            lines += [f"add rule netdev lab entering {rule}" for rule in rules.entering]
+            lines += [f"add rule netdev lab leaving {rule}" for rule in rules.leaving]
+        system.run("nft", "-f", "-", script="\n".join(lines + after + [""]))

@@ -1,0 +1,84 @@
+"""A machine that runs an agent and its guests."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+
+from lab import sandbox, system
+from lab.machine import Machine
+from lab.topology import LANE_PORT, METRICS_PORT
+
+HUGE_DIR = sandbox.ROOT / "huge"
+GUEST_RECORD_DIR = sandbox.ROOT / "guest-records"
+
+
+class Host(Machine):
+    def __init__(self, place, filters, records, flags):
+        super().__init__(place, filters, records)
+        self.lane_address = f"{place.address}:{LANE_PORT}"
+        self.patch_level_file = self.folder / "patch-level"
+        self.patch_level_file.write_text("unpatched\n")
+        # A change takes effect when the agent next starts. None leaves a flag out.
+        self.flags = {
+            "listen": self.lane_address,
+            "metrics-listen": f"{place.address}:{METRICS_PORT}",
+            "rack": place.rack,
+            "cell": place.cell,
+            "run-dir": self.run_dir,
+            "data-dir": self.data_dir,
+            "huge-dir": HUGE_DIR,
+            "record-dir": GUEST_RECORD_DIR,
+            "patch-level-file": self.patch_level_file,
+        } | flags
+
+    def command(self):
+        flags = [f"--{name}={value}" for name, value in self.flags.items() if value is not None]
+        return [system.program("ferry-agent"), *flags]
+
+    def ask(self, orders=None, timeout_s=10):
+        """Gives Orders over the local socket and returns the Report, or None if none comes."""
+        try:
+            with socket.socket(socket.AF_UNIX) as connection:
+                connection.settimeout(timeout_s)
+                connection.connect(str(self.run_dir / "agent.sock"))
+                connection.sendall(json.dumps(orders or {}).encode() + b"\n")
+                line = connection.makefile("rb").readline()
+        except OSError:
+            return None
+        return json.loads(line) if line else None
+
+    def guests(self):
+        """(vm, generation, pid) for each guest process that is alive here."""
+        found = []
+        for folder in sorted((self.run_dir / "guests").glob("*.*")):
+            vm, _, generation = folder.name.rpartition(".")
+            try:
+                pid = int((folder / "pid").read_text())
+                os.readlink(f"/proc/{pid}/exe")
+            except (OSError, ValueError):
+                continue
+            found.append((vm, int(generation), pid))
+        return found
+
+    def kill_guest(self, vm=None):
+        """Kills that guest's process, or every guest's. Returns the names of those that it hit."""
+        hit = [(name, pid) for name, _, pid in self.guests() if vm in (None, name)]
+        for _, pid in hit:
+            os.kill(pid, signal.SIGKILL)
+        return [name for name, _ in hit]
+
+    def verify(self, vm, generation, workload=None, timeout_s=600):
+        """ferry-verify's line about one guest: `ok` is true, or false, or there is an `error`."""
+        path = self.run_dir / "guests" / f"{vm}.{generation}" / "socket"
+        command = [system.program("ferry-verify"), "--socket", str(path)]
+        if workload is not None:
+            command += ["--workload", json.dumps(workload)]
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
+            return json.loads(done.stdout) | {"ok": done.returncode == 0}
+        except subprocess.TimeoutExpired:
+            return {"ok": False, "error": f"ferry-verify took over {timeout_s} s"}
+        except ValueError:
+            return {"ok": False, "error": f"ferry-verify said: {done.stderr.strip()}"}

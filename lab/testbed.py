@@ -1,0 +1,71 @@
+"""Hosts on a network, with their agents, and faults to do to them. Make one in a sandbox."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import credentials, holds, sandbox, system
+from lab.errors import LabError
+from lab.events import EventFeed
+from lab.faults import Injector
+from lab.filters import Filters
+from lab.host import GUEST_RECORD_DIR, HUGE_DIR, Host
+from lab.network import Network
+from lab.records import Records
+from lab.scenario import Fault
+from lab.topology import Topology
+
+
+class Testbed:
+    __test__ = False  # for pytest, which goes by the name
+
+    def __init__(self, fleet, hold_points=(), keep=None, seed=0):
+        """Builds the network, and starts nothing. Logs and records go to `keep`, if given."""
+        self.fleet = fleet
+        self.topology = Topology(fleet)
+        self.records = Records(keep or sandbox.ROOT / "records")
+        self.network = Network(self.topology, fleet)
+        self.network.build()
+        self.filters = Filters(self.topology, self.network)
+        self.injector = Injector(self, seed)
+        self.holds = holds.HoldServer()
+        system.mount("tmpfs", HUGE_DIR, "huge=always,size=0")
+        GUEST_RECORD_DIR.mkdir()
+        credentials.make(self.topology)
+        flags = {
+            "memory-mib": fleet.host_memory_mib,
+            "link-mbit": round(fleet.host_link_mbit) or None,
+            "rack-uplink-mbit": round(fleet.rack_uplink_mbit) or None,
+        }
+        if hold_points:
+            flags |= {"hold-socket": holds.SOCKET_PATH, "hold-points": ",".join(hold_points)}
+        self.hosts = {}
+        for name, place in self.topology.hosts.items():
+            own_flags = flags | {"tls-dir": credentials.tls_dir("hosts", name)}
+            self.hosts[name] = Host(place, self.filters, self.records, own_flags)
+        self.machines = dict(self.hosts)
+        self.feed = EventFeed({name: host.log_path for name, host in self.hosts.items()})
+
+    def start_agents(self):
+        for host in self.hosts.values():
+            host.start()
+        for host in self.hosts.values():
+            system.wait_until(lambda: self._answers(host), f"the agent of {host.name}", 60)
+
+    def fault(self, do, target, vm=None, **keys):
+        """Lands one fault now. Without `for_s`, it lasts until `end()` is called on the result."""
+        return self.injector.inject(Fault(do=do, **keys), [target], vm and [vm])
+
+    def on_hosts(self, function):
+        """{host's name: function(host)}, for many hosts at a time."""
+        with ThreadPoolExecutor(16) as pool:
+            return dict(zip(self.hosts, pool.map(function, self.hosts.values())))
+
+    def collect_guest_records(self):
+        """Copies the guests' own records, as they are now, to the others."""
+        shutil.copytree(GUEST_RECORD_DIR, self.records.guests_dir, dirs_exist_ok=True)
+
+    @staticmethod
+    def _answers(host):
+        if host.process.poll() is not None:
+            raise LabError(f"the agent of {host.name} exited: {host.log_path.read_text().strip()}")
+        return host.ask()
