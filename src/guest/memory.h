@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/fd.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "guest/mapping.h"
+#include "guest/page.h"
+#include "guest/program.h"
+
+namespace ferry::guest {
+
+// The guest's view of its image and its page log.
+class Memory {
+ public:
+  static Result<Memory> map(int image_fd, int page_log_fd, uint64_t pages);
+
+  // Exactly one of these two comes first. Filling leaves holes where nothing is written.
+  Result<> fill(const Workload& workload);
+  // From now on a touch blocks until the agent maps that very page, or unregisters the image.
+  Result<> await_pages();
+
+  bool is_incoming() const { return static_cast<bool>(userfaultfd_); }
+  bool is_awaiting_pages() const;
+  int userfaultfd() const { return userfaultfd_.get(); }
+  uint64_t address() const { return reinterpret_cast<uint64_t>(image_.get()); }
+
+  // These two are for any thread.
+  Page& page(PageIndex index) const { return static_cast<Page*>(image_.get())[index.value]; }
+  void log(Access access) const;
+
+ private:
+  Memory(Mapping image, Mapping page_log, uint64_t pages);
+
+  Mapping image_;
+  Mapping page_log_;
+  uint64_t pages_;
+  Fd userfaultfd_;  // kept for life: if the last copy closed, missing pages would read as zeros
+};
+
+}  // namespace ferry::guest

@@ -1,0 +1,137 @@
+#include "guest/vcpu.h"
+
+#include <sys/resource.h>
+
+#include <thread>
+#include <utility>
+
+#include "guest/pacer.h"
+#include "guest/program.h"
+
+namespace ferry::guest {
+namespace {
+
+constexpr uint64_t kBadVersion = UINT64_MAX;
+constexpr uint64_t kMaxBadPageEvents = 1000;  // a busy bad page must not fill the disk
+constexpr uint64_t kShortestWaitNs = 1000;    // no thread sleeps and wakes faster
+
+// Tells a wait for a page from preemption, by the kernel's counts for the calling thread: only
+// the former is both a page fault and a voluntary switch.
+class FaultMeter {
+ public:
+  // Since the last call.
+  bool slept_on_a_fault() {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    const int64_t faults = usage.ru_minflt + usage.ru_majflt;
+    const bool faulted = std::exchange(faults_, faults) != faults;
+    const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
+    return faulted && slept;
+  }
+
+ private:
+  int64_t faults_ = 0;
+  int64_t sleeps_ = 0;
+};
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+class Vcpu {
+ public:
+  Vcpu(uint32_t index, State& state, const Memory& memory, const Record& record)
+      : index_(index),
+        seed_(state.workload.seed()),
+        state_(state.vcpus[index]),
+        program_(state.workload, state.shape(), index),
+        layout_(state.workload, state.pages),
+        pacer_(state.workload.accesses_per_s(), now()),
+        memory_(memory),
+        record_(record),
+        slot_(record.slot(index)) {}
+
+  // Called inside the gate.
+  [[noreturn]] void run(RunGate& gate) {
+    while (true) {
+      if (memory_.is_incoming()) meter_.slept_on_a_fault();  // forgets the sleep between accesses
+      while (gate.is_open() && pacer_.is_due(now())) step();
+      gate.leave(index_);
+      if (const Time time = now(); !pacer_.is_due(time)) {
+        std::this_thread::sleep_until(pacer_.wake_time(time));
+      }
+      if (gate.enter(index_)) pacer_.handle_stall_end(now());
+    }
+  }
+
+ private:
+  void step() {
+    const Access access = program_.next(state_);
+    const bool waited = touch(access.page);
+    const uint64_t version = read(access.page);
+    if (access.writes && version != kBadVersion) {
+      memory_.page(access.page).write(seed_, access.page, version + 1);
+    }
+    memory_.log(access);
+    state_.saw(access.page, version);
+    slot_.steps.store(state_.steps, std::memory_order_release);
+
+    const Time time = now();
+    pacer_.handle_access(time);
+    if (waited) pacer_.handle_stall_end(time);
+  }
+
+  // Faults the page in, and says whether that was a wait.
+  bool touch(PageIndex page) {
+    const uint64_t began_ns = unix_time_ns();
+    slot_.access_page.store(page.value, std::memory_order_release);
+    slot_.access_began_ns = began_ns;
+    std::atomic_ref(memory_.page(page).number).load();
+    const uint64_t ended_ns = std::max(began_ns, unix_time_ns());
+
+    const uint64_t took_ns = ended_ns - began_ns;
+    const bool waited =
+        memory_.is_incoming() && took_ns >= kShortestWaitNs && meter_.slept_on_a_fault();
+    if (waited) {
+      record_.append({Event::Kind::kWait, index_, began_ns, state_.steps, took_ns, page.value});
+      slot_.waits += 1;
+      slot_.waited_ns += took_ns;
+    }
+    if (slot_.first_access_ns == 0) slot_.first_access_ns = ended_ns;
+    slot_.last_access_ns.store(ended_ns, std::memory_order_release);
+    slot_.access_began_ns.store(0, std::memory_order_release);
+    return waited;
+  }
+
+  // Reads the whole page, and returns its version.
+  uint64_t read(PageIndex index) {
+    const Page& page = memory_.page(index);
+    if (page.is_intact(index)) return page.version;
+    if (page.is_zero() && layout_.version(index) == 0) return 0;
+    if (++slot_.bad_pages <= kMaxBadPageEvents) {
+      record_.append(
+          {Event::Kind::kBadPage, index_, unix_time_ns(), state_.steps, page.number, index.value});
+    }
+    return kBadVersion;
+  }
+
+  uint32_t index_;
+  uint64_t seed_;
+  VcpuState& state_;
+  Program program_;
+  BootLayout layout_;
+  Pacer pacer_;
+  FaultMeter meter_;
+  const Memory& memory_;
+  const Record& record_;
+  VcpuSlot& slot_;
+};
+
+}  // namespace
+
+void run_vcpu(uint32_t vcpu, State& state, RunGate& gate, const Memory& memory,
+              const Record& record) {
+  gate.enter(vcpu);
+  if (state.workload.pattern() != Workload::idle) Vcpu(vcpu, state, memory, record).run(gate);
+  gate.leave(vcpu);
+}
+
+}  // namespace ferry::guest
