@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <map>
 
 namespace ferry::cli {
@@ -49,7 +50,11 @@ Exit run(CLI::App& program, int argc, char** argv) {
     fmt::print(stderr, "{}", program.help());
     return Exit::kUsage;
   }
-  return action->second();
+  try {
+    return action->second();
+  } catch (const std::filesystem::filesystem_error& error) {
+    return complain(Exit::kFailed, error.path1().string() + ": " + error.code().message());
+  }
 }
 
 }  // namespace ferry::cli

@@ -44,10 +44,8 @@ Result<Certificate> open_authority(const fs::path& folder, const Certificate* is
   const auto made = issuer != nullptr ? issuer->issue(subject) : Certificate::self_signed(subject);
   if (auto saved = save(folder, made); !saved) return fail(saved.error());
   // Unlike everything else here, an authority can't be made again.
-  for (const auto& path : {folder / "key.pem", folder / "cert.pem", folder}) {
-    const Fd saved(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (::fsync(saved.get()) != 0) return fail_with_errno("can't save " + path.string());
-  }
+  const auto synced = sync_to_disk({folder / "key.pem", folder / "cert.pem", folder});
+  if (!synced) return fail(synced.error());
   return made;
 }
 

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ferry::cli {
+
+// The top-level strings, and lists of strings, of a TOML file. What is absent reads as empty.
+class ConfigFile {
+ public:
+  // Any key but the `known` ones is an error, unless none are given.
+  static Result<ConfigFile> load(const std::filesystem::path& path,
+                                 const std::set<std::string>& known = {});
+
+  std::string text(const std::string& key) const;
+  std::filesystem::path path(const std::string& key) const;  // taken as relative to the file
+  std::vector<std::string> list(const std::string& key) const;
+
+ private:
+  std::filesystem::path folder_;
+  std::map<std::string, std::vector<std::string>> values_;
+};
+
+}  // namespace ferry::cli

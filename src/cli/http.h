@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ferry::cli {
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string url;
+  std::vector<std::string> headers;
+  std::string body;
+  std::filesystem::path ca_file;
+  std::filesystem::path identity;  // a folder with cert.pem and key.pem, for mutual TLS
+  Duration silence_limit = 2s;     // for connecting, and between any two parts of the answer
+  // If set, it gets a successful answer's lines as they arrive, and the body stays empty.
+  std::function<void(std::string_view line)> on_line;
+};
+
+struct HttpResponse {
+  long status = 0;
+  std::string body;
+};
+
+// Blocks. Fails only if no whole answer arrived.
+Result<HttpResponse> fetch(const HttpRequest& request);
+
+std::string url_escaped(std::string_view text);
+
+}  // namespace ferry::cli

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace ferry::cli {
+
+using Json = boost::json::value;
+
+Result<Json> parse_json(std::string_view text);
+std::string to_string(const Json& json);
+
+// Servers leave out fields that don't apply, so what is absent reads as null, "", 0, false or [].
+const Json& field(const Json& object, std::string_view key);
+std::string text(const Json& object, std::string_view key);  // numbers too, as they were written
+double number(const Json& object, std::string_view key);
+bool flag(const Json& object, std::string_view key);
+const boost::json::array& items(const Json& object, std::string_view key);
+
+}  // namespace ferry::cli

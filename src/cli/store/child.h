@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ferry::cli {
+
+// A running program, which never outlives this object or the thread that made it.
+class Child {
+ public:
+  enum class Output { kInherited, kDiscarded };
+
+  explicit Child(std::vector<std::string> command, Output output = Output::kInherited);
+  Child(const Child&) = delete;
+  ~Child();
+
+  bool running();
+  // Waits for it to exit by itself.
+  bool succeeds();
+
+ private:
+  pid_t pid_;
+  int status_ = -1;
+};
+
+// Where PATH has the program, or which package to install.
+Result<std::string> find_program(const std::string& name, const std::string& package);
+
+}  // namespace ferry::cli

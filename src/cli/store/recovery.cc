@@ -1,0 +1,74 @@
+#include "cli/store/recovery.h"
+
+#include <algorithm>
+
+#include "cli/store/child.h"
+#include "cli/store/disk.h"
+#include "cli/store/etcd.h"
+#include "cli/store/member.h"
+#include "cli/store/standing_server.h"
+
+namespace ferry::cli {
+namespace {
+
+const Server* member_of_majority(const StoreSettings& settings) {
+  for (const auto& member : settings.members) {
+    if (Etcd(settings, member).current_seats()) return &member;
+  }
+  return nullptr;
+}
+
+Result<> etcdctl_snapshot(std::vector<std::string> arguments) {
+  const auto program = find_program("etcdctl", "etcd-client");
+  if (!program) return fail(program.error());
+  const std::string verb = arguments.front();
+  arguments.insert(arguments.begin(), {*program, "snapshot"});
+  if (Child(arguments, Child::Output::kDiscarded).succeeds()) return {};
+  return fail("etcdctl snapshot " + verb + " failed");
+}
+
+}  // namespace
+
+Result<> back_up_store(const StoreSettings& settings, const std::filesystem::path& file) {
+  const Server* member = member_of_majority(settings);
+  if (member == nullptr) return fail("the store has no majority");
+  return etcdctl_snapshot({"save", file, "--endpoints", member->url(),  //
+                           "--cacert", settings.tls_dir / "ca.pem",     //
+                           "--cert", settings.tls_dir / "cert.pem",     //
+                           "--key", settings.tls_dir / "key.pem"});
+}
+
+Result<std::string> recover_store(const StoreSettings& settings, std::filesystem::path backup) {
+  auto disk = Disk::open(settings.data_dir);
+  if (!disk) return fail(disk.error());
+  if (const Server* member = member_of_majority(settings)) {
+    return fail("the store works at " + member->name +
+                ", and this member can simply start; to replace the store, stop all members first");
+  }
+  uint64_t highest = disk->store();
+  for (const auto& standing : ask_for_standings(settings, Detail::kBrief)) {
+    highest = std::max(highest, standing.store());
+  }
+  const uint64_t store = new_store_number(highest);
+
+  std::string contents = backup.empty() ? "nothing" : "the backup";
+  auto arguments = founding_flags(settings.self, store);
+  const auto database = disk->etcd_folder() / "member/snap/db";
+  if (backup.empty() && std::filesystem::exists(database)) {
+    contents = "what this member's disk held";
+    backup = database;
+    arguments.push_back("--skip-hash-check");  // only backups carry one
+  }
+  if (!backup.empty()) {
+    arguments.insert(arguments.begin(),
+                     {"restore", backup, "--name", settings.self.name,  //
+                      "--data-dir", disk->scratch_folder(),             //
+                      "--initial-advertise-peer-urls", settings.self.url(kRaftPortOffset)});
+    if (auto restored = etcdctl_snapshot(arguments); !restored) return fail(restored.error());
+  }
+  if (auto replaced = disk->replace(store); !replaced) return fail(replaced.error());
+  if (auto marked = disk->mark_as_founder(); !marked) return fail(marked.error());
+  return contents;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "cli/server.h"
+
+namespace ferry::cli {
+
+// A member's other ports follow the one that controllers use.
+constexpr int kRaftPortOffset = 1;
+constexpr int kStandingPortOffset = 2;
+
+struct StoreSettings {
+  std::filesystem::path tls_dir;
+  std::filesystem::path data_dir;
+  std::vector<Server> members;
+  Server self;
+};
+
+}  // namespace ferry::cli
