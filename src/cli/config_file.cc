@@ -24,7 +24,8 @@ Result<ConfigFile> ConfigFile::load(const std::filesystem::path& path,
   for (const auto& [name, node] : table) {
     const std::string key(name.str());
     if (!known.empty() && !known.contains(key)) {
-      return fail(fmt::format("{}: '{}' is not one of {}", path.string(), key, fmt::join(known, ", ")));
+      return fail(
+          fmt::format("{}: '{}' is not one of {}", path.string(), key, fmt::join(known, ", ")));
     }
     if (const auto* list = node.as_array()) {
       for (const auto& item : *list) file.values_[key].push_back(item.value_or(std::string()));

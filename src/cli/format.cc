@@ -21,7 +21,8 @@ std::string table(const std::vector<Row>& rows) {
   for (const auto& row : rows) {
     for (size_t column = 0; column < row.size(); ++column) {
       const std::string cell = row[column].empty() ? "-" : row[column];
-      lines += column + 1 == row.size() ? cell + "\n" : fmt::format("{:{}}  ", cell, widths[column]);
+      lines +=
+          column + 1 == row.size() ? cell + "\n" : fmt::format("{:{}}  ", cell, widths[column]);
     }
   }
   return lines;

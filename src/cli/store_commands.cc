@@ -109,7 +109,8 @@ void add_store_commands(CLI::App& program) {
     auto* file = command->add_option("--config", options->file, "The next three, as a TOML file")
                      ->type_name("FILE")
                      ->capture_default_str();
-    command->add_option("--tls-dir", options->tls_dir, "This member's certificate")->type_name("DIR");
+    command->add_option("--tls-dir", options->tls_dir, "This member's certificate")
+        ->type_name("DIR");
     command->add_option("--data-dir", options->data_dir, "This member's disk")->type_name("DIR");
     command->add_option("--member", options->members, "Every member, this one included")
         ->type_name("NAME=ADDRESS[:PORT]")

@@ -27,7 +27,8 @@ class Disk {
   bool take_founder_mark();
 
  private:
-  Disk(std::filesystem::path folder, Fd lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
+  Disk(std::filesystem::path folder, Fd lock)
+      : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   std::filesystem::path folder_;
   Fd lock_;

@@ -46,7 +46,8 @@ class Etcd {
 std::vector<std::string> etcd_flags(const StoreSettings& settings,
                                     const std::filesystem::path& etcd_folder);
 
-// The flags, of etcd or of `etcdctl snapshot restore`, that make this member a new store's only one.
+// The flags, of etcd or of `etcdctl snapshot restore`, that make this member a new store's only
+// one.
 std::vector<std::string> founding_flags(const Server& self, uint64_t store);
 
 }  // namespace ferry::cli

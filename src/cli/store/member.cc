@@ -51,17 +51,21 @@ class Member {
     return standing;
   }
 
-  void tick() {
+  // Returns how long to rest before the next one.
+  Duration tick() {
     if (etcd_ && !etcd_->running()) stop("etcd exited");
     const auto progress = !etcd_ ? start() : !votes_ ? become_voter() : yield_to_later_store();
     const std::string reason = progress ? "" : progress.error();
     if (reason != waiting_for_ && !progress) log_warning("waiting", {{"reason", reason}});
+    const bool is_stuck = !progress && reason == waiting_for_;
     waiting_for_ = reason;
+    return is_stuck ? 4 * kTick : kTick;
   }
 
  private:
   Result<> start() {
-    if (disk_.take_founder_mark()) return launch("founding", founding_flags(settings_.self, disk_.store()));
+    if (disk_.take_founder_mark())
+      return launch("founding", founding_flags(settings_.self, disk_.store()));
     const auto standings = ask_for_standings(settings_, Detail::kBrief);
     if (const auto sponsor = find_sponsor(standings)) return rejoin(*sponsor, standings);
     if (auto all = require_everyone(standings); !all) return all;
@@ -139,7 +143,8 @@ class Member {
     for (const auto& standing : standings) {
       if (!standing.running() || standing.store() != store) continue;
       if (standing.name() == settings_.self.name) continue;
-      const Etcd etcd(settings_, *std::ranges::find(settings_.members, standing.name(), &Server::name));
+      const Etcd etcd(settings_,
+                      *std::ranges::find(settings_.members, standing.name(), &Server::name));
       if (const auto seats = etcd.current_seats()) return Sponsor{etcd, *seats, store};
     }
     return std::nullopt;
@@ -211,10 +216,7 @@ Result<> run_store_member(const StoreSettings& settings, const std::atomic<bool>
   const StandingServer server(std::move(*listener), settings.tls_dir,
                               [&](Detail detail) { return member.standing(detail); });
   log_info("up", {{"member", settings.self.name}});
-  while (!stop) {
-    member.tick();
-    std::this_thread::sleep_for(kTick);
-  }
+  while (!stop) std::this_thread::sleep_for(member.tick());
   return {};
 }
 

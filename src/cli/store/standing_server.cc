@@ -24,7 +24,8 @@ Result<Fd> StandingServer::listen(const Server& self) {
   const std::string what = fmt::format("can't listen on {}:{}", self.addresses.front(), port);
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(self.addresses.front().c_str(), port.c_str(), &wanted, &found)) {
+  if (const int error =
+          ::getaddrinfo(self.addresses.front().c_str(), port.c_str(), &wanted, &found)) {
     return fail(what + ": " + ::gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(found, freeaddrinfo);
@@ -66,7 +67,8 @@ void StandingServer::answer(const Fd& connection) const {
   X509_VERIFY_PARAM_set_flags(SSL_get0_param(tls.get()), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_set_fd(tls.get(), connection.get());
   std::string request(1024, '\0');
-  if (SSL_accept(tls.get()) != 1 || SSL_read(tls.get(), request.data(), request.size()) <= 0) return;
+  if (SSL_accept(tls.get()) != 1 || SSL_read(tls.get(), request.data(), request.size()) <= 0)
+    return;
 
   const auto detail = request.starts_with("GET /log ") ? Detail::kWithLog : Detail::kBrief;
   const std::string body = describe_(detail).SerializeAsString();
@@ -79,11 +81,12 @@ std::vector<Standing> ask_for_standings(const StoreSettings& settings, Detail de
   const bool with_log = detail == Detail::kWithLog;
   std::vector<std::future<Result<HttpResponse>>> answers;
   for (const auto& member : settings.members) {
-    answers.push_back(std::async(std::launch::async, fetch,
-                                 HttpRequest{.url = member.url(kStandingPortOffset) + (with_log ? "/log" : "/"),
-                                             .ca_file = settings.tls_dir / "ca.pem",
-                                             .identity = settings.tls_dir,
-                                             .silence_limit = with_log ? 10s : 1s}));
+    answers.push_back(
+        std::async(std::launch::async, fetch,
+                   HttpRequest{.url = member.url(kStandingPortOffset) + (with_log ? "/log" : "/"),
+                               .ca_file = settings.tls_dir / "ca.pem",
+                               .identity = settings.tls_dir,
+                               .silence_limit = with_log ? 10s : 1s}));
   }
   std::vector<Standing> standings;
   for (size_t index = 0; index < answers.size(); ++index) {

@@ -1,0 +1,125 @@
+"""`ferry store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
+
+import signal
+import time
+
+import pytest
+from programs import ferry, wait_until
+from store_cluster import StoreCluster
+
+
+@pytest.fixture
+def store(tmp_path, request):
+    cluster = StoreCluster(tmp_path, getattr(request, "param", 3))
+    try:
+        cluster.start()
+        cluster.wait_until_whole()
+        cluster.write("s0")
+        yield cluster
+    finally:
+        cluster.kill()
+
+
+def test_only_controllers_and_members_get_in(store):
+    store.call("s0", "kv/range", {"key": "AA=="}, store.identity("store/s1"))
+    with pytest.raises(OSError):
+        store.call("s0", "kv/range", {"key": "AA=="}, store.identity("hosts/h0"))
+
+
+def test_each_member_returns_with_any_disk(store):
+    store.copy_disk("s1")
+    with store.under_load():
+        for name, disk in [("s0", "empty"), ("s1", "old"), ("s2", "kept")]:
+            store.kill(name)
+            store.set_disk(name, disk)
+            store.start(name)
+            store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("store", [1, 3, 5], indirect=True)
+def test_all_members_lose_power_at_once(store):
+    with store.under_load():
+        for _ in range(2):
+            time.sleep(0.5)
+            store.kill()
+            store.start()
+            store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_forgetful_member_and_a_lagging_one_do_not_outvote_the_truth(store, disk):
+    store.copy_disk("s1")
+    store.kill("s2")
+    store.write("s0")  # held by s0 and s1 only
+    store.kill()
+    store.set_disk("s1", disk)
+    store.start("s1", "s2")
+    time.sleep(5)
+    assert not store.try_write("s1") and not store.try_write("s2")
+    assert "the newest disk may be with s0" in store.log("s1").read_text()
+    store.start("s0")
+    store.check_whole()
+
+
+def test_two_return_to_a_survivor_that_was_frozen(store):
+    store.copy_disk("s1")
+    store.signal("s2", signal.SIGSTOP)
+    store.write("s0")
+    store.kill("s0", "s1")
+    store.set_disk("s1", "old")
+    store.signal("s2", signal.SIGCONT)
+    with store.under_load():
+        store.start("s1")
+        time.sleep(4)
+        store.start("s0")
+        store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("store", [5], indirect=True)
+def test_one_of_five_rejoins_while_another_is_down(store):
+    with store.under_load():
+        store.kill("s0", "s1")
+        store.set_disk("s0", "empty")
+        store.start("s0")
+        store.write("s0")
+        store.start("s1")
+        store.wait_until_whole()
+    store.check_whole()
+
+
+def test_a_new_store_keeps_what_the_survivor_held(store):
+    store.kill("s0", "s1")
+    for name in ("s0", "s1"):
+        store.set_disk(name, "empty")
+    store.start("s0", "s1")
+    wait_until(lambda: "stop s2" in store.log("s0").read_text(), "s0 asks for an operator")
+    assert "no majority" in store.status().stderr
+    assert "stop it first" in ferry("store", "recover", *store.flags("s2"), code=1).stderr
+    store.kill("s2")
+    ferry("store", "recover", *store.flags("s2"))
+    store.start("s2")
+    store.check_whole()
+
+
+def test_a_backup_replaces_a_store_that_still_runs_somewhere(store, tmp_path):
+    ferry("store", "backup", tmp_path / "backup.db", *store.flags("s0"))
+    store.kill("s0")
+    assert "works at" in ferry("store", "recover", *store.flags("s0"), code=1).stderr
+    store.kill("s1")
+    store.set_disk("s0", "empty")
+    ferry("store", "recover", "--from", tmp_path / "backup.db", *store.flags("s0"))
+    store.start("s0", "s1")
+    store.check_whole()
+
+
+def test_all_disks_empty_start_a_new_store(store):
+    store.kill()
+    for name in store.addresses:
+        store.set_disk(name, "empty")
+    store.confirmed.clear()
+    store.start()
+    store.write("s2")
+    store.check_whole()
