@@ -313,7 +313,7 @@ components:
         id: {type: string}
         cell: {type: string}
         host: {type: string, description: "Where it runs, or last ran"}
-        state: {type: string, enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting]}
+        state: {type: string, enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting, failed]}
         generation: {type: integer}
         memory_mib: {type: integer}
         vcpus: {type: integer}
@@ -357,7 +357,7 @@ components:
         bytes_done: {type: integer}
         pages_missing: {type: integer}
         page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}
-        missing_ranges: {type: array, items: {type: array, items: {type: integer}}, description: "If lost: [first page, count] pairs"}
+        missing_ranges: {type: array, items: {type: integer}, description: "If lost: first page, count, first page, count, ..."}
         timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
 
     JobRequest:
@@ -371,6 +371,8 @@ components:
         mode: {type: string, enum: [postcopy, warm], default: postcopy}
         max_in_flight: {type: integer, minimum: 1}
         max_per_host: {type: integer, minimum: 1}
+        max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
+        patch_level: {type: string, description: "For rolling: a host counts as patched once it reports this"}
         max_hosts_down: {type: integer, minimum: 1}
         bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
         fill: {type: boolean, description: Start as many as the ceilings allow}
