@@ -18,15 +18,20 @@ function(ferry_library name)
   ferry_configure(${name} PUBLIC ${ARGN})
 endfunction()
 
+# All that the lab and the demo need built.
+add_custom_target(programs)
+
 function(ferry_program name)
   add_executable(${name})
   ferry_configure(${name} PRIVATE ${ARGN})
+  add_dependencies(programs ${name})
 endfunction()
 
 function(ferry_test name)
-  ferry_program(${name} ${ARGN} GTest::gmock_main)
+  add_executable(${name})
+  ferry_configure(${name} PRIVATE ${ARGN} GTest::gmock_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 
 # Compiles .proto files of the current folder into a library, included as "folder/name.pb.h".
