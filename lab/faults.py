@@ -63,7 +63,7 @@ class Injector:
         """The record brackets each change: it came between `time` and `done`."""
         number = next(self._numbers)
         began = time.time()
-        facts = {"one_way": fault.one_way, "mbit": fault.mbit, "disk": fault.disk}
+        facts = {key: getattr(fault, key) for key in ("one_way", "mbit", "loss_percent", "disk")}
         if kind == "kill_guest":
             facts["killed"], undo = self._kill_guests(targets, vms), lambda: None
         else:

@@ -20,7 +20,6 @@ class Host(Machine):
         self.lane_address = f"{place.address}:{LANE_PORT}"
         self.patch_level_file = self.folder / "patch-level"
         self.patch_level_file.write_text("unpatched\n")
-        # A change takes effect when the agent next starts. None leaves a flag out.
         self.flags = {
             "listen": self.lane_address,
             "metrics-listen": f"{place.address}:{METRICS_PORT}",
@@ -34,8 +33,16 @@ class Host(Machine):
         } | flags
 
     def command(self):
-        flags = [f"--{name}={value}" for name, value in self.flags.items() if value is not None]
-        return [system.program("ferry-agent"), *flags]
+        return self.command_line("ferry-agent")
+
+    def before_kill(self):
+        self.record_counters()
+
+    def record_counters(self):
+        """An agent's counters die with it."""
+        if self.process and self.undisturbed and (report := self.ask(timeout_s=1)):
+            counters = {name: int(value) for name, value in report["counters"].items()}
+            self._records.add("counters", host=self.name, pid=self.process.pid, counters=counters)
 
     def ask(self, orders=None, timeout_s=10):
         """Gives Orders over the local socket and returns the Report, or None if none comes."""

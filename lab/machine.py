@@ -11,6 +11,9 @@ from pathlib import Path
 
 from lab import sandbox, system
 
+# A file for each machine that says `on` or `off`, as its management processor would.
+POWER_DIR = sandbox.ROOT / "power"
+
 
 def _signal(pid, number):
     with contextlib.suppress(ProcessLookupError):
@@ -35,9 +38,12 @@ class Machine:
         self.run_dir = self.folder / "run"
         self.data_dir = self.folder / "data"
         self.log_path = records.log_path(self.name)
+        self.flags = {}  # of the main program, at its next start; None leaves one out
         self.process = None
+        self.died = False  # a program of this machine ended though no fault killed it
         self.run_dir.mkdir(parents=True)
         self.data_dir.mkdir()
+        self._show_power("on")
         self._records = records
         self._filters = filters
         self._lock = threading.RLock()
@@ -47,6 +53,13 @@ class Machine:
 
     def command(self):
         raise NotImplementedError
+
+    def command_line(self, program):
+        flags = [f"--{name}={value}" for name, value in self.flags.items() if value is not None]
+        return [system.program(program), *flags]
+
+    def before_kill(self):
+        """The last chance to record something of the main program."""
 
     def boot(self):
         """Starts what the machine runs beside its main program."""
@@ -89,7 +102,7 @@ class Machine:
         """Records the main program's use of the machine, or its death if nobody killed it."""
         with self._lock:
             if self.process and (status := self.process.poll()) is not None:
-                self._records.add("exits", machine=self.name, status=status)
+                self._record_exit(self.name, status)
                 self.process = None
             elif self.process:
                 self._record_usage()
@@ -131,6 +144,7 @@ class Machine:
 
     def crash(self, disk="kept"):
         with self._lock:
+            self.before_kill()
             self._faults["crashed"] += 1
             self._plan_disk(disk)
             self._kill_main()
@@ -144,16 +158,19 @@ class Machine:
 
     def power_off(self, disk="kept"):
         with self._lock:
+            self.before_kill()
             self._faults["off"] += 1
             plug_in = self._filters.unplug([self.name])
             self._plan_disk(disk)
             self._kill_everything()
+            self._show_power("off")
 
         def power_on():
             with self._lock:
                 self._faults["off"] -= 1
                 plug_in()
                 if self.powered:
+                    self._show_power("on")
                     self._swap_disk()
                     self.boot()
                     self.start()
@@ -202,6 +219,15 @@ class Machine:
         if disk == "old":
             system.run("cp", "--archive", self.folder / "old-data", self.data_dir)
         self.data_dir.mkdir(exist_ok=True)
+
+    def _show_power(self, state):
+        POWER_DIR.mkdir(exist_ok=True)
+        self.folder.joinpath("power").write_text(f"{state}\n")
+        self.folder.joinpath("power").rename(POWER_DIR / self.name)
+
+    def _record_exit(self, program, status):
+        self.died = True
+        self._records.add("exits", program=program, status=status)
 
     def _record_usage(self):
         process = Path(f"/proc/{self.process.pid}")

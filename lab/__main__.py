@@ -1,0 +1,132 @@
+"""The lab's commands. Exit 0: all held. 1: something failed. 2: it could not run."""
+
+import argparse
+import json
+import signal
+import sys
+from pathlib import Path
+
+from lab import sandbox, standing, summary, system
+from lab.check import report
+from lab.errors import LabError
+from lab.narrator import Narrator
+from lab.plan import Plan
+from lab.records import Records
+from lab.runner import Runner
+from lab.scenario import FAULT_KEYS
+
+DEMO = Path(__file__).with_name("demo.json")
+_FAULT_OPTIONS = {
+    "for_s": float,
+    "one_way": str,
+    "down_s": float,
+    "up_s": float,
+    "mbit": float,
+    "loss_percent": float,
+    "disk": str,
+}
+
+
+def _runnable_plan(path, seed=None, mode=None):
+    plan = Plan.load(path, seed, mode)
+    report.require_known_paths(plan.scenario.expect)
+    plan.require_memory()
+    for name in ("ip", "tc", "nft", "ss", "etcd"):
+        system.tool(name)
+    for name in ("ferry", "ferry-agent", "ferry-controller", "ferry-guest", "ferry-verify"):
+        system.program(name)
+    return plan
+
+
+def _conclude(found, path):
+    if path:
+        path.write_text(json.dumps(found, indent=2) + "\n")
+    print("\n".join(summary.lines(found)))
+    return 0 if found["ok"] else 1
+
+
+def run(options):
+    plan = _runnable_plan(options.scenario, options.seed, options.mode)
+    keep = options.keep and options.keep.resolve()
+    if keep:
+        keep.mkdir(parents=True, exist_ok=True)
+        if any(keep.iterdir()):
+            raise LabError(f"{keep} is not empty")
+    if options.report:
+        options.report.write_text("")  # an older verdict must not outlive a run that breaks off
+
+    def run_and_judge():
+        runner = Runner(plan, keep, Narrator())
+        runner.run()
+        return report.make(runner.records)
+
+    return _conclude(sandbox.run(run_and_judge), options.report)
+
+
+def check(options):
+    return _conclude(report.make(Records(options.folder)), options.report)
+
+
+def up(options):
+    print(standing.up(_runnable_plan(options.scenario), options.name))
+
+
+def down(options):
+    print(standing.down(options.name))
+
+
+def fault(options):
+    given = {key: vars(options)[key] for key in ("do", "target", *_FAULT_OPTIONS)}
+    keys = {key: value for key, value in given.items() if value is not None}
+    request = {"verb": "heal"} if options.do == "heal" else {"verb": "fault", "keys": keys}
+    print(standing.ask(options.name, request))
+
+
+def _parser():
+    parser = argparse.ArgumentParser(prog="lab", description=__doc__)
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def command(name, action, text):
+        made = commands.add_parser(name, help=text, description=text)
+        made.set_defaults(action=action)
+        return made
+
+    running = command("run", run, "run a scenario and judge it")
+    running.add_argument("scenario", type=Path)
+    demo = command("demo", run, "evacuate a small fleet through three faults")
+    demo.set_defaults(scenario=DEMO)
+    checking = command("check", check, "judge the records that `run --keep` left")
+    checking.add_argument("folder", type=Path)
+    for each in (running, demo, checking):
+        each.add_argument("--report", type=Path, metavar="FILE", help="write the report here")
+    for each in (running, demo):
+        each.add_argument("--seed", type=int, help="instead of the scenario's")
+        each.add_argument("--mode", choices=("postcopy", "warm"), help="instead of the job's")
+        each.add_argument("--keep", type=Path, metavar="DIR", help="leave logs and records here")
+
+    starting = command("up", up, "start a scenario's fleet and guests, and leave them running")
+    starting.add_argument("scenario", type=Path, nargs="?", default=DEMO)
+    breaking = command("fault", fault, "do a fault to a running fleet, or `heal` all of them")
+    breaking.add_argument("do", choices=(*FAULT_KEYS, "heal"))
+    breaking.add_argument("target", nargs="?", help="as in a scenario: r0, r0h1, leader, migration")
+    for key, kind in _FAULT_OPTIONS.items():
+        breaking.add_argument("--" + key.replace("_", "-"), type=kind)
+    for each in (starting, breaking, command("down", down, "end a running fleet")):
+        each.add_argument("--name", default="default", help="which of several labs")
+    return parser
+
+
+def main():
+    options = _parser().parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        return options.action(options)
+    except (LabError, OSError, RuntimeError) as error:
+        print(f"lab: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""Judges a run from its folder of records alone."""

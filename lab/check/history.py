@@ -1,0 +1,93 @@
+"""All that a run recorded, read back and joined up."""
+
+import collections
+import json
+import math
+
+from lab.check import guest_record
+from lab.check.landed_fault import LandedFault
+from lab.errors import LabError
+from lab.events import stamped
+from lab.migrations import Migrations
+from lab.plan import Plan
+
+
+class History:
+    def __init__(self, records):
+        moments = {line["moment"]: line for line in records.read("moments")}
+        if "end" not in moments:
+            raise LabError(f"{records.folder} does not hold a whole run")
+        self.plan = Plan(json.loads(records.folder.joinpath("scenario.json").read_text()))
+        self.read = records.read
+        self.moments = moments
+        self.job_start = moments["job_start"]["time"]
+        self.end = moments["end"]["time"]
+        self.job = records.read("job")
+        ended = moments["job_end"]["job_ended"]
+        self.job_end = (self.job[-1] if ended else moments["job_end"])["time"]
+
+        lines = [
+            stamped(line, host)
+            for host in self.plan.topology.hosts
+            for line in records.read_log(host)
+            if "event" in line
+        ]
+        lines.sort(key=lambda line: line["time"])
+        self.migrations = Migrations(lines).all()
+        self.migrations_of = _by_vm(self.migrations, lambda migration: migration.vm)
+        self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
+
+        ends = {line["id"]: line for line in records.read("fault_ends")}
+        self.faults = [
+            LandedFault(line, ends.get(line["id"]), self.plan.topology)
+            for line in records.read("faults")
+        ]
+
+        self.guest_records = guest_record.read_all(records.guests_dir)
+        ran = sorted((r for r in self.guest_records if r.runs), key=lambda r: r.runs[0].start)
+        self.lives = _by_vm(ran, lambda record: record.vm)  # the processes that ran, in order
+        self.copies = _by_vm(records.read("copies"), lambda copy: copy["vm"])  # alive at the end
+        self.answers = _by_vm(records.read("answers"), lambda answer: answer["vm"])
+        self.reported_lost = {
+            vm: min(times)
+            for vm, answers in self.answers.items()
+            if (times := [answer["time"] for answer in answers if answer["state"] == "lost"])
+        }
+        self.moved = [
+            vm
+            for vm in self.plan.guests
+            if vm not in self.reported_lost
+            and any(migration.has("finished") for migration in self.migrations_of[vm])
+        ]
+
+    def agent_up(self, host, after):
+        return min((t for h, t in self._agent_starts if h == host and t >= after), default=math.inf)
+
+    def running_copy(self, vm):
+        """The entry of `copies` for the process that ran last, if it is alive and not stopped."""
+        for last in self.lives[vm][-1:]:
+            for copy in self.copies[vm]:
+                if (copy["host"], copy["pid"]) == (last.host, last.pid) and not last.runs[-1].stop:
+                    return copy
+        return None
+
+    def verified(self, vm):
+        copy = self.running_copy(vm)
+        return bool(copy and copy["replay"] and copy["replay"]["ok"])
+
+    def arrival(self, migration):
+        """The record of the process that a migration started, if it started one."""
+        offered = migration.lines[0]["time"]
+        later = [m.lines[0]["time"] for m in self.migrations_of[migration.vm]]
+        next_offered = min((time for time in later if time > offered), default=math.inf)
+        for record in self.lives[migration.vm]:
+            if record.host == migration.destination and offered <= record.created < next_offered:
+                return record
+        return None
+
+
+def _by_vm(things, vm_of):
+    grouped = collections.defaultdict(list)
+    for thing in things:
+        grouped[vm_of(thing)].append(thing)
+    return grouped

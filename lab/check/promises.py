@@ -1,0 +1,107 @@
+"""The five promises of docs/design.md. Each check yields a sentence for each breach."""
+
+from lab.check import losses
+from lab.check.recovery import RESUME_LIMIT_S
+
+
+def one_host_runs_each_guest(history, _):
+    for vm, lives in history.lives.items():
+        for before, after in zip(lives, lives[1:]):
+            if after.generation <= before.generation or not after.incoming:
+                yield f"{vm} was started a second time, on {after.host}, after {before.host}"
+            elif not before.runs[-1].stop or before.last_sign_of_life > after.runs[0].start:
+                yield f"{vm} ran on {before.host} after it had started on {after.host}"
+            elif before.last_steps != after.first_steps:
+                yield (
+                    f"{vm} stopped on {before.host} at steps {before.last_steps},"
+                    f" but started on {after.host} at {after.first_steps}"
+                )
+
+
+def memory_is_the_last_write(history, _):
+    for vm in history.plan.guests:
+        copy = history.running_copy(vm)
+        if vm in history.reported_lost or history.verified(vm):
+            continue
+        if copy is None:
+            yield f"{vm} is stranded: it runs nowhere, and was not reported lost"
+        elif "error" in copy["replay"]:
+            yield f"{vm} is stranded on {copy['host']}: {copy['replay']['error']}"
+        else:
+            yield f"{vm}'s memory on {copy['host']} differs from the replay: {copy['replay']}"
+
+
+def old_epochs_deliver_nothing(history, _):
+    """A page that slipped through would also break the replay; this catches it by its epoch."""
+    for migration in history.migrations:
+        fence = 0
+        for line in migration.lines:
+            event, epoch = line["event"], line["epoch"]
+            if event == "flowing" and epoch < fence:
+                yield f"{migration.vm} got pages in epoch {epoch}, after epoch {fence} had begun"
+            if event == "reconciled" and epoch <= fence:
+                yield f"{migration.vm} resumed in epoch {epoch}, which is not above {fence}"
+            if event in ("flowing", "reconciled"):
+                fence = max(fence, epoch)
+    rejecting = {line["host"] for m in history.migrations for line in m.of("stale_frame")}
+    counters = history.read("counters")
+    counting = {line["host"] for line in counters if line["counters"].get("stale_frames_rejected")}
+    # An agent that is killed while frozen takes its counters with it.
+    frozen = {host for fault in history.faults if fault.do == "pause" for host in fault.machines}
+    for host in sorted(rejecting - counting - frozen):
+        yield f"{host} rejected frames of an old epoch without counting them"
+
+
+def transfer_resumes(_, recoveries):
+    for recovery in recoveries:
+        migration = recovery.migration
+        for seconds in recovery.resume_s:
+            if seconds > RESUME_LIMIT_S:
+                yield (
+                    f"{migration.vm}, from {migration.source} to {migration.destination},"
+                    f" had not resumed {seconds:.1f} s after its path healed"
+                )
+
+
+def loss_is_reported_truly(history, _):
+    for record in history.guest_records:
+        if record.bad_pages:
+            yield f"{record.vm} read {record.bad_pages} pages of guessed memory on {record.host}"
+    for vm in history.plan.guests:
+        fault = losses.fatal_fault(history, vm)
+        if vm in history.reported_lost:
+            yield from _judge_loss(history, vm, fault)
+        elif fault:
+            yield f"{vm} was not reported lost, though {fault.do} destroyed memory that it needed"
+
+
+def _judge_loss(history, vm, fault):
+    reported = history.reported_lost[vm]
+    if fault is None or reported < fault.began:
+        yield f"{vm} was reported lost, though no fault had destroyed memory that it needed"
+    if copy := history.running_copy(vm):
+        yield f"{vm} was reported lost, but still runs on {copy['host']}"
+    if any(
+        a["time"] > reported and a["state"] in ("running", "migrating") for a in history.answers[vm]
+    ):
+        yield f"{vm} was reported lost, and later alive"
+    migration = fault and losses.killed_source(history, vm, fault)
+    if migration and any(
+        l["role"] == "destination" and l["result"] == "lost" for l in migration.of("ended")
+    ):
+        for loss in history.read("losses"):
+            if (
+                loss["vm"] == vm
+                and loss["migration"]
+                and not loss["migration"].get("missing_ranges")
+            ):
+                yield f"{vm} was reported lost without its missing pages"
+
+
+PROMISES = {
+    "At most one host ran each guest": one_host_runs_each_guest,
+    "Memory equals each guest's last writes": memory_is_the_last_write,
+    "Only the current epoch delivered pages": old_epochs_deliver_nothing,
+    "Transfer resumed within 10 s of each heal": transfer_resumes,
+    "No guest ran on guessed memory, and losses were reported truly": loss_is_reported_truly,
+}

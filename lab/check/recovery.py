@@ -1,0 +1,136 @@
+"""What the faults did to each migration, and how soon it recovered."""
+
+import math
+from dataclasses import dataclass
+
+RESUME_LIMIT_S = 10
+# Silence that a fault caused may be noticed this long after the fault itself is over.
+_NOTICE_S = 3
+
+
+@dataclass
+class Outage:
+    """Faults on one migration's path that overlap, taken together."""
+
+    began: float
+    healed: float  # the moment from which the resume is timed
+    over: float  # by when the lab knew it to have healed
+    needs_new_epoch: bool  # the old channel is useless, but its last bytes may still be installed
+
+
+class Recovery:
+    def __init__(self, history, migration):
+        self._history = history
+        self.migration = migration
+        self.resume_s = []
+        self.unblock_s = []
+        self.disturbed = []  # (from, to): a fault, or the recovery from it
+        self.arrival = history.arrival(migration)
+        self.blackout = self._blackout()
+        faults = [
+            fault
+            for fault in history.faults
+            if fault.ended >= migration.lines[0]["time"] and fault.began <= migration.closed
+            if fault.on_path_of(migration)
+        ]
+        self.disturbed += [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]
+        outages = _merged([self._outage(fault) for fault in faults if not _only_slows(fault)])
+        for outage, following in zip(outages, outages[1:] + [None]):
+            self._measure(outage, following.began if following else math.inf)
+
+    def pauses(self):
+        """(from, to, whether a fault explains it) for each channel that either side gave up."""
+        given_up = {}
+        for line in self.migration.of("paused"):
+            given_up.setdefault(line["epoch"], line["time"])
+        agreed = self.migration.of("reconciled", "started", "flowing")
+        for epoch, began in given_up.items():
+            later = [line["time"] for line in agreed if line["epoch"] > epoch]
+            ended = min([*later, self.migration.closed, self._history.end])
+            explained = any(a <= began <= b + _NOTICE_S for a, b in self.disturbed)
+            yield began, max(began, ended), explained
+
+    def _blackout(self):
+        """From the last access on the source to the release on the destination."""
+        lives = self._history.lives[self.migration.vm]
+        for before, record in zip(lives, lives[1:]):
+            if record is self.arrival:
+                return quiet_from(before.runs[-1]) or before.last_sign_of_life, record.runs[0].start
+        return None
+
+    def _outage(self, fault):
+        if fault.do in ("hang", "reset"):
+            return Outage(fault.began, fault.began, fault.landed, True)
+        healed = fault.ending
+        if fault.do in ("power_off", "kill_guest"):
+            healed = math.inf  # one of its two images is gone, so nothing resumes
+        elif fault.do == "crash":
+            hosts = fault.machines.intersection(self.migration.pair)
+            healed = max(self._history.agent_up(host, fault.ending) for host in hosts)
+            healed = fault.ending if healed == math.inf else healed
+        return Outage(fault.began, healed, max(healed, fault.ended), False)
+
+    def _measure(self, outage, breaks_again):
+        migration = self.migration
+        # A hung channel that is still trusted at the commit interrupts the guest from then on.
+        hung_early = outage.needs_new_epoch and migration.first("prepared") < outage.over
+        if migration.took_off > outage.over + (_NOTICE_S if hung_early else 0):
+            self.disturbed.append((outage.began, outage.over))
+            return
+        since = max(outage.healed, migration.took_off)
+        if since >= min(migration.closed, self._history.end):
+            self.disturbed.append((outage.began, outage.over))
+            return
+        resumed = min(self._resumed(outage, since), self._history.end)
+        if breaks_again < min(resumed, since + RESUME_LIMIT_S):
+            self.disturbed.append((outage.began, breaks_again))
+            return
+        self.resume_s.append(resumed - since)
+        # A hang is timed from its start, before the vCPUs have run into it.
+        blocked_by = resumed if outage.needs_new_epoch else since
+        freed = [end for start, end in self._blocked() if start <= blocked_by and end > since]
+        if freed and max(freed) < breaks_again:
+            self.unblock_s.append(max(freed) - since)
+        self.disturbed.append((outage.began, max([resumed, *freed])))
+
+    def _resumed(self, outage, since):
+        installs = self.migration.of("flowing", "progress", "finished")
+        old_epoch = -1
+        if outage.needs_new_epoch:
+            used = self.migration.of("started", "flowing", "reconciled")
+            old_epoch = max((l["epoch"] for l in used if l["time"] <= outage.over), default=-1)
+        times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
+        return min([*times, self.migration.closed])
+
+    def _blocked(self):
+        return (self.arrival.waits if self.arrival else []) + [self.blackout or (0, 0)]
+
+
+def quiet_from(run):
+    """When a stopped run last did anything. An idle guest has only its stop to go by."""
+    return run.stop and (run.last_access or run.stop)
+
+
+def overlap_s(start, end, spans):
+    """How much of one span the others cover."""
+    covered, reached = 0, start
+    for a, b in sorted(spans):
+        a, b = max(a, reached), min(b, end)
+        if b > a:
+            covered, reached = covered + b - a, b
+    return covered
+
+
+def _only_slows(fault):
+    return fault.do == "slow" and fault.loss_percent < 100
+
+
+def _merged(outages):
+    merged = []
+    for outage in sorted(outages, key=lambda outage: outage.began):
+        if not merged or outage.began > merged[-1].over:
+            merged.append(outage)
+        elif outage.healed > merged[-1].healed:
+            outage.began = merged[-1].began
+            merged[-1] = outage
+    return merged

@@ -1,0 +1,86 @@
+"""A machine that runs a controller, and beside it a member of the store, whose disk it has."""
+
+import os
+import signal
+import subprocess
+
+from lab import credentials, system
+from lab.machine import POWER_DIR, Machine
+from lab.topology import API_PORT, CONTROL_PORT, METRICS_PORT, STORE_PORT
+
+
+class Controller(Machine):
+    def __init__(self, place, filters, records, topology, power_probe):
+        super().__init__(place, filters, records)
+        self.disk_lost = False  # until the operator sees every member vote again
+        self._store = None
+        self._members = topology.controllers.values()
+        self.flags = {
+            "tls-dir": credentials.tls_dir("controllers", self.name),
+            "tokens": credentials.TOKENS,
+            "store": ",".join(f"{member.address}:{STORE_PORT}" for member in self._members),
+            "listen": f"{place.address}:{CONTROL_PORT}",
+            "api-listen": f"{place.address}:{API_PORT}",
+            "metrics-listen": f"{place.address}:{METRICS_PORT}",
+            "power-probe": f"cd {POWER_DIR} && cat" if power_probe else None,
+        }
+
+    def command(self):
+        return self.command_line("ferry-controller")
+
+    def boot(self):
+        log_path = self._records.log_path(f"{self.name}-store")
+        self._store = self.spawn(self._store_command("run"), log_path)
+
+    def store_is_whole(self):
+        """Whether every member votes."""
+        with system.inside(self.name):
+            return (
+                subprocess.run(self._store_command("status"), capture_output=True).returncode == 0
+            )
+
+    def stop_store(self):
+        with self._lock:
+            store, self._store = self._store, None
+            if store:
+                os.killpg(store.pid, signal.SIGKILL)
+                store.wait()
+
+    def begin_new_store(self):
+        with system.inside(self.name):
+            system.run(*self._store_command("recover"))
+
+    def crash(self, disk="kept"):
+        return super().crash()  # a controller's own process keeps nothing on disk
+
+    def power_off(self, disk="kept"):
+        with self._lock:
+            self.disk_lost |= disk != "kept"
+            store, self._store = self._store, None
+            power_on = super().power_off(disk)
+            if store:
+                store.wait()
+        return power_on
+
+    def frozen_by_pause(self):
+        return [self.process.pid] if self.process else []
+
+    def writers(self):
+        return set(self.pids()) - set(self.frozen_by_pause())
+
+    def watch(self):
+        with self._lock:
+            super().watch()
+            if self._store and (status := self._store.poll()) is not None:
+                self._record_exit(f"{self.name}-store", status)
+                self._store = None
+
+    def _store_command(self, verb):
+        return [
+            system.program("ferry"),
+            "store",
+            verb,
+            f"--tls-dir={credentials.tls_dir('store', self.name)}",
+            f"--data-dir={self.data_dir}",
+            *(f"--member={member.name}={member.address}" for member in self._members),
+        ]

@@ -1,0 +1,90 @@
+"""A whole Ferry on a testbed: store, controllers, agents and guests."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import system
+from lab.api import Api
+from lab.controller import Controller
+from lab.errors import LabError
+from lab.migrations import Migrations
+from lab.testbed import Testbed
+from lab.topology import CONTROL_PORT
+
+
+class Deployment(Testbed):
+    def __init__(self, fleet, hold_points=(), keep=None, seed=0):
+        super().__init__(fleet, hold_points, keep, seed)
+        self.controllers = {
+            name: Controller(place, self.filters, self.records, self.topology, fleet.power_probe)
+            for name, place in self.topology.controllers.items()
+        }
+        self.machines |= self.controllers
+        addresses = [f"{p.address}:{CONTROL_PORT}" for p in self.topology.controllers.values()]
+        for host in self.hosts.values():
+            host.flags["controllers"] = ",".join(addresses)
+        self.api = Api(self.controllers.values(), self.records)
+        self.migrations = Migrations()
+        self.feed.listeners.append(self.migrations.observe)
+
+    def start(self):
+        for controller in self.controllers.values():
+            controller.boot()
+            controller.start()
+        self.start_agents()
+        self._wait_for(self._all_hosts_known, "the controllers to list every host", 90)
+
+    def create(self, guests):
+        """Returns once they all run."""
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(self._create, guests.values()))
+        patience_s = 60 + sum(guest.resident_mib for guest in guests.values()) / 100
+        self._wait_for(lambda: self._all_running(guests), "the guests to boot", patience_s)
+
+    def leader(self):
+        """The name of the controller that leads the first cell, if a working one does."""
+        for cell in (self.api.get("/v1/status") or {}).get("cells", []):
+            if cell["id"] == self.topology.first_cell and cell["available"]:
+                return cell["leader"] if self.controllers[cell["leader"]].undisturbed else None
+        return None
+
+    def watch(self):
+        """Records every machine's usage. Returns those on which a program died by itself."""
+        for machine in self.machines.values():
+            machine.watch()
+        return [machine for machine in self.machines.values() if machine.died]
+
+    def _wait_for(self, condition, what, timeout_s):
+        def alive_and_so():
+            for machine in self.watch():
+                logs = machine.log_path.parent.glob(f"{machine.name}[.-]*")
+                last_words = [line for log in logs for line in log.read_text().splitlines()[-2:]]
+                raise LabError(f"a program on {machine.name} exited: {' '.join(last_words)}")
+            return condition()
+
+        system.wait_until(alive_and_so, what, timeout_s, every_s=0.2)
+
+    def _all_hosts_known(self):
+        hosts = self.api.items("/v1/hosts") or []
+        return sum(host["reachable"] for host in hosts) == len(self.hosts)
+
+    def _create(self, guest):
+        group = guest.group
+        request = {
+            "id": guest.name,
+            "host": guest.host,
+            "memory_mib": group.memory_mib,
+            "vcpus": group.vcpus,
+            "huge_pages": group.huge_pages,
+            "priority": group.priority,
+            "workload": guest.workload,
+        }
+        if group.anti_affinity:
+            request["anti_affinity"] = group.anti_affinity
+        self.api.insist("POST", "/v1/vms", request)
+
+    def _all_running(self, guests):
+        vms = self.api.items("/v1/vms") or []
+        for vm in vms:
+            if vm["state"] in ("failed", "lost"):
+                raise LabError(f"{vm['id']} did not boot: {vm.get('reason')}")
+        return sum(vm["state"] == "running" for vm in vms) == len(guests)

@@ -1,0 +1,94 @@
+"""What the agents' logs say of each migration. Triggers read it live, and the checker afterwards."""
+
+import math
+
+
+class Migration:
+    def __init__(self, line):
+        self.id = line["migration"]
+        self.vm = line["vm"]
+        self.source = line["source"]
+        self.destination = line["destination"]
+        self.lines = []
+        self.share_arrived = 0.0  # of its non-zero pages
+        self.paused = False
+        self._first = {}
+
+    @property
+    def pair(self):
+        return self.source, self.destination
+
+    def observe(self, line):
+        event = line["event"]
+        self.lines.append(line)
+        self._first.setdefault(event, line["time"])
+        if event == "progress":
+            share = line["data_pages_arrived"] / max(line["data_pages"], 1)
+            self.share_arrived = max(self.share_arrived, min(share, 1.0))
+        elif event == "finished":
+            self.share_arrived = 1.0
+        elif event == "paused":
+            self.paused = self.paused or not self._replaced(line["epoch"])
+        elif event in ("reconciled", "started", "flowing"):
+            self.paused = False
+
+    def _replaced(self, epoch):
+        return any(line["epoch"] > epoch for line in self.of("reconciled", "started", "flowing"))
+
+    def of(self, *events):
+        return [line for line in self.lines if line["event"] in events]
+
+    def first(self, *events):
+        """When one of these events first came; infinity if none has."""
+        return min(self._first.get(event, math.inf) for event in events)
+
+    def has(self, *events):
+        return self.first(*events) < math.inf
+
+    @property
+    def took_off(self):
+        """The commit, or the beginning of a warm pass."""
+        return self.first("committed", "started", "warming")
+
+    @property
+    def landed(self):
+        """The destination has every page, or one side has given the migration up."""
+        return self.first("finished", "ended")
+
+    @property
+    def closed(self):
+        """The last side that ever ended it did so."""
+        return max((line["time"] for line in self.of("ended")), default=math.inf)
+
+    @property
+    def in_flight(self):
+        return self.has("started", "warming") and not self.has("finished", "ended")
+
+
+class Migrations:
+    def __init__(self, lines=()):
+        self._by_id = {}
+        for line in lines:
+            self.observe(line)
+
+    def observe(self, line):
+        if not {"migration", "vm", "source", "destination"} <= line.keys():
+            return
+        if line["migration"] not in self._by_id:
+            self._by_id[line["migration"]] = Migration(line)
+        self._by_id[line["migration"]].observe(line)
+
+    def all(self):
+        return list(self._by_id.values())
+
+    def in_flight(self):
+        return [migration for migration in self.all() if migration.in_flight]
+
+    def share_arrived(self, guests):
+        """Of these guests' non-zero bytes. A guest that moves twice counts once."""
+        shares = {}
+        for migration in self.all():
+            if migration.vm in guests:
+                shares[migration.vm] = max(shares.get(migration.vm, 0), migration.share_arrived)
+        total = sum(guest.data_bytes for guest in guests.values())
+        return sum(guests[vm].data_bytes * share for vm, share in shares.items()) / max(total, 1)

@@ -1,0 +1,40 @@
+"""A scenario with all that follows from it, worked out before anything starts."""
+
+import json
+from pathlib import Path
+
+from lab import placement, scenario
+from lab.errors import LabError
+from lab.topology import Topology
+
+
+class Plan:
+    def __init__(self, document):
+        self.document = document
+        self.scenario = scenario.parse(document)
+        self.topology = Topology(self.scenario.fleet)
+        self.guests = placement.place(self.scenario, self.topology)
+        self.to_move = placement.to_move(self.scenario, self.topology, self.guests)
+        self.job_hosts = self.topology.expand(self.scenario.job.hosts)
+        self.memory_mib = placement.memory_needed_mib(self.scenario, self.topology, self.guests)
+
+    @classmethod
+    def load(cls, path, seed=None, mode=None):
+        try:
+            document = json.loads(Path(path).read_text())
+        except (OSError, ValueError) as error:
+            raise LabError(f"can't read {path}: {error}") from None
+        scenario.parse(document)
+        if seed is not None:
+            document["seed"] = seed
+        if mode is not None:
+            document["job"]["mode"] = mode
+        return cls(document)
+
+    def require_memory(self):
+        available_mib = placement.memory_available_mib()
+        if self.memory_mib > available_mib:
+            raise LabError(
+                f"{self.scenario.name} needs {self.memory_mib / 1024:.1f} GiB of memory,"
+                f" and {available_mib / 1024:.1f} GiB are available"
+            )

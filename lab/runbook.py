@@ -1,0 +1,129 @@
+"""What an operator does for a job, and no more: submit it, patch hosts, replace a dead store."""
+
+import threading
+import time
+
+from lab import schema
+
+PATCH_LEVEL = "patched"
+FINAL_STATES = ("completed", "failed", "cancelled")
+_STORE_PATIENCE_S = 5
+
+
+class JobKeeper:
+    """Submits the job, follows it, and submits it again if the store has forgotten it."""
+
+    def __init__(self, deployment, job):
+        self._api = deployment.api
+        self._records = deployment.records
+        self._request = schema.given(job)
+        del self._request["patch_s"], self._request["warmup_s"]
+        if job.kind == "rolling":
+            self._request["patch_level"] = PATCH_LEVEL
+        self._id = None
+        self._submissions = 0
+        self._state = None
+        self.ended = threading.Event()
+
+    def step(self):
+        if self.ended.is_set():
+            return
+        if self._id is None:
+            key = {"Idempotency-Key": f"lab-{self._submissions}"}
+            status, job = self._api.call("POST", "/v1/jobs", self._request, key)
+        else:
+            status, job = self._api.call("GET", f"/v1/jobs/{self._id}")
+        if status in (200, 201):
+            self._id = job["id"]
+            self._note(job["state"], job=job)
+        elif status == 404:
+            self._id = None
+            self._submissions += 1
+            self._note("forgotten")
+        elif status is not None and not (status == 422 and self._submissions):
+            # A new store knows no host until it has reported, so only that refusal may pass.
+            self._note("failed", job={"reason": f"the API answered {status}: {job.get('error')}"})
+
+    def _note(self, state, **facts):
+        if state != self._state:
+            self._state = state
+            self._records.add("job", state=state, **facts)
+        if state in FINAL_STATES:
+            self.ended.set()
+
+
+class Patcher:
+    """Powers a host off, on the API's word alone, as soon as it is called safe to reboot."""
+
+    def __init__(self, deployment, job, chores, say):
+        self._deployment = deployment
+        self._patch_s = job.patch_s
+        self._chores = chores
+        self._say = say
+        self._boots_patched = set()
+
+    def step(self):
+        for listed in self._deployment.api.items("/v1/hosts") or []:
+            boot = listed["id"], listed.get("incarnation")
+            host = self._deployment.hosts[listed["id"]]
+            if listed["safe_to_reboot"] and host.powered and boot not in self._boots_patched:
+                self._boots_patched.add(boot)
+                self._chores.once(self._patch, host)
+
+    def step_if_rolling(self):
+        """For a fleet whose jobs a person submits. A host that is merely emptied stays on."""
+        jobs = self._deployment.api.get("/v1/jobs?state=running") or {"items": []}
+        if any(job["kind"] == "rolling" for job in jobs["items"]):
+            self.step()
+
+    def _patch(self, host):
+        self._say(f"patching {host.name}")
+        began = time.time()
+        guests = [vm for vm, _, _ in host.guests()]
+        power_on = host.power_off()
+        self._chores.stopping.wait(self._patch_s)
+        host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")
+        self._deployment.records.add("patches", host=host.name, began=began, guests=guests)
+        power_on()
+
+
+class StoreKeeper:
+    """Starts a new store once the machines are back, if a majority of the disks are gone."""
+
+    def __init__(self, deployment, say):
+        self._controllers = list(deployment.controllers.values())
+        self._records = deployment.records
+        self._say = say
+        self._broken_since = None
+
+    def step(self):
+        lost = [controller for controller in self._controllers if controller.disk_lost]
+        alive = [controller for controller in self._controllers if controller.powered]
+        majority = len(self._controllers) // 2 + 1
+        majority_lost = len(self._controllers) - len(lost) < majority
+        if majority_lost and self._broken_since is None:
+            self._records.add("store", event="majority_lost")
+        if majority_lost and (self._broken_since is None or len(alive) < majority):
+            self._broken_since = time.monotonic()
+        if not lost or len(alive) < majority:
+            return
+        if all(controller.powered for controller in lost) and alive[0].store_is_whole():
+            self._forget(lost)
+        elif majority_lost and time.monotonic() > self._broken_since + _STORE_PATIENCE_S:
+            self._begin_anew(alive)
+            self._forget(lost)
+
+    def _forget(self, lost):
+        self._broken_since = None
+        for controller in lost:
+            controller.disk_lost = not controller.powered
+
+    def _begin_anew(self, alive):
+        first = min(alive, key=lambda controller: controller.disk_lost)
+        self._say(f"starting a new store from {first.name}")
+        self._records.add("store", event="begun_anew", first=first.name)
+        for controller in alive:
+            controller.stop_store()
+        first.begin_new_store()
+        for controller in alive:
+            controller.boot()

@@ -1,0 +1,126 @@
+"""Runs one scenario in a sandbox, and leaves its records. It judges nothing."""
+
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import director
+from lab.chores import Chores
+from lab.deployment import Deployment
+from lab.observer import Observer
+from lab.runbook import JobKeeper, Patcher, StoreKeeper
+
+# For the last words of a migration, and for a death to be noticed, once every fault has ended.
+_SETTLE_S = 30
+
+
+class Runner:
+    def __init__(self, plan, keep, narrator):
+        scenario = plan.scenario
+        self._plan = plan
+        self._narrator = narrator
+        self._fleet = Deployment(
+            scenario.fleet, director.hold_points(scenario.faults), keep, scenario.seed
+        )
+        self.records = self._fleet.records
+        self._chores = Chores()
+        self._director = director.Director(plan, self._fleet, self._chores, narrator.say)
+        self._observer = Observer(self._fleet, narrator.say)
+        self._job = JobKeeper(self._fleet, scenario.job)
+
+    def run(self):
+        self.records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
+        self._set_up()
+        self._begin_job()
+        went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
+        self._mark("job_end", job_ended=went_well)
+        self._director.job_ended()
+        if went_well:
+            self._narrator.say("the job has ended")
+            self._wait(self._director.finished, float("inf"))
+            self._wait(self._settled, _SETTLE_S)
+        self._director.cut_short()
+        self._chores.stop()
+        self._take_stock()
+
+    def _set_up(self):
+        plan, fleet = self._plan, self._fleet
+        self._narrator.say(
+            f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers"
+        )
+        fleet.start()
+        self._narrator.say(f"booting {len(plan.guests)} guests")
+        fleet.create(plan.guests)
+        if any(fault.disk == "old" for fault in plan.scenario.faults):
+            for machine in fleet.machines.values():
+                machine.remember_disk()
+        time.sleep(plan.scenario.job.warmup_s)
+
+    def _begin_job(self):
+        fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say
+        self._observer.step()
+        self._mark("job_start")
+        self._narrator.job_began()
+        say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
+        self._director.begin()
+        self._chores.once(self._follow_job)
+        self._chores.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
+        self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
+        self._chores.every(0.5, StoreKeeper(fleet, say).step)
+        self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
+        if job.kind == "rolling":
+            self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
+
+    def _follow_job(self):
+        self._job.step()
+        self._chores.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)
+
+    def _mark(self, moment, **facts):
+        self._fleet.watch()
+        self.records.add("moments", moment=moment, sent=self._fleet.network.bytes_sent(), **facts)
+
+    def _wait(self, condition, timeout_s):
+        """Gives up at once if a program dies by itself, since the run has then failed."""
+        deadline = time.monotonic() + timeout_s
+        while not condition():
+            self._chores.raise_errors()
+            if time.monotonic() > deadline or any(m.died for m in self._fleet.machines.values()):
+                return False
+            time.sleep(0.02)
+        return True
+
+    def _settled(self):
+        """Whether the hosts have nothing in hand, and the API says what the hosts have."""
+        time.sleep(0.3)
+        reports = self._fleet.on_hosts(lambda host: host.ask() if host.powered else {})
+        if any(report is None or report.get("migrations") for report in reports.values()):
+            return False
+        homes = {}
+        for host in self._fleet.hosts.values():
+            for vm, _, _ in host.guests():
+                homes.setdefault(vm, []).append(host.name)
+        return all(
+            vm in self._observer.lost
+            or (said["state"], [said["host"]]) == ("running", homes.get(vm))
+            for vm, said in self._observer.latest.items()
+        )
+
+    def _take_stock(self):
+        fleet = self._fleet
+        self._observer.step()
+        fleet.on_hosts(lambda host: host.record_counters())
+        self._mark("end")
+        self._narrator.say("replaying every guest from its seed")
+        copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]
+        with ThreadPoolExecutor(max(2, os.cpu_count() // 2)) as pool:
+            list(pool.map(lambda copy: self._examine(*copy), copies))
+        fleet.collect_guest_records()
+
+    def _examine(self, host, vm, generation, pid):
+        replay = None
+        if vm not in self._observer.lost:
+            replay = host.verify(vm, generation, self._plan.guests[vm].workload)
+        self.records.add(
+            "copies", host=host.name, vm=vm, generation=generation, pid=pid, replay=replay
+        )

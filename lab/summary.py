@@ -1,0 +1,28 @@
+"""A report in a few lines, for a person."""
+
+_MOST_VIOLATIONS = 20
+
+
+def lines(report):
+    guests, stall = report["guests"], report["stall_s"]
+    evidence = [
+        f"{report['split_s']['count']} moves",
+        f"{guests['verified']} guests replayed",
+        f"{report['stale_frames_rejected']} stale frames rejected",
+        f"{report['resume_s']['count']} resumes, the slowest {report['resume_s']['max']:.2f} s",
+        f"{guests['lost']} lost",
+    ]
+    yield ""
+    for number, ((promise, held), seen) in enumerate(zip(report["promises"].items(), evidence), 1):
+        yield f"  {'held  ' if held else 'BROKEN'}  {number}. {promise} ({seen})"
+    yield ""
+    yield (
+        f"  {guests['moved']} of {guests['total']} guests moved in {report['job_s']:.1f} s."
+        f" Stall for each: {stall['mean']:.3f} s mean, {stall['p99']:.3f} s p99;"
+        f" {report['calm_stall_s']['mean']:.3f} s mean outside faults."
+    )
+    violations = report["violations"]
+    yield from (f"  - {violation}" for violation in violations[:_MOST_VIOLATIONS])
+    if violations[_MOST_VIOLATIONS:]:
+        yield f"  - and {len(violations) - _MOST_VIOLATIONS} more"
+    yield f"\n{report['name']}: {'passed' if report['ok'] else 'FAILED'}"
