@@ -1,7 +1,5 @@
 """A machine that runs a controller, and beside it a member of the store, whose disk it has."""
 
-import os
-import signal
 import subprocess
 
 from lab import credentials, system
@@ -32,23 +30,22 @@ class Controller(Machine):
         log_path = self._records.log_path(f"{self.name}-store")
         self._store = self.spawn(self._store_command("run"), log_path)
 
-    def store_is_whole(self):
-        """Whether every member votes."""
+    def store_status(self):
+        """`whole` if every member votes, `down` if no majority does, and else `partial`."""
         with system.inside(self.name):
-            return (
-                subprocess.run(self._store_command("status"), capture_output=True).returncode == 0
-            )
-
-    def stop_store(self):
-        with self._lock:
-            store, self._store = self._store, None
-            if store:
-                os.killpg(store.pid, signal.SIGKILL)
-                store.wait()
+            done = subprocess.run(self._store_command("status"), capture_output=True)
+        return {0: "whole", 1: "down"}.get(done.returncode, "partial")
 
     def begin_new_store(self):
-        with system.inside(self.name):
-            system.run(*self._store_command("recover"))
+        with self._lock:
+            if not self._store:
+                return
+            store, self._store = self._store, None
+            store.terminate()
+            store.wait()
+            with system.inside(self.name):
+                system.run(*self._store_command("recover"))
+            self.boot()
 
     def crash(self, disk="kept"):
         return super().crash()  # a controller's own process keeps nothing on disk

@@ -94,36 +94,25 @@ class StoreKeeper:
         self._controllers = list(deployment.controllers.values())
         self._records = deployment.records
         self._say = say
-        self._broken_since = None
+        self._down_since = None
 
     def step(self):
         lost = [controller for controller in self._controllers if controller.disk_lost]
         alive = [controller for controller in self._controllers if controller.powered]
-        majority = len(self._controllers) // 2 + 1
-        majority_lost = len(self._controllers) - len(lost) < majority
-        if majority_lost and self._broken_since is None:
+        half = len(self._controllers) / 2
+        if len(lost) > half:
             self._records.add("store", event="majority_lost")
-        if majority_lost and (self._broken_since is None or len(alive) < majority):
-            self._broken_since = time.monotonic()
-        if not lost or len(alive) < majority:
-            return
-        if all(controller.powered for controller in lost) and alive[0].store_is_whole():
-            self._forget(lost)
-        elif majority_lost and time.monotonic() > self._broken_since + _STORE_PATIENCE_S:
-            self._begin_anew(alive)
-            self._forget(lost)
-
-    def _forget(self, lost):
-        self._broken_since = None
-        for controller in lost:
-            controller.disk_lost = not controller.powered
-
-    def _begin_anew(self, alive):
-        first = min(alive, key=lambda controller: controller.disk_lost)
-        self._say(f"starting a new store from {first.name}")
-        self._records.add("store", event="begun_anew", first=first.name)
-        for controller in alive:
-            controller.stop_store()
-        first.begin_new_store()
-        for controller in alive:
-            controller.boot()
+        status = alive[0].store_status() if lost and len(alive) > half else None
+        if status != "down" or len(lost) < half:
+            self._down_since = None
+        elif self._down_since is None:
+            self._down_since = time.monotonic()
+        elif time.monotonic() > self._down_since + _STORE_PATIENCE_S:
+            first = min(alive, key=lambda controller: controller.disk_lost)
+            self._say(f"starting a new store from {first.name}")
+            self._records.add("store", event="begun_anew", first=first.name)
+            first.begin_new_store()
+            self._down_since = None
+        if status == "whole":
+            for controller in lost:
+                controller.disk_lost = not controller.powered

@@ -81,9 +81,10 @@ def _live_detached(plan, folder, control):
         doors = {name: socket.create_server(("127.0.0.1", 0)) for name in plan.topology.controllers}
         sandbox.run(lambda: Standing(plan, folder, doors).serve(control))
     except Exception as error:
+        answer = {"error": str(error)}
         control.settimeout(1)
         with contextlib.suppress(OSError):
-            _answer_one(control, lambda _: {"error": str(error)})
+            _answer_one(control, lambda _: answer)
     finally:
         shutil.rmtree(folder)
         os._exit(0)

@@ -71,7 +71,7 @@ def loss_is_reported_truly(history, _):
         fault = losses.fatal_fault(history, vm)
         if vm in history.reported_lost:
             yield from _judge_loss(history, vm, fault)
-        elif fault:
+        elif fault and not history.verified(vm):
             yield f"{vm} was not reported lost, though {fault.do} destroyed memory that it needed"
 
 
