@@ -4,14 +4,21 @@ find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 ferry_library(ferry_cli
-  certificates.cc config_file.cc files.cc fleet_folder.cc format.cc http.cc json.cc server.cc
+  api.cc certificates.cc checkup.cc client.cc config_file.cc explain.cc files.cc fleet_folder.cc
+  format.cc http.cc json.cc live_view.cc server.cc watch.cc wording.cc
   LINKS ferry_base Boost::json CURL::libcurl OpenSSL::Crypto Threads::Threads
         tomlplusplus::tomlplusplus)
 
+ferry_test(cli_test explain_test.cc format_test.cc LINKS ferry_cli)
+
 add_subdirectory(store)
 
-ferry_program(ferry command.cc init_command.cc main.cc store_commands.cc
+ferry_program(ferry main.cc
+  commands/command.cc commands/commands.cc commands/complete.cc commands/doctor.cc
+  commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/migrations.cc
+  commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
   LINKS ferry_cli ferry_cli_store CLI11::CLI11)
 target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
-# Each of these files compiles CLI11 anew, and none of them does anything that needs to be fast.
-target_compile_options(ferry PRIVATE -Og)
+# CLI11 is slow to compile, so it is done once, and nothing here needs to be fast.
+set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+target_compile_options(ferry PRIVATE -O0)

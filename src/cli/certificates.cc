@@ -144,6 +144,26 @@ bool Certificate::serves(const std::string& address) const {
                                 : X509_check_host(raw, address.c_str(), 0, 0, nullptr) == 1;
 }
 
+Result<> verify_chain(const std::filesystem::path& folder) {
+  const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> trusted(X509_STORE_new(),
+                                                                        X509_STORE_free);
+  if (X509_STORE_load_file(trusted.get(), (folder / "ca.pem").c_str()) != 1) {
+    return fail("can't read ca.pem");
+  }
+  X509_STORE_set_flags(trusted.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  const std::string pem = read_file(folder / "cert.pem").value_or("");
+  const Bio links = from_text(pem);
+  const std::shared_ptr<STACK_OF(X509)> chain(
+      sk_X509_new_null(), [](auto* stack) { sk_X509_pop_free(stack, X509_free); });
+  while (X509* link = PEM_read_bio_X509(links.get(), nullptr, nullptr, nullptr)) {
+    sk_X509_push(chain.get(), link);
+  }
+  const std::shared_ptr<X509_STORE_CTX> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), trusted.get(), sk_X509_value(chain.get(), 0), chain.get());
+  if (X509_verify_cert(check.get()) == 1) return {};
+  return fail(X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
 std::string random_hex(size_t bytes) {
   std::vector<unsigned char> random(bytes);
   FERRY_CHECK(RAND_bytes(random.data(), random.size()) == 1);

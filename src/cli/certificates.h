@@ -40,6 +40,9 @@ class Certificate {
   std::shared_ptr<X509> certificate_;
 };
 
+// Whether a folder's cert.pem is valid now, under its ca.pem.
+Result<> verify_chain(const std::filesystem::path& folder);
+
 // Hexadecimal digits from the system's secure generator.
 std::string random_hex(size_t bytes);
 

@@ -31,6 +31,8 @@ Result<ConfigFile> ConfigFile::load(const std::filesystem::path& path,
       for (const auto& item : *list) file.values_[key].push_back(item.value_or(std::string()));
     } else if (const auto value = node.value<std::string>()) {
       file.values_[key] = {*value};
+    } else if (const auto number = node.value<int64_t>()) {
+      file.values_[key] = {std::to_string(*number)};
     }
   }
   return file;

@@ -10,7 +10,8 @@
 
 namespace ferry::cli {
 
-// The top-level strings, and lists of strings, of a TOML file. What is absent reads as empty.
+// The top-level strings, numbers and lists of strings of a TOML file. What is absent reads as
+// empty.
 class ConfigFile {
  public:
   // Any key but the `known` ones is an error, unless none are given.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <sstream>
+#include <utility>
 
 namespace ferry::cli {
 
@@ -34,6 +36,30 @@ std::string details(const std::vector<std::pair<std::string, std::string>>& line
     if (!value.empty()) rows.push_back({label + ":", value});
   }
   return table(rows);
+}
+
+std::string wrapped(const std::string& paragraph) {
+  constexpr size_t kWidth = 80;
+  std::string lines;
+  std::string line;
+  bool quoting = false;  // a command in quotes stays on one line, to be copied
+  std::string unbroken;
+  std::istringstream words(paragraph);
+  for (std::string word; words >> word;) {
+    quoting = (quoting || word.starts_with('\'')) && word.find('\'', 1) == std::string::npos;
+    unbroken += (unbroken.empty() ? "" : " ") + word;
+    if (quoting && !words.eof()) continue;
+    if (!line.empty() && line.size() + unbroken.size() >= kWidth) {
+      lines += std::exchange(line, "") + "\n";
+    }
+    line += (line.empty() ? "" : " ") + std::exchange(unbroken, "");
+  }
+  return lines + line + "\n";
+}
+
+std::string in_capitals(std::string word) {
+  for (char& letter : word) letter = static_cast<char>(std::toupper(letter));
+  return word;
 }
 
 std::string bytes_text(double bytes) {

@@ -13,6 +13,10 @@ std::string table(const std::vector<Row>& rows);
 // Lines of aligned labels and values, without those whose value is empty.
 std::string details(const std::vector<std::pair<std::string, std::string>>& lines);
 
+// A paragraph, broken into lines for a terminal.
+std::string wrapped(const std::string& paragraph);
+
+std::string in_capitals(std::string word);
 std::string bytes_text(double bytes);                        // "1.5 GiB"
 std::string duration_text(double seconds);                   // "250 ms", "4.2 s", "3m05s", "2h10m"
 std::string time_text(double unix_seconds);                  // "2027-01-04 14:27:15", local

@@ -43,10 +43,7 @@ int give_up_if_silent(Transfer* transfer, curl_off_t, curl_off_t, curl_off_t, cu
   return Clock::now() - transfer->heard > transfer->request.silence_limit;
 }
 
-}  // namespace
-
-Result<HttpResponse> fetch(const HttpRequest& request) {
-  CURL* curl = fresh_handle();
+Result<HttpResponse> perform(CURL* curl, const HttpRequest& request) {
   Transfer transfer{request, curl};
   std::array<char, CURL_ERROR_SIZE> detail{};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
@@ -87,9 +84,25 @@ Result<HttpResponse> fetch(const HttpRequest& request) {
       return fail(fmt::format("silent for {:g} s", to_seconds(request.silence_limit)));
     case CURLE_COULDNT_CONNECT:
       return fail("can't connect");
+    case CURLE_PEER_FAILED_VERIFICATION:
+      return fail(fmt::format("{} ({})", kUntrusted, detail.data()));
     default:
       return fail(detail.front() != '\0' ? detail.data() : curl_easy_strerror(code));
   }
+}
+
+}  // namespace
+
+Result<HttpResponse> fetch(const HttpRequest& request) { return perform(fresh_handle(), request); }
+
+Result<> shake_hands(const std::string& address, const std::filesystem::path& tls_dir) {
+  CURL* curl = fresh_handle();
+  curl_easy_setopt(curl, CURLOPT_CONNECT_ONLY, 1L);
+  curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
+  const auto done = perform(
+      curl, {.url = "https://" + address, .ca_file = tls_dir / "ca.pem", .identity = tls_dir});
+  if (!done) return fail(done.error());
+  return {};
 }
 
 std::string url_escaped(std::string_view text) {

@@ -28,8 +28,13 @@ struct HttpResponse {
   std::string body;
 };
 
+constexpr std::string_view kUntrusted = "its certificate is not trusted";
+
 // Blocks. Fails only if no whole answer arrived.
 Result<HttpResponse> fetch(const HttpRequest& request);
+
+// Only the TLS handshake, with a server that is known by its authority and not by its address.
+Result<> shake_hands(const std::string& address, const std::filesystem::path& tls_dir);
 
 std::string url_escaped(std::string_view text);
 

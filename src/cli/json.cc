@@ -1,5 +1,8 @@
 #include "cli/json.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -12,7 +15,27 @@ Result<Json> parse_json(std::string_view text) {
   return parsed;
 }
 
-std::string to_string(const Json& json) { return boost::json::serialize(json); }
+std::string to_string(const Json& json) {
+  // Boost writes every double with an exponent: 1.5 as 1.5E0.
+  if (json.is_double()) return fmt::format("{}", json.get_double());
+  return boost::json::serialize(json);
+}
+
+std::string indented(const Json& json, size_t depth) {
+  std::string lines;
+  const auto add = [&](const std::string& label, const Json& value) {
+    lines += lines.empty() ? "\n" : ",\n";
+    lines += std::string(2 * depth + 2, ' ') + label + indented(value, depth + 1);
+  };
+  if (json.is_object()) {
+    for (const auto& [key, value] : json.get_object()) add(to_string(Json(key)) + ": ", value);
+  } else if (json.is_array() && std::ranges::any_of(json.get_array(), &Json::is_structured)) {
+    for (const auto& value : json.get_array()) add("", value);
+  }
+  if (lines.empty()) return to_string(json);
+  lines += "\n" + std::string(2 * depth, ' ');
+  return json.is_object() ? "{" + lines + "}" : "[" + lines + "]";
+}
 
 const Json& field(const Json& object, std::string_view key) {
   static const Json absent;

@@ -12,6 +12,7 @@ using Json = boost::json::value;
 
 Result<Json> parse_json(std::string_view text);
 std::string to_string(const Json& json);
+std::string indented(const Json& json, size_t depth = 0);
 
 // Servers leave out fields that don't apply, so what is absent reads as null, "", 0, false or [].
 const Json& field(const Json& object, std::string_view key);

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 #include "cli/config_file.h"
 #include "cli/format.h"
 #include "cli/store/etcd.h"
@@ -47,7 +47,7 @@ Result<StoreSettings> settings_from(StoreOptions options) {
   return StoreSettings{options.tls_dir, options.data_dir, *members, *self};
 }
 
-Exit run_member(const StoreSettings& settings, const StoreOptions&) {
+Exit run_member(const StoreSettings& settings, const StoreOptions&, Client&) {
   static std::atomic<bool> stop = false;
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop = true; });
   std::signal(SIGPIPE, [](int) {});
@@ -55,20 +55,20 @@ Exit run_member(const StoreSettings& settings, const StoreOptions&) {
   return ran ? Exit::kOk : complain(Exit::kFailed, ran.error());
 }
 
-Exit show_status(const StoreSettings& settings, const StoreOptions&) {
+Exit show_status(const StoreSettings& settings, const StoreOptions&, Client& client) {
   const auto standings = ask_for_standings(settings, Detail::kBrief);
-  std::vector<Row> rows{{"MEMBER", "ADDRESS", "APPLIED", "STATE"}};
+  boost::json::array members;
   size_t voting = 0;
   for (const auto& member : settings.members) {
     const auto standing = std::ranges::find(standings, member.name, &Standing::name);
-    std::string applied;
+    Json applied;
     std::string state = "no majority";
     if (standing == standings.end()) {
       state = "unreachable";
     } else if (!standing->running()) {
       state = standing->store() == 0 ? "waiting, with an empty disk" : "waiting";
     } else if (const Etcd etcd(settings, member); const auto status = etcd.status()) {
-      applied = std::to_string(status->applied_index);
+      applied = status->applied_index;
       if (status->is_learner) {
         state = "catching up";
       } else if (etcd.current_seats()) {
@@ -76,14 +76,20 @@ Exit show_status(const StoreSettings& settings, const StoreOptions&) {
         ++voting;
       }
     }
-    rows.push_back({member.name, member.url(), applied, state});
+    members.push_back({{"name", member.name},
+                       {"url", member.url()},
+                       {"applied_index", applied},
+                       {"state", state}});
   }
-  fmt::print("{}", table(rows));
+  client.print_list(members, {"MEMBER", "ADDRESS", "APPLIED", "STATE"}, [](const Json& member) {
+    return Row{text(member, "name"), text(member, "url"), text(member, "applied_index"),
+               text(member, "state")};
+  });
   if (voting == 0) return complain(Exit::kFailed, "the store has no majority");
   return voting == settings.members.size() ? Exit::kOk : Exit::kNotYet;
 }
 
-Exit back_up(const StoreSettings& settings, const StoreOptions& options) {
+Exit back_up(const StoreSettings& settings, const StoreOptions& options, Client&) {
   if (auto saved = back_up_store(settings, options.backup); !saved) {
     return complain(Exit::kFailed, saved.error());
   }
@@ -91,7 +97,7 @@ Exit back_up(const StoreSettings& settings, const StoreOptions& options) {
   return Exit::kOk;
 }
 
-Exit recover(const StoreSettings& settings, const StoreOptions& options) {
+Exit recover(const StoreSettings& settings, const StoreOptions& options, Client&) {
   const auto contents = recover_store(settings, options.backup);
   if (!contents) return complain(Exit::kFailed, contents.error());
   fmt::print("{} now has a new store, holding {}. Start it, and the others will join.\n",
@@ -101,7 +107,7 @@ Exit recover(const StoreSettings& settings, const StoreOptions& options) {
 
 }  // namespace
 
-void add_store_commands(CLI::App& program) {
+void add_store_commands(CLI::App& program, Client& client) {
   auto& store = *program.add_subcommand("store", "Run and repair the controllers' etcd");
   const auto options = std::make_shared<StoreOptions>();
   const auto add = [&](const char* name, const char* description, auto action) {
@@ -115,9 +121,10 @@ void add_store_commands(CLI::App& program) {
     command->add_option("--member", options->members, "Every member, this one included")
         ->type_name("NAME=ADDRESS[:PORT]")
         ->excludes(file);
-    on_run(*command, [=] {
+    on_run(*command, [=, &client] {
       const auto settings = settings_from(*options);
-      return settings ? action(*settings, *options) : complain(Exit::kUsage, settings.error());
+      return settings ? action(*settings, *options, client)
+                      : complain(Exit::kUsage, settings.error());
     });
     return command;
   };

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <CLI/CLI.hpp>
-#include <functional>
 #include <string>
 
 namespace ferry::cli {
@@ -16,13 +14,10 @@ enum class Exit {
   kNotYet = 5,       // still under way, or not yet true
 };
 
-// Says why on standard error, as one line, and hands the code back.
-Exit complain(Exit code, const std::string& why);
-
-// Makes `action` what the program does when `command` is the one chosen.
-void on_run(CLI::App& command, std::function<Exit()> action);
-
-// Parses, and runs the chosen command's action.
-Exit run(CLI::App& program, int argc, char** argv);
+// Thrown to end a command that has nothing left to do but say why.
+struct CommandError {
+  Exit code;
+  std::string why;
+};
 
 }  // namespace ferry::cli

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/ids.h"
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/fleet_folder.h"
 

@@ -1,0 +1,151 @@
+#include "cli/checkup.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/userfaultfd.h>
+#include <mntent.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "base/fd.h"
+#include "cli/certificates.h"
+#include "cli/files.h"
+#include "cli/format.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr rlim_t kEnoughOpenFiles = 16384;
+constexpr rlim_t kEnoughTasks = 4096;
+constexpr std::chrono::days kRenewalNotice(30);
+constexpr double kTolerableSkewSeconds = 5;
+
+// The options of the file system mounted last on the longest prefix of `folder`.
+std::string mount_options(const std::filesystem::path& folder) {
+  const std::string path = std::filesystem::canonical(folder).string() + "/";
+  std::string options;
+  size_t longest = 0;
+  FILE* mounts = ::setmntent("/proc/self/mounts", "r");
+  while (const mntent* mount = mounts != nullptr ? ::getmntent(mounts) : nullptr) {
+    const std::string point = (std::filesystem::path(mount->mnt_dir) / "").string();
+    if (!path.starts_with(point) || point.size() < longest) continue;
+    longest = point.size();
+    options = mount->mnt_opts;
+  }
+  if (mounts != nullptr) ::endmntent(mounts);
+  return options;
+}
+
+Finding check_limit(const std::string& check, int resource, rlim_t enough, const char* setting) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  const std::string most =
+      limit.rlim_max == RLIM_INFINITY ? "no limit" : fmt::format("up to {}", limit.rlim_max);
+  if (limit.rlim_max >= enough) return {Finding::kOk, check, most};
+  return {Finding::kWarning, check,
+          fmt::format("{}; a busy host wants {}: raise {}", most, enough, setting)};
+}
+
+}  // namespace
+
+Finding check_userfaultfd() {
+  const Fd faults(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  if (!faults) {
+    return {Finding::kFailed, "userfaultfd",
+            fmt::format("{}; it takes Linux 5.14, and a seccomp profile that allows it",
+                        std::strerror(errno))};
+  }
+  uffdio_api wanted{.api = UFFD_API,
+                    .features = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM};
+  if (::ioctl(faults.get(), UFFDIO_API, &wanted) != 0) {
+    return {Finding::kFailed, "userfaultfd",
+            "no minor faults on shared memory; it takes Linux 5.14"};
+  }
+  return {Finding::kOk, "userfaultfd", "missing and minor faults on shared memory"};
+}
+
+Finding check_huge_pages(const std::string& huge_dir) {
+  const std::string check = "huge pages";
+  const auto policy = read_file("/sys/kernel/mm/transparent_hugepage/shmem_enabled");
+  if (!policy || policy->find("[deny]") != std::string::npos) {
+    return {Finding::kWarning, check,
+            "this kernel gives none to a tmpfs, so pages install more slowly"};
+  }
+  if (huge_dir.empty()) {
+    return {Finding::kWarning, check, "no huge-dir is set, so pages install more slowly"};
+  }
+  if (::access(huge_dir.c_str(), W_OK) != 0) {
+    return {Finding::kFailed, check, fail_with_errno("can't write in " + huge_dir).value()};
+  }
+  if (mount_options(huge_dir).find("huge=always") == std::string::npos) {
+    return {Finding::kFailed, check, huge_dir + " is not a tmpfs mounted with huge=always"};
+  }
+  return {Finding::kOk, check, "in " + huge_dir};
+}
+
+Finding check_open_files() {
+  return check_limit("open files", RLIMIT_NOFILE, kEnoughOpenFiles, "LimitNOFILE");
+}
+
+Finding check_tasks() { return check_limit("threads", RLIMIT_NPROC, kEnoughTasks, "LimitNPROC"); }
+
+Finding check_memory(const std::string& promised_mib) {
+  const double promised = std::strtod(promised_mib.c_str(), nullptr) * kMiB;
+  const double fitted = static_cast<double>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+  const auto detail = fmt::format("{} for guests, of {}", bytes_text(promised), bytes_text(fitted));
+  if (promised < fitted) return {Finding::kOk, "memory", detail};
+  return {Finding::kFailed, "memory", detail + "; lower memory-mib"};
+}
+
+Finding check_certificate(const std::filesystem::path& tls_dir) {
+  const std::string check = "certificate";
+  const auto certificate = Certificate::load(tls_dir);
+  if (!certificate) return {Finding::kFailed, check, certificate.error()};
+  if (const auto trusted = verify_chain(tls_dir); !trusted) {
+    return {Finding::kFailed, check, fmt::format("{}: {}", tls_dir.string(), trusted.error())};
+  }
+  const auto detail = fmt::format("{}: good for {}", tls_dir.string(),
+                                  counted(certificate->days_left().count(), "day"));
+  if (certificate->days_left() < kRenewalNotice) {
+    return {Finding::kWarning, check, detail + "; see 'ferry init --renew'"};
+  }
+  using std::filesystem::perms;
+  if ((std::filesystem::status(tls_dir / "key.pem").permissions() & perms::others_read) !=
+      perms::none) {
+    return {Finding::kWarning, check, detail + ", but anyone can read key.pem"};
+  }
+  return {Finding::kOk, check, detail};
+}
+
+Finding check_agent_port(const std::string& address, const std::filesystem::path& tls_dir) {
+  const auto met = shake_hands(address, tls_dir);
+  return {met ? Finding::kOk : Finding::kFailed, "controller",
+          address + ": " + (met ? "answers, with a certificate of our authority" : met.error())};
+}
+
+Finding check_api(const Api& api, const std::string& url) {
+  const auto finding = [&](Finding::Verdict verdict, const std::string& detail) {
+    return Finding{verdict, "API", url + ": " + detail};
+  };
+  const auto response = api.send_to(url, {.url = "/v1/status", .silence_limit = 5s});
+  if (!response) return finding(Finding::kFailed, response.error());
+  const Json status = parse_json(response->body).value_or(nullptr);
+  if (response->status != 200) {
+    return finding(Finding::kFailed, fmt::format("{} {}", response->status, text(status, "error")));
+  }
+  if (!flag(status, "store_reachable"))
+    return finding(Finding::kFailed, "it can't reach the store");
+  const double now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  if (const double skew = std::abs(number(status, "time") - now); skew > kTolerableSkewSeconds) {
+    return finding(Finding::kWarning,
+                   "its clock is " + duration_text(skew) + " off ours, so logs will mislead");
+  }
+  return finding(Finding::kOk,
+                 text(status, "controller") + " takes our token as " + text(status, "role"));
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include "cli/certificates.h"
+#include "cli/commands/commands.h"
+#include "cli/watch.h"
+#include "cli/wording.h"
+
+namespace ferry::cli {
+namespace {
+
+struct Submission {
+  boost::json::object request;  // flags that are given write themselves here
+  std::string key;
+  bool dry_run = false;
+  bool detach = false;
+};
+
+Exit show_plan(Client& client, const Json& plan) {
+  std::vector<Row> moves{{"VM", "FROM", "TO", "MEMORY"}};
+  for (const auto& move : items(plan, "moves")) {
+    moves.push_back(
+        {text(move, "vm"), text(move, "source"), text(move, "destination"), memory_text(move)});
+  }
+  std::vector<Row> unplaced{{"DOES NOT FIT", "ON", "BECAUSE"}};
+  for (const auto& guest : items(plan, "unplaced")) {
+    unplaced.push_back({text(guest, "vm"), text(guest, "host"), text(guest, "reason")});
+  }
+  std::string words;
+  for (const auto& rows : {moves, unplaced}) words += rows.size() > 1 ? table(rows) + "\n" : "";
+  client.print(plan, fmt::format("{}{}, {} in all. Nothing was started.\n", words,
+                                 counted(moves.size() - 1, "move"),
+                                 bytes_text(number(plan, "bytes_total"))));
+  if (flag(plan, "fits")) return Exit::kOk;
+  return complain(Exit::kFailed, "there is no place for " + counted(unplaced.size() - 1, "guest"));
+}
+
+Json start_job(Api& api, const Submission& submission) {
+  // Without a key, a retry at another controller could start the job twice.
+  const std::string key = submission.key.empty() ? random_hex(12) : submission.key;
+  try {
+    return api.post("/v1/jobs", submission.request, key);
+  } catch (CommandError& error) {
+    if (error.code == Exit::kUnreachable) {
+      error.why += "; the job may have started, so repeat it with --key " + key;
+    }
+    throw;
+  }
+}
+
+Exit submit(Client& client, Submission submission) {
+  if (submission.dry_run) {
+    submission.request["dry_run"] = true;
+    return show_plan(client, client.api().post("/v1/jobs", submission.request));
+  }
+  const Json job = start_job(client.api(), submission);
+  const std::string id = text(job, "id");
+  if (submission.detach) {
+    client.print(job, id + "\n");
+    return Exit::kOk;
+  }
+  fmt::print(stderr, "Job {}: {}. It carries on if you stop watching.\n", id, job_target(job));
+  return watch_job(client, id);
+}
+
+// One of the commands that start a job.
+class JobCommand {
+ public:
+  JobCommand(CLI::App& command, Client& client, const std::string& kind) : command_(command) {
+    submission_->request["kind"] = kind;
+    command.add_flag("--dry-run", submission_->dry_run,
+                     "Only show the plan; fails if it can't fit");
+    command.add_flag("-d,--detach", submission_->detach, "Print the job's id, and don't wait");
+    command.add_option("--key", submission_->key, "The same key again finds the same job")
+        ->type_name("KEY")
+        ->check([](const std::string& key) {
+          return std::ranges::all_of(key, ::isgraph) ? "" : "must be printable, without spaces";
+        });
+    add_timeout_flag(command, client);
+    add_text("--mode", "mode", "warm copies some memory before the handover")
+        ->check(CLI::IsMember({"postcopy", "warm"}));
+    add_count("--bandwidth-mbit", "bandwidth_mbit", "A cap for each migration");
+    on_run(command, [&client, submission = submission_] { return submit(client, *submission); });
+  }
+
+  CLI::Option* add_text(const std::string& name, const char* key, const std::string& help) {
+    return command_.add_option_function<std::string>(name, setter(key), help)->type_name("");
+  }
+
+  void add_count(const std::string& name, const char* key, const std::string& help) {
+    command_.add_option_function<uint32_t>(name, setter(key), help)
+        ->type_name("N")
+        ->check(at_least(1));
+  }
+
+  void add_hosts_and_ceilings() {
+    const auto set_hosts = [submission = submission_](const std::vector<std::string>& hosts) {
+      submission->request["hosts"] = boost::json::array(hosts.begin(), hosts.end());
+    };
+    command_
+        .add_option_function<std::vector<std::string>>("HOST", set_hosts, "Hosts, racks, or all")
+        ->type_name("")
+        ->delimiter(',')
+        ->required();
+    add_count("--max-in-flight", "max_in_flight", "A ceiling on the job's migrations");
+    add_count("--max-per-host", "max_per_host", "A ceiling on a host's, out and in");
+    command_.add_flag_callback(
+        "--fill", [set = setter("fill")] { set(true); },
+        "Start as many as the ceilings allow, not as the links can serve");
+  }
+
+ private:
+  struct Setter {
+    void operator()(const auto& value) const { submission->request[key] = value; }
+
+    std::shared_ptr<Submission> submission;
+    const char* key;
+  };
+
+  Setter setter(const char* key) const { return {submission_, key}; }
+
+  CLI::App& command_;
+  const std::shared_ptr<Submission> submission_ = std::make_shared<Submission>();
+};
+
+}  // namespace
+
+void add_submit_commands(CLI::App& program, Client& client) {
+  JobCommand migrate(*program.add_subcommand("migrate", "Move one guest"), client, "migrate");
+  migrate.add_text("VM", "vm", "The guest")->required();
+  migrate.add_text("--to", "destination", "By default the planner's choice")->type_name("HOST");
+
+  JobCommand evacuate(*program.add_subcommand("evacuate", "Empty hosts onto the others"), client,
+                      "evacuate");
+  evacuate.add_hosts_and_ceilings();
+
+  JobCommand roll(*program.add_subcommand("roll", "Empty and patch hosts, wave after wave"), client,
+                  "rolling");
+  roll.add_hosts_and_ceilings();
+  roll.add_count("--max-hosts-down", "max_hosts_down", "A ceiling on hosts out of service");
+  roll.add_text("--patch-level", "patch_level", "Hosts that report this level are done")
+      ->type_name("LEVEL");
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+
+#include "cli/commands/commands.h"
+#include "cli/wording.h"
+
+namespace ferry::cli {
+namespace {
+
+struct CreateOptions {
+  uint64_t memory_mib = 0;
+  int vcpus = 1;
+  int priority = 0;
+  std::string host;
+  std::string cell;
+  std::string anti_affinity;
+  std::vector<std::string> workload;
+  bool small_pages = false;
+  bool detach = false;
+};
+
+Row vm_row(const Json& vm) {
+  return {text(vm, "id"),    text(vm, "host"),     text(vm, "state"),    memory_text(vm),
+          text(vm, "vcpus"), text(vm, "priority"), text(vm, "migration")};
+}
+
+std::string verdict(const Json& vm) { return text(field(vm, "verification"), "result"); }
+
+std::string vm_details(const Json& vm) {
+  return details({
+      {"Guest", text(vm, "id")},
+      {"State", with_reason(text(vm, "state"), vm)},
+      {"Host", text(vm, "host")},
+      {"Cell", text(vm, "cell")},
+      {"Memory", memory_text(vm)},
+      {"vCPUs", text(vm, "vcpus")},
+      {"Priority", text(vm, "priority")},
+      {"Anti-affinity", text(vm, "anti_affinity")},
+      {"Generation", text(vm, "generation")},
+      {"Migration", text(vm, "migration")},
+      {"Last check", with_reason(verdict(vm), field(vm, "verification"))},
+  });
+}
+
+boost::json::object workload_from(const std::vector<std::string>& settings) {
+  boost::json::object workload;
+  for (const auto& setting : settings) {
+    const size_t equals = setting.find('=');
+    if (equals == std::string::npos) {
+      throw CommandError{Exit::kUsage, "--workload: '" + setting + "' is not KEY=VALUE"};
+    }
+    const std::string value = setting.substr(equals + 1);
+    workload[setting.substr(0, equals)] = parse_json(value).value_or(Json(value));
+  }
+  return workload;
+}
+
+Exit create(Client& client, const std::string& id, const CreateOptions& options) {
+  boost::json::object request{{"id", id},
+                              {"memory_mib", options.memory_mib},
+                              {"vcpus", options.vcpus},
+                              {"priority", options.priority},
+                              {"huge_pages", !options.small_pages}};
+  if (!options.host.empty()) request["host"] = options.host;
+  if (!options.cell.empty()) request["cell"] = options.cell;
+  if (!options.anti_affinity.empty()) request["anti_affinity"] = options.anti_affinity;
+  if (!options.workload.empty()) request["workload"] = workload_from(options.workload);
+
+  Json vm = client.api().post("/v1/vms", request);
+  const auto has_run = [](const Json& now) {
+    return text(now, "state") == "running" || text(now, "state") == "migrating";
+  };
+  if (!options.detach) {
+    vm = client.wait_for(path_of("vms", id), [](const Json& now) {
+      return text(now, "state") != "creating" && text(now, "state") != "unknown";
+    });
+    if (!has_run(vm)) return complain(Exit::kFailed, with_reason(id + " did not start", vm));
+  }
+  client.print(vm, fmt::format("{}: {} on {}\n", id, text(vm, "state"), text(vm, "host")));
+  return Exit::kOk;
+}
+
+Exit verify(Client& client, const std::string& id) {
+  client.api().post(path_of("vms", id, "/verify"));
+  const Json vm = client.wait_for(path_of("vms", id),
+                                  [](const Json& now) { return verdict(now) != "pending"; });
+  if (vm.is_null()) return complain(Exit::kFailed, id + " is gone");
+  if (verdict(vm).empty())
+    return complain(Exit::kNotYet, "a new leader forgot the check; try again");
+  client.print(vm,
+               fmt::format("{}: {}\n", id, with_reason(verdict(vm), field(vm, "verification"))));
+  if (verdict(vm) == "verified") return Exit::kOk;
+  return verdict(vm) == "corrupt" ? Exit::kFailed : Exit::kNotYet;
+}
+
+Exit destroy(Client& client, const std::string& id) {
+  // Otherwise a mistyped name would look like a retry of a deletion that worked.
+  client.api().get(path_of("vms", id));
+  client.api().remove(path_of("vms", id));
+  client.wait_for(path_of("vms", id), &Json::is_null);
+  client.print({{"id", id}, {"deleted", true}}, id + ": deleted\n");
+  return Exit::kOk;
+}
+
+CLI::App& add_create_command(CLI::App& vms, Client& client) {
+  const auto options = std::make_shared<CreateOptions>();
+  auto& command =
+      add_command_on("NAME", vms, "create", "Create a guest, and wait until it runs",
+                     [&client, options](const auto& id) { return create(client, id, *options); });
+  const std::map<std::string, uint64_t> mib_in{{"m", 1}, {"mib", 1}, {"g", 1024}, {"gib", 1024}};
+  command.add_option("--memory", options->memory_mib, "Such as 512M or 4G; a bare number is MiB")
+      ->type_name("SIZE")
+      ->transform(CLI::AsNumberWithUnit(mib_in).description(""))
+      ->required();
+  command.add_option("--vcpus", options->vcpus)->check(at_least(1))->capture_default_str();
+  command.add_option("--host", options->host, "By default one with room")->type_name("HOST");
+  command.add_option("--cell", options->cell, "Where to look for that host")->type_name("CELL");
+  command.add_option("--priority", options->priority, "Higher moves first")->capture_default_str();
+  command.add_option("--anti-affinity", options->anti_affinity, "Guests of a group share no host")
+      ->type_name("GROUP");
+  command.add_option("--workload", options->workload, "Such as pattern=uniform,write_percent=50")
+      ->type_name("KEY=VALUE")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--small-pages", options->small_pages, "Don't use huge pages");
+  command.add_flag("-d,--detach", options->detach, "Don't wait");
+  return command;
+}
+
+}  // namespace
+
+void add_vm_commands(CLI::App& program, Client& client) {
+  auto& vms = add_collection(program, client,
+                             {"vm",
+                              "List, create, check and delete guests",
+                              {"state", "host", "cell"},
+                              {"VM", "HOST", "STATE", "MEMORY", "VCPUS", "PRIORITY", "MIGRATION"},
+                              vm_row,
+                              vm_details});
+  add_timeout_flag(add_create_command(vms, client), client);
+  add_timeout_flag(
+      add_command_on("VM", vms, "verify", "Check its memory against a replay of its run",
+                     [&client](const auto& id) { return verify(client, id); }),
+      client);
+  add_timeout_flag(add_command_on("VM", vms, "delete", "Destroy it, or what is kept of a lost one",
+                                  [&client](const auto& id) { return destroy(client, id); }),
+                   client);
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,84 @@
+#include "cli/wording.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/units.h"
+#include "cli/format.h"
+
+namespace ferry::cli {
+
+double fraction_done(const Json& object) {
+  if (text(object, "state") == "completed") return 1;
+  const double total = number(object, "bytes_total");
+  // The total is an estimate, and 100% is a claim.
+  return total > 0 ? std::min(number(object, "bytes_done") / total, 0.99) : 0;
+}
+
+std::string percent_text(double fraction) {
+  return fmt::format("{:.0f}%", std::floor(fraction * 100));
+}
+
+std::string memory_text(const Json& object, std::string_view mib_key) {
+  return field(object, mib_key).is_null() ? "" : bytes_text(number(object, mib_key) * kMiB);
+}
+
+std::string with_reason(const std::string& state, const Json& object) {
+  const std::string reason = text(object, "reason");
+  return reason.empty() ? state : state + " (" + reason + ")";
+}
+
+std::string route(const Json& migration) {
+  return text(migration, "source") + " -> " + text(migration, "destination");
+}
+
+std::string migration_state(const Json& migration) {
+  std::string state = text(migration, "state");
+  if (state == "paused") state += " for " + duration_text(number(migration, "paused_for_s"));
+  return flag(migration, "presumed_lost") ? state + ", presumed lost" : state;
+}
+
+bool has_ended(const Json& job) {
+  const std::string state = text(job, "state");
+  return state == "completed" || state == "cancelled" || state == "failed";
+}
+
+std::string job_target(const Json& job) {
+  constexpr size_t kMostNamed = 4;
+  const Json& request = field(job, "request");
+  const auto& hosts = items(request, "hosts");
+  std::string target = text(job, "kind") + " " + text(request, "vm");
+  for (size_t index = 0; index < std::min(hosts.size(), kMostNamed); ++index) {
+    target += (index > 0 ? "," : "") + std::string(hosts[index].as_string());
+  }
+  if (hosts.size() > kMostNamed) target += fmt::format(" and {} more", hosts.size() - kMostNamed);
+  return target;
+}
+
+std::string job_progress(const Json& job) {
+  const Json& vms = field(job, "vms");
+  std::vector<std::string> parts{
+      percent_text(fraction_done(job)),
+      fmt::format("{}/{} guests", number(vms, "moved"), number(vms, "total"))};
+  if (const Json& hosts = field(job, "hosts"); number(hosts, "total") > 0) {
+    parts.push_back(fmt::format("{}/{} hosts", number(hosts, "done"), number(hosts, "total")));
+  }
+  if (number(vms, "lost") > 0) parts.push_back(text(vms, "lost") + " LOST");
+  if (number(vms, "paused") > 0) parts.push_back(text(vms, "paused") + " paused");
+  if (!has_ended(job)) {
+    parts.push_back(bytes_text(std::round(number(job, "bytes_per_s"))) + "/s");
+    if (const double left = number(job, "time_left_s"); left > 0) {
+      parts.push_back(duration_text(std::max(left, 1.0)) + " left");
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, "  "));
+}
+
+std::string event_line(const Json& event) {
+  return fmt::format("{}  {:9}  {}\n", time_text(number(event, "time")), text(event, "kind"),
+                     text(event, "message"));
+}
+
+}  // namespace ferry::cli

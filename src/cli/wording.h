@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "cli/json.h"
+
+// The API's objects in words, for more than one command.
+namespace ferry::cli {
+
+double fraction_done(const Json& job_or_migration);
+std::string percent_text(double fraction);
+std::string memory_text(const Json& object, std::string_view mib_key = "memory_mib");
+std::string with_reason(const std::string& state, const Json& object);  // "aborted (no room)"
+
+std::string route(const Json& migration);            // "r0h0 -> r1h2"
+std::string migration_state(const Json& migration);  // "paused for 12 s"
+
+bool has_ended(const Json& job);
+std::string job_target(const Json& job);    // "evacuate r0,r1"
+std::string job_progress(const Json& job);  // "42%  5/12 guests  310 MiB/s  18 s left  1 paused"
+
+std::string event_line(const Json& event);
+
+}  // namespace ferry::cli
