@@ -55,7 +55,7 @@ Exit run_member(const StoreSettings& settings, const StoreOptions&, Client&) {
   return ran ? Exit::kOk : complain(Exit::kFailed, ran.error());
 }
 
-Exit show_status(const StoreSettings& settings, const StoreOptions&, Client& client) {
+Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& client) {
   const auto standings = ask_for_standings(settings, Detail::kBrief);
   boost::json::array members;
   size_t voting = 0;
@@ -129,7 +129,7 @@ void add_store_commands(CLI::App& program, Client& client) {
     return command;
   };
   add("run", "Run this machine's member, whatever has happened to its disk", run_member);
-  add("status", "Show the members; succeeds if all of them vote", show_status);
+  add("status", "Show the members; succeeds if all of them vote", show_members);
   add("backup", "Save a copy of the store", back_up)
       ->add_option("file", options->backup, "Where to save it")
       ->required();
