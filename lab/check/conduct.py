@@ -7,7 +7,7 @@ from lab.check.figures import peak
 
 
 def breaches(history, figures):
-    for check in (_programs, _job, _hosts, _api, _placement, _faults):
+    for check in (_programs, _job, _hosts, _api, _placement, _ceilings, _faults):
         yield from check(history)
     yield from _expectations(history.plan.scenario.expect, figures)
 
@@ -92,6 +92,21 @@ def _placement(history):
         )
         if most_mib > plan.scenario.fleet.host_memory_mib:
             yield f"{host} gave {most_mib} MiB to guests, which is more than it may"
+
+
+def _ceilings(history):
+    job = history.plan.scenario.job
+    crowds = collections.defaultdict(list)
+    for migration in history.migrations:
+        for crowd in (
+            ("in all", job.max_in_flight),
+            (f"from {migration.source}", job.max_per_host),
+            (f"to {migration.destination}", job.max_per_host),
+        ):
+            crowds[crowd].append(history.flight(migration))
+    for (where, ceiling), flights in crowds.items():
+        if ceiling and peak(flights) > ceiling:
+            yield f"{peak(flights)} migrations were in flight {where}, over the ceiling of {ceiling}"
 
 
 def _faults(history):

@@ -94,9 +94,7 @@ def of_migrations(history, recoveries):
         "unblock_s": spread([s for r in recoveries for s in r.unblock_s]),
         "split_s": spread([r.migration.first("finished") - _handover(r) for r in finished]),
         "moves_per_guest": round(moves / max(len(history.moved), 1), 4),
-        "peak_in_flight": peak(
-            (m.took_off, min(m.landed, history.end)) for m in history.migrations
-        ),
+        "peak_in_flight": peak(map(history.flight, history.migrations)),
         "peak_paused": peak(paused),
         "pauses": sum(began >= migration.took_off for migration, began, _, _ in pauses),
         "false_pauses": sum(not explained for *_, explained in pauses),

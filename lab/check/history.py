@@ -63,6 +63,16 @@ class History:
     def agent_up(self, host, after):
         return min((t for h, t in self._agent_starts if h == host and t >= after), default=math.inf)
 
+    def flight(self, migration):
+        """When it was in flight. That is over once either image is gone, even if nobody says so."""
+        deaths = [
+            fault.began
+            for fault in self.faults
+            if fault.landed >= migration.took_off
+            if any(fault.destroys(host, migration.vm) for host in migration.pair)
+        ]
+        return migration.took_off, min(migration.landed, self.end, *deaths)
+
     def running_copy(self, vm):
         """The entry of `copies` for the process that ran last, if it is alive and not stopped."""
         for last in self.lives[vm][-1:]:

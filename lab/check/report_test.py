@@ -199,6 +199,12 @@ def test_conduct(story):
     ]
 
 
+def test_a_ceiling(story):
+    story.scenario["job"]["max_per_host"] = 1
+    story.log(101.5, "started", migration="m2")
+    assert "2 migrations were in flight to r1h0" in " ".join(story.finish(102)["violations"])
+
+
 def test_percentiles_are_by_nearest_rank():
     assert spread(range(1, 201)) == {
         "count": 200,
