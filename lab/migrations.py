@@ -1,4 +1,4 @@
-"""What the agents' logs say of each migration. Triggers read it live, and the checker afterwards."""
+"""What the agents' logs say of each migration, for the triggers and for the checker."""
 
 import math
 

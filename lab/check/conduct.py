@@ -71,7 +71,8 @@ def _api(history):
         copy, last = history.running_copy(vm), answers[-1]
         if history.verified(vm) and history.moments["job_end"]["job_ended"]:
             if (last["state"], last["host"]) != ("running", copy["host"]):
-                yield f"{vm} runs on {copy['host']}, but the API says {last['state']} on {last['host']}"
+                said = f"{last['state']} on {last['host']}"
+                yield f"{vm} runs on {copy['host']}, but the API says {said}"
 
 
 def _placement(history):
@@ -106,7 +107,7 @@ def _ceilings(history):
             crowds[crowd].append(history.flight(migration))
     for (where, ceiling), flights in crowds.items():
         if ceiling and peak(flights) > ceiling:
-            yield f"{peak(flights)} migrations were in flight {where}, over the ceiling of {ceiling}"
+            yield f"{peak(flights)} migrations were in flight {where}, and {ceiling} may be"
 
 
 def _faults(history):
