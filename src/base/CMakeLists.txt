@@ -1,1 +1,1 @@
-ferry_library(ferry_base check.cc ids.cc log.cc result.cc LINKS fmt::fmt spdlog::spdlog)
+ferry_library(ferry_base check.cc files.cc ids.cc log.cc result.cc LINKS fmt::fmt spdlog::spdlog)

@@ -1,0 +1,37 @@
+#include "base/files.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/fd.h"
+
+namespace ferry {
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return fail_with_errno("can't read " + path.string());
+  std::string text;
+  std::array<char, 4096> buffer;
+  while (const ssize_t count = ::read(file.get(), buffer.data(), buffer.size())) {
+    if (count < 0) return fail_with_errno("can't read " + path.string());
+    text.append(buffer.data(), count);
+  }
+  return text;
+}
+
+Result<> write_file(const std::filesystem::path& path, std::string_view text, Readers readers) {
+  std::error_code reported_by_open;
+  std::filesystem::create_directories(path.parent_path(), reported_by_open);
+  const std::string draft = path.string() + ".new";
+  ::unlink(draft.c_str());
+  const Fd file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                       readers == Readers::kOwner ? 0600 : 0644));
+  if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      ::rename(draft.c_str(), path.c_str()) != 0) {
+    return fail_with_errno("can't write " + path.string());
+  }
+  return {};
+}
+
+}  // namespace ferry

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace ferry {
+
+enum class Readers { kOwner, kEveryone };
+
+Result<std::string> read_file(const std::filesystem::path& path);
+
+// Replaces the file in one step, making its folder if need be.
+Result<> write_file(const std::filesystem::path& path, std::string_view text, Readers readers);
+
+}  // namespace ferry
