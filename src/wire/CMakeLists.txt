@@ -1,3 +1,3 @@
-ferry_protos(ferry_messages control.proto guest.proto link.proto)
-ferry_library(ferry_wire packet.cc LINKS ferry_base ferry_messages)
+ferry_protos(ferry_messages control.proto guest.proto lane.proto link.proto)
+ferry_library(ferry_wire frame.cc packet.cc LINKS ferry_base ferry_messages)
 ferry_test(wire_test packet_test.cc LINKS ferry_wire)

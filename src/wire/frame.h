@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "wire/lane.pb.h"
+
+namespace ferry::wire {
+
+constexpr uint32_t kProtocolVersion = 1;
+constexpr size_t kFrameHeaderBytes = 16;
+constexpr size_t kMaxMessageBytes = 512 * kKiB;
+constexpr uint64_t kMaxFramePages = 64;
+
+// On a lane: epoch (8 bytes), message length (4), payload length (4), all little-endian, then the
+// message, then whole pages.
+struct Frame {
+  Epoch epoch;
+  LaneMessage message;
+  std::span<const std::byte> payload;  // points into the bytes that were decoded
+};
+
+// All of a frame but its payload.
+std::string encode_frame_head(Epoch epoch, const LaneMessage& message, uint64_t payload_pages);
+
+// The whole length of the frame that starts with this header.
+Result<size_t> frame_length(std::span<const std::byte, kFrameHeaderBytes> header);
+
+Result<Frame> decode_frame(std::span<const std::byte> bytes);
+
+}  // namespace ferry::wire
