@@ -1,0 +1,197 @@
+// The guest's fate on the destination: every change of phase is in this file.
+#include "migration/destination.h"
+
+namespace ferry::migration {
+namespace {
+
+using Phase = DestinationPhase;
+using Message = wire::LaneMessage;
+
+constexpr size_t kMaxRangesListed = 1024;
+constexpr uint64_t kPageMapParts = 128;
+
+// A coarse picture, from a few words of each part, so that its cost is the same at any size.
+std::string sketch(const PageSet& held) {
+  constexpr uint64_t kSamples = 8;
+  const uint64_t pages = held.all().size();
+  const uint64_t parts = std::min(kPageMapParts, pages);
+  std::string map;
+  for (uint64_t part = 0; part < parts; ++part) {
+    const PageRange range{pages * part / parts, pages * (part + 1) / parts};
+    uint64_t seen = 0;
+    uint64_t present = 0;
+    const uint64_t stride = std::max<uint64_t>(range.size() / kSamples, 64);
+    for (uint64_t page = range.begin; page < range.end; page += stride) {
+      const PageRange sample{page, std::min(page + 64, range.end)};
+      seen += sample.size();
+      present += held.count(sample);
+    }
+    map.push_back(static_cast<char>(255 * present / std::max<uint64_t>(seen, 1)));
+  }
+  return map;
+}
+
+}  // namespace
+
+void Destination::prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
+                          uint64_t receiver) {
+  record.begin(order);
+  record.receiver = receiver;
+  record.phase = Phase::kPrepared;
+}
+
+Destination::Destination(DestinationRecord& record, PageSet held, PageSet provisional,
+                         uint32_t bulk_lanes, const Settings& settings, Time now)
+    : Side(record, wire::DESTINATION, settings, now),
+      record_(record),
+      lanes_(1 + bulk_lanes),
+      gate_(std::move(held), std::move(provisional)),
+      puller_(spec(), gate_),
+      channel_(Down{now}),
+      resuming_(record.epoch > 0),
+      jitter_(record.receiver + record.epoch) {
+  FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
+  // The last agent may have died between recording a step and taking it.
+  if (committed() && phase() != Phase::kLost) {
+    emit(StartGuest{std::string(record_.guest_state.view())});
+  }
+  if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(ReleaseMemory{});
+}
+
+void Destination::on_prepared() {
+  prepared_ = true;
+  if (phase() == Phase::kPrepared) note("prepared");
+}
+
+bool Destination::committed() const {
+  return phase() != Phase::kPrepared && phase() != Phase::kRefused && phase() != Phase::kAborted;
+}
+
+std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (!admit_frame(lane, now) || frame.message.has_heartbeat()) return std::nullopt;
+  if (frame.message.has_pages()) {
+    Result<Install> install = claim(frame, now);
+    if (install) return std::move(*install);
+    on_bad_frame(lane, install.error(), now);
+  } else if (const Result<> handled = on_message(frame.message, now); !handled) {
+    on_bad_frame(lane, handled.error(), now);
+  }
+  return std::nullopt;
+}
+
+Result<> Destination::on_message(const Message& message, Time now) {
+  switch (message.body_case()) {
+    case Message::kWelcome:
+      return on_welcome(message, now);
+    case Message::kMapPartTaken:
+      return send_map_part(now);
+    case Message::kProceed:
+      return on_proceed(message.proceed());
+    case Message::kStart:
+      return on_start(message.start().state());
+    case Message::kFarewell:
+      source_gone_ = message.farewell().reason();
+      return {};
+    default:
+      return fail("a message that no source sends");
+  }
+}
+
+// Promise 1: starting and refusing both leave kPrepared, and nothing returns to it.
+Result<> Destination::on_start(const std::string& state) {
+  if (state.size() > kMaxStateBytes) return fail("oversized guest state");
+  if (phase() != Phase::kPrepared || source_gone_) return {};
+  record_.guest_state.assign(state);
+  record_.phase = Phase::kStarted;
+  emit(StartGuest{state});
+  note("started");
+  return {};
+}
+
+void Destination::refuse(std::string_view reason) {
+  if (phase() != Phase::kPrepared) return;
+  record_.reason.assign(printable(reason));
+  record_.phase = Phase::kRefused;
+}
+
+void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
+  if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
+  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) source_gone_ = verdict.reason();
+}
+
+void Destination::on_guest_died() {
+  refuse("the destination's guest died before it started");
+  guest_died_ = true;
+}
+
+void Destination::advance(Time now) {
+  advanced_at_ = now;
+  if (phase() == Phase::kStarted && gate_.held().missing() == 0) {
+    record_.phase = Phase::kFinished;
+    emit(ReleaseMemory{});
+    note("finished",
+         {{"data_pages_arrived", record_.data_pages_arrived}, {"duplicate_pages", duplicates_}});
+  }
+  // Pages that are being installed may be the last, so the verdict waits for them.
+  if (gate_.idle()) conclude(now);
+  if (ended() || source_gone_) return;
+  keep_channel(now);
+  pull(now);
+}
+
+void Destination::conclude(Time now) {
+  if (guest_died_ && phase() == Phase::kStarted) {
+    return end({}, wire::Outcome::DIED, "the guest died with pages missing", now);
+  }
+  if (source_gone_) refuse(*source_gone_);
+  if (phase() == Phase::kRefused && source_gone_) record_.phase = Phase::kAborted;
+  if (phase() == Phase::kFinished && (source_gone_ || guest_died_)) {
+    record_.phase = Phase::kCompleted;
+  }
+  if (phase() == Phase::kStarted && source_gone_) {  // promise 5
+    record_.reason.assign(printable(*source_gone_));
+    record_.phase = Phase::kLost;
+  }
+
+  wire::Outcome outcome;
+  if (phase() == Phase::kCompleted) end(outcome, wire::Outcome::COMPLETED, "", now);
+  if (phase() == Phase::kAborted) end(outcome, wire::Outcome::ABORTED, word().reason(), now);
+  if (phase() == Phase::kLost) {
+    const PageSet& held = gate_.held().pages();
+    outcome.set_pages_missing(gate_.held().missing());
+    for (const PageRange& range : held.absent(held.all(), kMaxRangesListed)) {
+      outcome.add_missing_ranges(range.begin);
+      outcome.add_missing_ranges(range.size());
+    }
+    end(outcome, wire::Outcome::LOST, word().reason(), now);
+  }
+}
+
+wire::Word Destination::word() const {
+  wire::Word word;
+  if (phase() == Phase::kStarted) word.set_stance(wire::STANCE_STARTED);
+  if (phase() == Phase::kFinished) word.set_stance(wire::STANCE_FINISHED);
+  if (phase() == Phase::kRefused) word.set_stance(wire::STANCE_REFUSED);
+  word.set_reason(std::string(record_.reason.view()));
+  return word;
+}
+
+wire::MigrationReport Destination::report(Time now) const {
+  wire::MigrationReport report = Side::report(now);
+  if (!committed()) {
+    report.set_state(phase() == Phase::kPrepared ? wire::PREPARING : wire::REFUSING);
+  } else if (gate_.held().missing() == 0) {
+    report.set_state(wire::FINISHING);
+  } else if (std::holds_alternative<Agreed>(channel_)) {
+    report.set_state(wire::TRANSFERRING);
+  } else {
+    report.set_state(has_lane(kUrgentLane) ? wire::RECONCILING : wire::PAUSED);
+  }
+  report.set_pages_missing(gate_.held().missing());
+  report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
+  report.set_stall_us(record_.stall_ns / 1000 / spec().vm().vcpus());
+  report.set_page_map(sketch(committed() ? gate_.held().pages() : gate_.provisional()));
+  return report;
+}
+
+}  // namespace ferry::migration

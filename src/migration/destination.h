@@ -1,0 +1,99 @@
+#pragma once
+
+#include <random>
+
+#include "migration/puller.h"
+#include "migration/side.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+// The end that dials, pulls, and runs the guest. Built alike for a new migration and for one found
+// after a crash: the record and the two sets are all that it needs.
+class Destination final : public Side {
+ public:
+  Destination(DestinationRecord& record, PageSet held, PageSet provisional, uint32_t bulk_lanes,
+              const Settings& settings, Time now);
+
+  // Makes a new record. `receiver` is random and not zero.
+  static void prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
+                      uint64_t receiver);
+
+  // The empty guest is up and its memory is reserved. Until then, only a refusal is delivered.
+  void on_prepared();
+  void on_lane_up(LaneId lane, Time now);
+  // If this gives an install, write its pages and then call on_installed or on_install_failed.
+  [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
+  void on_installed(const Install& install, Time now);
+  void on_install_failed(const Install& install, std::string_view reason, Time now);
+  void on_fault(PageIndex page, Time now);
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override;
+  // Promises never to start the guest, unless it has started.
+  void refuse(std::string_view reason);
+
+  Time deadline() const override;
+  wire::MigrationReport report(Time now) const override;
+
+ private:
+  // The channel's states.
+  struct Down {
+    Time dial_at;
+  };
+  struct Dialing {
+    Time give_up_at;
+    uint64_t bytes = 0;  // spent on agreeing
+  };
+  struct SendingMap {
+    uint64_t bytes;
+    uint64_t sent_to = 0;
+  };
+  struct Agreed {
+    wire::Stance told;
+    Time lanes_due_at;
+    bool proceeding = false;
+    bool said_ready = false;
+  };
+
+  void advance(Time now) override;
+  void on_channel_closed(Time now) override;
+  bool committed() const override;
+  DestinationPhase phase() const { return record_.phase; }
+
+  // destination.cc: the guest's fate.
+  Result<> on_message(const wire::LaneMessage& message, Time now);
+  Result<> on_start(const std::string& state);
+  void conclude(Time now);
+  wire::Word word() const;
+
+  // destination_channel.cc: dialling and reconciling.
+  void keep_channel(Time now);
+  Result<> on_welcome(const wire::LaneMessage& message, Time now);
+  Result<> send_map_part(Time now);
+  void agree(uint64_t bytes, bool full_map, Time now);
+
+  // destination_transfer.cc: pages.
+  Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
+  Result<Install> claim(const wire::Frame& frame, Time now);
+  void pull(Time now);
+  std::optional<uint32_t> choose_bulk_lane() const;
+  bool may_pull_bulk();
+  void note_progress(uint64_t arrived, Time now);
+
+  DestinationRecord& record_;
+  const uint32_t lanes_;
+  Gate gate_;
+  Puller puller_;
+  std::variant<Down, Dialing, SendingMap, Agreed> channel_;
+  wire::Stance hello_stance_ = wire::STANCE_PREPARED;
+  bool prepared_ = false;
+  bool resuming_;
+  std::optional<std::string> source_gone_;  // the evidence
+  bool guest_died_ = false;
+  std::minstd_rand jitter_;
+  Time advanced_at_;
+  std::optional<Time> installed_at_;
+  uint64_t duplicates_ = 0;
+};
+
+}  // namespace ferry::migration

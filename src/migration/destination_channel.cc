@@ -1,0 +1,131 @@
+// The destination's channel: each attempt under a higher epoch, then reconciliation.
+#include "migration/destination.h"
+
+namespace ferry::migration {
+namespace {
+
+constexpr Duration kLeastRedialWait = 20ms;
+constexpr Duration kMostRedialWait = 120ms;
+constexpr size_t kRangesInMapPart = 2048;
+
+uint64_t wire_bytes(const wire::LaneMessage& message) {
+  return wire::kFrameHeaderBytes + message.ByteSizeLong();
+}
+
+}  // namespace
+
+void Destination::on_channel_closed(Time now) {
+  // A channel that worked is tried again at once; a failed attempt, after a moment. Never longer:
+  // promise 4 leaves no room for a growing back-off.
+  const bool failed_attempt = std::holds_alternative<Dialing>(channel_);
+  const Duration wait =
+      kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
+  channel_ = Down{failed_attempt ? now + wait : now};
+  resuming_ = resuming_ || !failed_attempt;
+  installed_at_.reset();
+}
+
+void Destination::keep_channel(Time now) {
+  if (const auto* dialing = std::get_if<Dialing>(&channel_);
+      dialing && now >= dialing->give_up_at) {
+    close_channel("no answer", now);
+    channel_ = Down{now};
+  }
+  if (const auto* down = std::get_if<Down>(&channel_)) {
+    // The fence waits for installs in progress, so nothing checked before it lands after it.
+    if (now < down->dial_at || !gate_.idle()) return;
+    if (phase() == DestinationPhase::kPrepared && !(prepared_ && passes(HoldPoint::kPrepare)))
+      return;
+    if (phase() == DestinationPhase::kFinished && !passes(HoldPoint::kFinish)) return;
+    if (resuming_ && !passes(HoldPoint::kPaused)) return;
+    puller_.abandon_fetches();
+    open_channel(Epoch(epoch().value + 1));
+    channel_ = Dialing{.give_up_at = now + settings().silence_limit};
+    emit(Dial{{epoch(), kUrgentLane}});
+  }
+  if (auto* agreed = std::get_if<Agreed>(&channel_)) {
+    for (uint32_t lane = 1; lane < lanes_; ++lane) {
+      if (!has_lane(lane) && now >= agreed->lanes_due_at) {
+        return close_channel("a bulk lane did not connect", now);
+      }
+    }
+    const wire::Word current = word();
+    if (current.stance() == agreed->told) return;
+    if (current.stance() == wire::STANCE_FINISHED && !passes(HoldPoint::kFinish)) return;
+    agreed->told = current.stance();
+    *send(kUrgentLane, now).message.mutable_word() = current;
+  }
+}
+
+void Destination::on_lane_up(LaneId lane, Time now) {
+  if (!is_current(lane)) return;
+  attach_lane(lane.index, now);
+  wire::LaneMessage& message = send(lane.index, now).message;
+  wire::Hello& hello = *message.mutable_hello();
+  hello.set_version(wire::kProtocolVersion);
+  hello.set_migration(spec().id());
+  hello.set_vm(spec().vm().vm());
+  hello.set_ticket(std::string(record_.ticket.view()));
+  hello.set_receiver(record_.receiver);
+  hello.set_lane(lane.index);
+  hello.set_lanes(lanes_);
+  if (lane.index != kUrgentLane) return;
+
+  *hello.mutable_word() = word();
+  hello_stance_ = hello.word().stance();
+  *hello.mutable_ledger() = puller_.ledger();
+  if (auto blocked = puller_.next_urgent(now)) *hello.mutable_blocked() = std::move(*blocked);
+  channel_ = Dialing{.give_up_at = now + settings().silence_limit, .bytes = wire_bytes(message)};
+}
+
+Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
+  const auto* dialing = std::get_if<Dialing>(&channel_);
+  if (dialing == nullptr) return fail("a second welcome");
+  const uint64_t bytes = dialing->bytes + wire_bytes(message);
+  mark_established();
+  puller_.on_ledger_heard();
+  if (message.welcome().agreed()) {
+    agree(bytes, false, now);
+    return {};
+  }
+  channel_ = SendingMap{.bytes = bytes};
+  return send_map_part(now);
+}
+
+// One part a round trip, so that faults, which share the lane, are served all the while.
+Result<> Destination::send_map_part(Time now) {
+  auto* map = std::get_if<SendingMap>(&channel_);
+  if (map == nullptr) return fail("an answer to no map");
+  if (map->sent_to == image_pages()) {
+    agree(map->bytes, true, now);
+    return {};
+  }
+  const PageRanges held =
+      gate_.held().pages().present({map->sent_to, image_pages()}, kRangesInMapPart);
+  wire::LaneMessage& message = send(kUrgentLane, now).message;
+  map->sent_to = held.size() < kRangesInMapPart ? image_pages() : held.back().end;
+  message.mutable_map_part()->set_last(map->sent_to == image_pages());
+  encode_ranges(held, *message.mutable_map_part()->mutable_held());
+  map->bytes += wire_bytes(message) + wire::kFrameHeaderBytes;
+  return {};
+}
+
+void Destination::agree(uint64_t bytes, bool full_map, Time now) {
+  if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
+  channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 2 * settings().silence_limit};
+  for (uint32_t lane = 1; lane < lanes_; ++lane) emit(Dial{{epoch(), lane}});
+}
+
+// A time already passed is waiting on something else, whose arrival brings a poll.
+Time Destination::deadline() const {
+  Time first = Side::deadline();
+  const auto consider = [&](Time time) {
+    if (time > advanced_at_ && !ended()) first = std::min(first, time);
+  };
+  if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
+  if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
+  if (std::holds_alternative<Agreed>(channel_)) consider(puller_.pacer().ready_at());
+  return first;
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,75 @@
+// What the protocol asks of the world. Whatever a step records is in the control block before its
+// effects are handed out, and an agent may die after any number of them.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/log.h"
+#include "migration/page_range.h"
+#include "wire/control.pb.h"
+#include "wire/lane.pb.h"
+
+namespace ferry::migration {
+
+constexpr uint32_t kUrgentLane = 0;
+constexpr uint32_t kMaxLanes = 9;
+
+struct LaneId {
+  Epoch epoch;
+  uint32_t index = kUrgentLane;
+
+  auto operator<=>(const LaneId&) const = default;
+};
+
+// Where a test may keep a migration waiting; docs/agent.md has the table.
+enum class HoldPoint { kPrepare, kHandover, kPostcopy, kHalf, kPaused, kReconcile, kFinish };
+constexpr std::array<std::string_view, 7> kHoldPointNames = {
+    "prepare", "handover", "postcopy", "half", "paused", "reconcile", "finish"};
+
+struct Send {
+  LaneId lane;
+  wire::LaneMessage message;
+  PageRanges payload;  // read from the image when the socket can take it
+};
+// Connect to the source, and answer with on_lane_up or on_lane_failed.
+struct Dial {
+  LaneId lane;
+};
+// Stop dialling and sending for this epoch. Frames that still arrive are to be handed in.
+struct Fence {
+  Epoch epoch;
+};
+struct StopGuest {};  // answered by on_guest_stopped
+struct ResumeGuest {};
+struct StartGuest {
+  std::string state;
+};
+// Let the guest see these pages, all of which are held.
+struct MapPages {
+  PageRanges pages;
+};
+// Every page is held: the guest needs no agent any more.
+struct ReleaseMemory {};
+struct Hold {
+  HoldPoint point;
+};
+struct Note {
+  std::string_view event;
+  LogFields fields;
+};
+// The last effect, after which no input may be given. The source leaves its lanes for the
+// destination to close, lest a lane's end overtake the farewell. The guest's process on this side
+// is to be killed if the source completed, or the destination did not.
+struct End {
+  wire::Outcome outcome;
+};
+
+using Effect = std::variant<Send, Dial, Fence, StopGuest, ResumeGuest, StartGuest, MapPages,
+                            ReleaseMemory, Hold, Note, End>;
+using Effects = std::vector<Effect>;
+
+}  // namespace ferry::migration

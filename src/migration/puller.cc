@@ -1,0 +1,191 @@
+#include "migration/puller.h"
+
+#include "base/check.h"
+#include "migration/orders.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+using wire::Fetch;
+
+Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
+    : gate_(gate),
+      image_pages_(spec.vm().pages()),
+      pacer_(spec.bandwidth_mbit()),
+      final_order_(FetchOrder::busy_first({}, image_pages_)),
+      warm_(spec.mode() == wire::WARM),
+      reviewed_to_(warm_ ? 0 : image_pages_) {}
+
+void Puller::on_busy_pages(const PageRanges& busy) {
+  final_order_ = FetchOrder::busy_first(busy, image_pages_);
+  if (warm_) warm_order_ = FetchOrder::busy_last(busy, image_pages_);
+  warm_order_exhausted_ = false;
+}
+
+void Puller::on_fault(PageIndex page, Time now) {
+  auto wait = waits_.find(page);
+  if (wait == waits_.end()) {
+    // Only a guest that misbehaves has more. Bulk transfer will get to its pages.
+    if (waits_.size() >= 2 * kMaxVcpus) return;
+    const PageRange ask_for = final_order_.on_fault(page, gate_.held().pages());
+    wait = waits_.emplace(page, Wait{.since = now, .ask_for = ask_for}).first;
+  }
+  ++wait->second.vcpus;
+}
+
+Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages, Time now) {
+  Fetch fetch;
+  fetch.set_id(next_fetch_++);
+  fetch.set_kind(kind);
+  encode_ranges(pages, *fetch.mutable_ranges());
+  fetch.mutable_settled()->Add(settled_.begin(), settled_.end());
+  settled_.clear();
+  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages), now});
+  return fetch;
+}
+
+// Even a page that is on its way in bulk is asked for again here: that queue may be long or stuck.
+std::optional<Fetch> Puller::next_urgent(Time now) {
+  if (questions_.size() >= kMaxFetchesInFlight) return std::nullopt;
+  PageRanges pages;
+  uint64_t count = 0;
+  for (auto& [page, wait] : waits_) {
+    if (wait.fetch) continue;
+    const uint64_t covered = pages.empty() ? 0 : pages.back().end;
+    const PageRange more{std::max(wait.ask_for.begin, covered),
+                         std::max(wait.ask_for.end, covered)};
+    if (count + more.size() > wire::kMaxFramePages) break;
+    append_range(pages, more);
+    count += more.size();
+    wait.fetch = next_fetch_;
+  }
+  if (pages.empty()) return std::nullopt;
+  return ask(Fetch::FINAL, kUrgentLane, std::move(pages), now);
+}
+
+std::optional<Fetch> Puller::next_bulk(Fetch::Kind kind, FetchOrder& order, const PageSet& have,
+                                       uint32_t lane, Time now) {
+  const uint64_t allowance = pacer_.allowance(now);
+  if (allowance == 0 || questions_.size() >= kMaxFetchesInFlight / 2) return std::nullopt;
+  PageRanges pages = order.take(allowance, have);
+  if (pages.empty() && pacer_.in_flight() == 0) {
+    order.rewind();
+    pages = order.take(allowance, have);
+    if (kind == Fetch::PROVISIONAL) warm_order_exhausted_ = pages.empty();
+  }
+  if (pages.empty()) return std::nullopt;
+  pacer_.on_asked(count_pages(pages), now);
+  return ask(kind, lane, std::move(pages), now);
+}
+
+std::optional<Fetch> Puller::next_warm(uint32_t on_lane, Time now) {
+  if (!warm_order_ || warm_order_exhausted_) return std::nullopt;
+  return next_bulk(Fetch::PROVISIONAL, *warm_order_, gate_.provisional(), on_lane, now);
+}
+
+std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
+  if (reviewed_to_ == image_pages_) {
+    return next_bulk(Fetch::FINAL, final_order_, gate_.held().pages(), on_lane, now);
+  }
+  // The last warm copies must be in before they are judged.
+  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::REVIEW)) return std::nullopt;
+  return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}}, now);
+}
+
+bool Puller::awaits(Fetch::Kind kind) const {
+  return std::ranges::any_of(questions_,
+                             [&](const auto& entry) { return entry.second.kind == kind; });
+}
+
+Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, uint64_t data_pages,
+                                          Time now) {
+  const auto found = questions_.find(answer.fetch());
+  if (found == questions_.end() || found->second.answered)
+    return fail("pages that nobody asked for");
+  Question& question = found->second;
+  const uint64_t asked_pages = count_pages(question.pages);
+  if (question.kind == Fetch::REVIEW) {
+    if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
+      return fail("a review that goes nowhere");
+    }
+    reviewed_to_ = answer.reviewed_to();
+  } else if (data_pages > asked_pages || !answer.good().empty()) {
+    return fail("more than was asked for");
+  } else if (question.lane != kUrgentLane) {
+    pacer_.on_answered(
+        {asked_pages, data_pages, now - question.asked_at, answer.queue_delay_us() * 1us}, now);
+  }
+  question.answered = true;
+  return question.kind;
+}
+
+void Puller::forget(const Question& question) {
+  if (question.lane == kUrgentLane) return;
+  if (question.kind == Fetch::FINAL) final_order_.forget(question.pages);
+  if (question.kind == Fetch::PROVISIONAL && warm_order_) warm_order_->forget(question.pages);
+}
+
+Puller::Unblocked Puller::settle(uint64_t fetch, Time now) {
+  const auto question = questions_.extract(fetch);
+  FERRY_CHECK(!question.empty());
+  forget(question.mapped());
+  if (question.mapped().kind != Fetch::PROVISIONAL) settled_.push_back(fetch);
+
+  Unblocked unblocked;
+  for (auto entry = waits_.begin(); entry != waits_.end();) {
+    auto& [page, wait] = *entry;
+    if (gate_.held().pages().contains(page)) {
+      unblocked.pages.push_back(PageRange::of(page));
+      unblocked.waited += (now - wait.since) * wait.vcpus;
+      entry = waits_.erase(entry);
+    } else {
+      if (wait.fetch == fetch) wait.fetch.reset();
+      ++entry;
+    }
+  }
+  return unblocked;
+}
+
+void Puller::abandon_fetches() {
+  for (const auto& [id, question] : questions_) {
+    FERRY_CHECK(!question.answered);
+    forget(question);
+    // Beyond this the digests will differ, and the full map puts it right.
+    if (unanswered_.size() < 2 * kMaxFetchesInFlight) unanswered_.push_back(id);
+  }
+  questions_.clear();
+  settled_.clear();
+  for (auto& [page, wait] : waits_) wait.fetch.reset();
+  final_order_.rewind();
+  if (warm_order_) warm_order_->rewind();
+  pacer_.restart();
+}
+
+wire::Ledger Puller::ledger() const {
+  wire::Ledger ledger;
+  ledger.set_next_fetch(next_fetch_);
+  ledger.mutable_unanswered()->Add(unanswered_.begin(), unanswered_.end());
+  ledger.set_held_count(gate_.held().tally().count);
+  ledger.set_held_digest(gate_.held().tally().digest);
+  return ledger;
+}
+
+bool Puller::warm_pass_done() const {
+  return !warm_ || (warm_order_exhausted_ && questions_.empty());
+}
+
+uint32_t Puller::blocked_vcpus() const {
+  uint32_t vcpus = 0;
+  for (const auto& [page, wait] : waits_) vcpus += wait.vcpus;
+  return vcpus;
+}
+
+uint64_t Puller::pages_in_flight(uint32_t lane) const {
+  uint64_t pages = 0;
+  for (const auto& [id, question] : questions_) {
+    if (question.lane == lane && !question.answered) pages += count_pages(question.pages);
+  }
+  return pages;
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "migration/effects.h"
+#include "migration/fetch_order.h"
+#include "migration/gate.h"
+#include "migration/pacer.h"
+
+namespace ferry::migration {
+
+constexpr size_t kMaxFetchesInFlight = 128;
+
+// The destination's questions: what it has asked for, what it asks next, and the ledger by which
+// the source learns which answers arrived. None of it needs to survive a crash.
+class Puller {
+ public:
+  Puller(const wire::MigrationSpec& spec, const Gate& gate);
+
+  void on_busy_pages(const PageRanges& busy);
+  // A vCPU waits for a page that is not held.
+  void on_fault(PageIndex page, Time now);
+
+  // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
+  std::optional<wire::Fetch> next_urgent(Time now);
+  std::optional<wire::Fetch> next_warm(uint32_t on_lane, Time now);
+  std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
+
+  // The kind of a fetch that awaits this answer, which it then no longer does.
+  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, uint64_t data_pages, Time now);
+
+  struct Unblocked {
+    PageRanges pages;
+    Duration waited{};  // summed over vCPUs
+  };
+  // The answer to this fetch has passed the gate.
+  Unblocked settle(uint64_t fetch, Time now);
+
+  // The channel is gone. Requires that no accepted answer is unsettled.
+  void abandon_fetches();
+  wire::Ledger ledger() const;
+  void on_ledger_heard() { unanswered_.clear(); }
+
+  bool warm_pass_done() const;
+  uint32_t blocked_vcpus() const;
+  uint64_t pages_in_flight(uint32_t lane) const;
+  const Pacer& pacer() const { return pacer_; }
+
+ private:
+  struct Question {
+    wire::Fetch::Kind kind;
+    uint32_t lane;
+    PageRanges pages;
+    Time asked_at;
+    bool answered = false;
+  };
+  struct Wait {
+    Time since;
+    PageRange ask_for;
+    uint32_t vcpus = 0;
+    std::optional<uint64_t> fetch;
+  };
+
+  wire::Fetch ask(wire::Fetch::Kind kind, uint32_t lane, PageRanges pages, Time now);
+  std::optional<wire::Fetch> next_bulk(wire::Fetch::Kind kind, FetchOrder& order,
+                                       const PageSet& have, uint32_t lane, Time now);
+  bool awaits(wire::Fetch::Kind kind) const;
+  void forget(const Question& question);
+
+  const Gate& gate_;
+  const uint64_t image_pages_;
+  Pacer pacer_;
+  FetchOrder final_order_;
+  std::optional<FetchOrder> warm_order_;
+  const bool warm_;
+  bool warm_order_exhausted_ = false;
+  uint64_t reviewed_to_;  // warm copies below this have been judged
+  std::map<PageIndex, Wait> waits_;
+  std::map<uint64_t, Question> questions_;
+  uint64_t next_fetch_ = 0;
+  std::vector<uint64_t> settled_;
+  std::vector<uint64_t> unanswered_;
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,83 @@
+// What a migration keeps in its guest's control block. It is all that survives an agent's crash,
+// which may fall between any two stores: a record is filled in first, and its phase changed last.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "wire/control.pb.h"
+
+namespace ferry::migration {
+
+constexpr size_t kMaxStateBytes = 16 * kKiB;
+constexpr size_t kMinTicketBytes = 16;
+constexpr size_t kMaxTicketBytes = 64;
+constexpr size_t kMaxSpecBytes = 1024;
+constexpr size_t kMaxReasonBytes = 256;
+
+template <size_t kCapacity>
+struct StoredBytes {
+  uint32_t size;
+  std::array<char, kCapacity> bytes;
+
+  std::string_view view() const { return {bytes.data(), std::min<size_t>(size, kCapacity)}; }
+  void assign(std::string_view text) {
+    FERRY_CHECK(text.size() <= kCapacity);
+    size = static_cast<uint32_t>(text.copy(bytes.data(), kCapacity));
+  }
+};
+
+struct Record {
+  StoredBytes<kMaxSpecBytes> stored_spec;
+  StoredBytes<kMaxTicketBytes> ticket;
+  // A random name for the destination's control block, so that a source can tell a second block
+  // from the one that it committed to. Zero on the source until the first hello.
+  uint64_t receiver;
+  uint64_t epoch;
+  uint64_t data_pages;
+  uint64_t data_pages_arrived;
+  uint64_t stale_frames;
+  uint32_t pauses;
+  StoredBytes<kMaxStateBytes> guest_state;
+
+  // Starts afresh. The order must have passed check_order().
+  void begin(const wire::Orders::Migrate& order);
+  wire::MigrationSpec spec() const;
+};
+
+enum class SourcePhase : uint32_t {
+  kNone,
+  kOffered,    // the guest is still ours
+  kCommitted,  // only a refusal gives it back
+  kCompleted,
+  kAborted,
+  kKept,  // lost; the image stays for an operator
+};
+
+struct SourceRecord : Record {
+  std::atomic<SourcePhase> phase;
+};
+
+enum class DestinationPhase : uint32_t {
+  kNone,
+  kPrepared,
+  kStarted,
+  kFinished,  // every page is held, and the source may not know
+  kRefused,   // it will never start, and the source may not know
+  kCompleted,
+  kAborted,
+  kLost,
+};
+
+struct DestinationRecord : Record {
+  std::atomic<DestinationPhase> phase;
+  uint64_t stall_ns;
+  StoredBytes<kMaxReasonBytes> reason;  // why it was refused or lost
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,143 @@
+#include "migration/side.h"
+
+#include <algorithm>
+
+namespace ferry::migration {
+
+std::string printable(std::string_view text) {
+  std::string kept(text.substr(0, kMaxReasonBytes));
+  std::ranges::replace_if(kept, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return kept;
+}
+
+Side::Side(Record& record, wire::Role role, const Settings& settings, Time now)
+    : record_(record),
+      spec_(record.spec()),
+      role_(role),
+      settings_(settings),
+      paused_since_(now),
+      polled_at_(now) {}
+
+void Side::on_bytes(LaneId lane, Time now) {
+  if (is_current(lane) && has_lane(lane.index)) lanes_[lane.index]->heard_at = now;
+}
+
+void Side::on_lane_failed(LaneId lane, std::string_view reason, Time now) {
+  if (is_current(lane)) close_channel(reason, now);
+}
+
+void Side::on_bad_frame(LaneId lane, std::string_view reason, Time now) {
+  note("bad_frame", {{"reason", reason}});
+  on_lane_failed(lane, reason, now);
+}
+
+void Side::release(HoldPoint point) { released_.set(static_cast<size_t>(point)); }
+
+bool Side::passes(HoldPoint point) {
+  const auto bit = static_cast<size_t>(point);
+  if (!settings_.hold_points[bit] || released_[bit]) return true;
+  if (!reached_[bit]) emit(Hold{point});
+  reached_.set(bit);
+  return false;
+}
+
+Effects Side::poll(Time now) {
+  if (open_) watch_lanes(now);
+  if (!ended_) advance(now);
+  polled_at_ = now;
+  return std::exchange(effects_, {});
+}
+
+void Side::watch_lanes(Time now) {
+  // If we were not running ourselves, the peer's frames may be waiting unread.
+  const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval();
+  for (uint32_t index = 0; index < kMaxLanes; ++index) {
+    std::optional<Lane>& lane = lanes_[index];
+    if (!lane) continue;
+    if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
+    if (now - lane->heard_at >= settings_.silence_limit) return close_channel("silence", now);
+    if (now - lane->sent_at >= heartbeat_interval()) send(index, now).message.mutable_heartbeat();
+  }
+}
+
+Time Side::deadline() const {
+  Time first = Time::max();
+  if (!open_) return first;
+  for (const std::optional<Lane>& lane : lanes_) {
+    if (!lane) continue;
+    first = std::min(
+        {first, lane->heard_at + settings_.silence_limit, lane->sent_at + heartbeat_interval()});
+  }
+  return first;
+}
+
+bool Side::admit_frame(LaneId lane, Time now) {
+  if (!is_current(lane)) {
+    count_stale_frame(lane.epoch);
+    return false;
+  }
+  on_bytes(lane, now);
+  return true;
+}
+
+void Side::count_stale_frame(Epoch frame_epoch) {
+  ++record_.stale_frames;
+  note("stale_frame", {{"frame_epoch", frame_epoch}});
+}
+
+void Side::open_channel(Epoch next) {
+  FERRY_CHECK(!open_ && next > epoch());
+  record_.epoch = next.value;
+  lanes_ = {};
+  open_ = true;
+}
+
+void Side::attach_lane(uint32_t index, Time now) { lanes_.at(index) = Lane{now, now}; }
+
+void Side::close_channel(std::string_view reason, Time now) {
+  if (!std::exchange(open_, false)) return;
+  emit(Fence{epoch()});
+  if (!paused_since_) {
+    paused_since_ = now;
+    ++record_.pauses;
+    note("paused", {{"reason", reason}, {"committed", committed()}});
+  }
+  on_channel_closed(now);
+}
+
+Send& Side::send(uint32_t lane, Time now) {
+  FERRY_CHECK(has_lane(lane));
+  lanes_[lane]->sent_at = now;
+  return std::get<Send>(effects_.emplace_back(Send{.lane = {epoch(), lane}}));
+}
+
+void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason,
+               Time now) {
+  outcome.set_id(spec_.id());
+  outcome.set_result(result);
+  outcome.set_vm(spec_.vm().vm());
+  outcome.set_generation(spec_.generation() + (role_ == wire::DESTINATION ? 1 : 0));
+  *outcome.mutable_migration() = spec_;
+  outcome.set_role(role_);
+  outcome.set_reason(std::string(reason));
+  *outcome.mutable_last_report() = report(now);
+  open_ = false;
+  ended_ = true;
+  emit(End{std::move(outcome)});
+}
+
+wire::MigrationReport Side::report(Time now) const {
+  wire::MigrationReport report;
+  *report.mutable_spec() = spec_;
+  report.set_role(role_);
+  report.set_committed(committed());
+  report.set_epoch(record_.epoch);
+  report.set_data_pages(record_.data_pages);
+  report.set_data_pages_arrived(record_.data_pages_arrived);
+  report.set_pauses(record_.pauses);
+  report.set_stale_frames(record_.stale_frames);
+  if (paused_since_) report.set_paused_for_ms(std::max<Duration>(now - *paused_since_, 1ms) / 1ms);
+  return report;
+}
+
+}  // namespace ferry::migration

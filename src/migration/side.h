@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <optional>
+#include <utility>
+
+#include "base/units.h"
+#include "migration/effects.h"
+#include "migration/record.h"
+
+namespace ferry::migration {
+
+using HoldPoints = std::bitset<kHoldPointNames.size()>;
+
+struct Settings {
+  Duration silence_limit = 1500ms;
+  HoldPoints hold_points;
+};
+
+// A reason that came from outside, made short and safe to pass on.
+std::string printable(std::string_view text);
+
+// What a source and a destination have in common: one channel of lanes under one epoch, kept alive
+// by heartbeats. Every input is followed by poll(), which gives what is to be done.
+// Not thread-safe.
+class Side {
+ public:
+  Side(const Side&) = delete;
+  virtual ~Side() = default;
+
+  // Part of a frame has arrived, so the lane is slow and not silent.
+  void on_bytes(LaneId lane, Time now);
+  void on_lane_failed(LaneId lane, std::string_view reason, Time now);
+  // The peer broke the protocol. It costs this channel and nothing else.
+  void on_bad_frame(LaneId lane, std::string_view reason, Time now);
+  // A frame came on a lane that was fenced.
+  void count_stale_frame(Epoch frame_epoch);
+  void release(HoldPoint point);
+  virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
+  virtual void on_guest_died() = 0;
+
+  Effects poll(Time now);
+  // When poll() is next needed, if nothing else happens.
+  virtual Time deadline() const;
+
+  virtual wire::MigrationReport report(Time now) const;
+  const wire::MigrationSpec& spec() const { return spec_; }
+  Epoch epoch() const { return Epoch(record_.epoch); }
+  bool is_current(LaneId lane) const { return open_ && lane.epoch == epoch(); }
+  bool ended() const { return ended_; }
+
+ protected:
+  Side(Record& record, wire::Role role, const Settings& settings, Time now);
+
+  // Does whatever the state now allows.
+  virtual void advance(Time now) = 0;
+  // The channel has been fenced.
+  virtual void on_channel_closed(Time now) = 0;
+
+  // The fence, for promise 3: true only for a lane of the open channel. Others are counted.
+  bool admit_frame(LaneId lane, Time now);
+
+  // Records the epoch, which must be higher than any before, and starts a channel with no lanes.
+  void open_channel(Epoch epoch);
+  void attach_lane(uint32_t index, Time now);
+  // From here on, losing the channel counts as a pause.
+  void mark_established() { paused_since_.reset(); }
+  void close_channel(std::string_view reason, Time now);
+  bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
+
+  // The message is filled in through the result, which is valid until the next effect.
+  Send& send(uint32_t lane, Time now);
+  void emit(Effect effect) { effects_.push_back(std::move(effect)); }
+  void note(std::string_view event, LogFields fields = {}) { emit(Note{event, std::move(fields)}); }
+  // False while a test holds the migration here.
+  bool passes(HoldPoint point);
+  void end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason, Time now);
+
+  virtual bool committed() const = 0;
+  const Settings& settings() const { return settings_; }
+  uint64_t image_pages() const { return spec_.vm().pages(); }
+
+ private:
+  struct Lane {
+    Time heard_at;
+    Time sent_at;
+  };
+
+  Duration heartbeat_interval() const { return settings_.silence_limit / 6; }
+  void watch_lanes(Time now);
+
+  Record& record_;
+  const wire::MigrationSpec spec_;
+  const wire::Role role_;
+  const Settings settings_;
+  bool open_ = false;
+  bool ended_ = false;
+  std::array<std::optional<Lane>, kMaxLanes> lanes_;
+  std::optional<Time> paused_since_;
+  Time polled_at_;
+  HoldPoints reached_;
+  HoldPoints released_;
+  Effects effects_;
+};
+
+}  // namespace ferry::migration

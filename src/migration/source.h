@@ -1,0 +1,76 @@
+#pragma once
+
+#include "migration/page_server.h"
+#include "migration/side.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+// The end that listens, hands the guest over, and serves its pages. Built alike for a new migration
+// and for one found after a crash.
+class Source final : public Side {
+ public:
+  Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const Settings& settings,
+         Time now);
+
+  // Makes a new record. The set of copied pages must be empty by now.
+  static void offer(SourceRecord& record, const wire::Orders::Migrate& order);
+  // What an agent answers to a hello for a migration that it is sure not to have.
+  static wire::LaneMessage farewell(std::string_view reason);
+
+  // A new connection's first frame. On success it is that lane of the migration: a stale one if its
+  // epoch is old, to be drained like any other.
+  Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);
+  void on_frame(LaneId lane, const wire::Frame& frame, Time now);
+  // The order no longer says to wait.
+  void allow_handover() { allowed_ = true; }
+  void on_guest_stopped(const std::string& state);
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override { guest_died_ = true; }
+
+  wire::MigrationReport report(Time now) const override;
+
+ private:
+  // The channel's states.
+  struct Down {};
+  struct Greeted {
+    wire::Hello hello;
+  };
+  struct TakingMap {};
+  struct Agreed {
+    bool proceeding = false;
+    bool ready = false;  // the destination has answered that, so it was alive just now
+  };
+
+  void advance(Time now) override;
+  void on_channel_closed(Time now) override;
+  bool committed() const override;
+  SourcePhase phase() const { return record_.phase; }
+
+  // source.cc: the guest's fate.
+  Result<> on_word(const wire::Word& word);
+  void abort(std::string_view reason);
+  void hand_over(Time now);
+  bool lanes_are_up() const;
+
+  // source_channel.cc: hellos, reconciling and serving.
+  Result<> check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const;
+  Result<> welcome(Time now);
+  Result<> on_message(uint32_t lane, const wire::LaneMessage& message, Time now);
+  Result<> serve(uint32_t lane, const wire::Fetch& fetch, Time now);
+
+  SourceRecord& record_;
+  SourceMemory& memory_;
+  PageServer server_;
+  std::variant<Down, Greeted, TakingMap, Agreed> channel_;
+  uint32_t lanes_ = 0;
+  bool resuming_ = false;
+  bool allowed_ = false;
+  bool stopping_ = false;
+  bool start_sent_ = false;  // on this channel
+  bool heard_started_ = false;
+  bool guest_died_ = false;
+  std::string reason_;
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,131 @@
+// The source's channel: who may open one, reconciliation, and serving fetches.
+#include "migration/source.h"
+
+namespace ferry::migration {
+namespace {
+
+// More than a century of redials. A peer that leapt to the last epoch could never dial again.
+constexpr uint64_t kMaxEpochLeap = uint64_t{1} << 36;
+
+bool equal_in_constant_time(std::string_view a, std::string_view b) {
+  if (a.size() != b.size()) return false;
+  int difference = 0;
+  for (size_t i = 0; i < a.size(); ++i) difference |= a[i] ^ b[i];
+  return difference == 0;
+}
+
+}  // namespace
+
+Result<> Source::check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const {
+  if (peer.value != spec().destination()) return fail("not this migration's destination");
+  if (!equal_in_constant_time(hello.ticket(), record_.ticket.view())) return fail("wrong ticket");
+  if (hello.receiver() == 0 || (record_.receiver != 0 && hello.receiver() != record_.receiver)) {
+    return fail("not the control block that was prepared");
+  }
+  if (epoch.value == 0 || epoch.value > record_.epoch + kMaxEpochLeap) {
+    return fail("an impossible epoch");
+  }
+  if (hello.lanes() < 2 || hello.lanes() > kMaxLanes || hello.lane() >= hello.lanes()) {
+    return fail("an impossible lane");
+  }
+  return {};
+}
+
+Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wire::Hello& hello,
+                                Time now) {
+  if (const Result<> checked = check_hello(peer, hello_epoch, hello); !checked) {
+    return fail(checked.error());
+  }
+  if (hello.version() != wire::kProtocolVersion) {
+    const std::string reason = "unknown protocol version " + std::to_string(hello.version());
+    abort(reason);
+    return fail(reason);
+  }
+  const LaneId lane{hello_epoch, hello.lane()};
+  if (hello_epoch > epoch()) {
+    // Promise 3: a higher epoch displaces even a channel that looks healthy.
+    close_channel("the destination dialled again", now);
+    resuming_ = record_.receiver != 0;
+    record_.receiver = hello.receiver();
+    open_channel(hello_epoch);
+    lanes_ = hello.lanes();
+  } else if (!is_current(lane)) {
+    count_stale_frame(hello_epoch);
+    return lane;
+  } else if (has_lane(lane.index)) {
+    return fail("a repeated hello");
+  }
+  attach_lane(lane.index, now);
+  if (lane.index == kUrgentLane) channel_ = Greeted{hello};
+  if (lanes_are_up()) note("connected");
+  return lane;
+}
+
+void Source::on_channel_closed(Time /*now*/) {
+  channel_ = Down{};
+  start_sent_ = false;
+}
+
+Result<> Source::welcome(Time now) {
+  auto* greeted = std::get_if<Greeted>(&channel_);
+  if (greeted == nullptr || (resuming_ && !passes(HoldPoint::kReconcile))) return {};
+  const wire::Hello hello = std::move(greeted->hello);
+  if (const Result<> heard = on_word(hello.word()); !heard) return heard;
+  if (phase() != SourcePhase::kOffered && phase() != SourcePhase::kCommitted) return {};
+
+  const bool agreed = server_.reconcile(hello.ledger());
+  if (agreed) {
+    channel_ = Agreed{};
+  } else {
+    channel_ = TakingMap{};
+  }
+  mark_established();
+  send(kUrgentLane, now).message.mutable_welcome()->set_agreed(agreed);
+  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), now) : Result<>{};
+}
+
+void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (!admit_frame(lane, now)) return;
+  if (const Result<> handled = on_message(lane.index, frame.message, now); !handled) {
+    on_bad_frame(lane, handled.error(), now);
+  }
+}
+
+Result<> Source::on_message(uint32_t lane, const wire::LaneMessage& message, Time now) {
+  if (message.has_heartbeat()) return {};
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  const bool taking_map = std::holds_alternative<TakingMap>(channel_);
+  if (agreed == nullptr && !taking_map) return fail("a message before the welcome");
+
+  if (message.has_fetch()) return serve(lane, message.fetch(), now);
+  if (message.has_word()) return on_word(message.word());
+  if (message.has_ready() && agreed != nullptr && agreed->proceeding) {
+    agreed->ready = true;
+    return {};
+  }
+  if (message.has_map_part() && taking_map) {
+    if (const Result<> taken = server_.take_map_part(message.map_part()); !taken) return taken;
+    if (message.map_part().last()) channel_ = Agreed{};
+    send(kUrgentLane, now).message.mutable_map_part_taken();
+    return {};
+  }
+  return fail("a message out of turn");
+}
+
+Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
+  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
+  if (provisional ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
+    return fail("a fetch before the handover");
+  }
+  wire::Pages answer;
+  Result<PageRanges> payload = server_.answer(fetch, answer);
+  if (!payload) return fail(payload.error());
+  record_.data_pages_arrived =
+      std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
+  Send& sent = send(lane, now);
+  *sent.message.mutable_pages() = std::move(answer);
+  sent.payload = std::move(*payload);
+  return {};
+}
+
+}  // namespace ferry::migration
