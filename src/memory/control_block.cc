@@ -1,0 +1,52 @@
+#include "memory/control_block.h"
+
+#include <fcntl.h>
+
+namespace ferry::memory {
+namespace {
+
+constexpr uint64_t kFormat = 0x31'7972726566;  // "ferry1"
+constexpr uint64_t kPageSets = 3;
+
+}  // namespace
+
+uint64_t ControlBlock::offset_of_set(uint64_t index, uint64_t pages) {
+  return sizeof(Header) + index * migration::words_for(pages) * sizeof(uint64_t);
+}
+
+Result<ControlBlock> ControlBlock::create(uint64_t pages) {
+  Result<SharedFile> file = SharedFile::create("ferry-control", offset_of_set(kPageSets, pages));
+  if (!file) return fail(file.error());
+  ControlBlock block(std::move(*file), pages);
+  block.header().format = kFormat;
+  return block;
+}
+
+Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
+  Result<Fd> fd = reopen(read_only_fd, O_RDWR);
+  if (!fd) return fail(fd.error());
+  Result<SharedFile> file = SharedFile::map(std::move(*fd), offset_of_set(kPageSets, pages));
+  if (!file) return fail(file.error());
+  ControlBlock block(std::move(*file), pages);
+  if (block.header().format != kFormat) return fail("the control block's format is unknown");
+  if (block.inbound().phase > migration::DestinationPhase::kLost ||
+      block.outbound().phase > migration::SourcePhase::kKept) {
+    return fail("the control block has an unknown phase");
+  }
+  const auto fits = [&](const auto& record) {
+    return record.phase == decltype(record.phase.load())::kNone ||
+           record.spec().vm().pages() == pages;
+  };
+  if (!fits(block.inbound()) || !fits(block.outbound())) {
+    return fail("the control block describes another image");
+  }
+  return block;
+}
+
+Result<Fd> ControlBlock::open_read_only() const { return reopen(file_.fd(), O_RDONLY); }
+
+migration::PageSet ControlBlock::page_set(uint64_t index) const {
+  return {file_.words(offset_of_set(index, pages_), migration::words_for(pages_)), pages_};
+}
+
+}  // namespace ferry::memory

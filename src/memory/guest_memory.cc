@@ -1,0 +1,34 @@
+#include "memory/guest_memory.h"
+
+namespace ferry::memory {
+namespace {
+
+Result<std::unique_ptr<GuestMemory>> join(Result<Image> image, Result<PageLog> page_log,
+                                          Result<ControlBlock> block) {
+  if (!image) return fail(image.error());
+  if (!page_log) return fail(page_log.error());
+  if (!block) return fail(block.error());
+  return std::make_unique<GuestMemory>(std::move(*image), std::move(*page_log), std::move(*block));
+}
+
+}  // namespace
+
+GuestMemory::GuestMemory(Image image, PageLog page_log, ControlBlock control_block)
+    : image_(std::move(image)),
+      page_log_(std::move(page_log)),
+      control_block_(std::move(control_block)) {}
+
+Result<std::unique_ptr<GuestMemory>> GuestMemory::create(const wire::VmSpec& spec,
+                                                         const std::filesystem::path& huge_dir) {
+  return join(Image::create(spec, huge_dir), PageLog::create(spec.pages()),
+              ControlBlock::create(spec.pages()));
+}
+
+Result<std::unique_ptr<GuestMemory>> GuestMemory::adopt(const wire::VmSpec& spec, Fd image,
+                                                        Fd page_log, int control_block) {
+  return join(Image::adopt(std::move(image), spec),
+              PageLog::adopt(std::move(page_log), spec.pages()),
+              ControlBlock::adopt(control_block, spec.pages()));
+}
+
+}  // namespace ferry::memory

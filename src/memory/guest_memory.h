@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+
+#include "memory/control_block.h"
+#include "memory/image.h"
+#include "memory/page_log.h"
+#include "migration/source_memory.h"
+
+namespace ferry::memory {
+
+// The three files that an agent shares with a guest.
+class GuestMemory final : public migration::SourceMemory {
+ public:
+  static Result<std::unique_ptr<GuestMemory>> create(const wire::VmSpec& spec,
+                                                     const std::filesystem::path& huge_dir);
+  static Result<std::unique_ptr<GuestMemory>> adopt(const wire::VmSpec& spec, Fd image, Fd page_log,
+                                                    int control_block);
+  GuestMemory(Image image, PageLog page_log, ControlBlock control_block);
+
+  const Image& image() const { return image_; }
+  const PageLog& page_log() const { return page_log_; }
+  const ControlBlock& control_block() const { return control_block_; }
+
+  // Slow: looks at every page, to answer data_pages(). Thread-safe.
+  void survey() { data_pages_ = image_.estimate_data_pages(); }
+
+  uint64_t zeros_end(PageIndex page) const override { return image_.zeros_end(page); }
+  uint64_t dirty_word(uint64_t index) const override { return page_log_.dirty_word(index); }
+  void clear_dirty(PageRange range) override { page_log_.clear_dirty(range); }
+  uint64_t data_pages() const override { return data_pages_; }
+  migration::PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
+
+ private:
+  Image image_;
+  PageLog page_log_;
+  ControlBlock control_block_;
+  std::atomic<uint64_t> data_pages_ = 0;
+};
+
+}  // namespace ferry::memory

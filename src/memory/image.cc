@@ -1,0 +1,109 @@
+#include "memory/image.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ferry::memory {
+namespace {
+
+constexpr uint64_t kHugePagePages = 512;
+
+off_t offset_of(uint64_t page) { return static_cast<off_t>(page * kPageBytes); }
+
+bool is_zero(std::span<const std::byte> bytes) {
+  static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  return std::memcmp(bytes.data(), kZeros.data(), bytes.size()) == 0;
+}
+
+}  // namespace
+
+Result<Image> Image::create(const wire::VmSpec& spec, const std::filesystem::path& huge_dir) {
+  const uint64_t bytes = spec.pages() * kPageBytes;
+  if (spec.huge_pages() && !huge_dir.empty()) {
+    Result<SharedFile> huge = SharedFile::create_in(huge_dir, bytes);
+    if (huge) return Image(std::move(*huge), spec);
+    log_warning("no_huge_pages", {{"vm", spec.vm()}, {"reason", huge.error()}});
+  }
+  Result<SharedFile> file = SharedFile::create("ferry-image", bytes);
+  if (!file) return fail(file.error());
+  return Image(std::move(*file), spec);
+}
+
+Result<Image> Image::adopt(Fd fd, const wire::VmSpec& spec) {
+  Result<SharedFile> file = SharedFile::map(std::move(fd), spec.pages() * kPageBytes);
+  if (!file) return fail(file.error());
+  return Image(std::move(*file), spec);
+}
+
+std::span<std::byte> Image::writable_bytes(PageRange range) const {
+  FERRY_CHECK(range.begin <= range.end && range.end <= pages_);
+  return {file_.data() + range.begin * kPageBytes, range.size() * kPageBytes};
+}
+
+std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
+
+Result<> Image::reserve() const {
+  // A huge page at a time, as each call holds a lock that all of our threads may need.
+  for (uint64_t page = 0; dense_ && page < pages_; page += kHugePagePages) {
+    const auto slice = writable_bytes({page, std::min(page + kHugePagePages, pages_)});
+    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
+      return fail("no room: the host is out of memory for the image");
+    }
+  }
+  return {};
+}
+
+Result<> Image::write(const migration::Install& install, std::span<const std::byte> payload) const {
+  for (const auto& [range, payload_page] : install.copies) {
+    const auto source = payload.subspan(payload_page * kPageBytes, range.size() * kPageBytes);
+    if (dense_) {
+      std::memcpy(writable_bytes(range).data(), source.data(), source.size());
+    } else if (::pwrite(fd(), source.data(), source.size(), offset_of(range.begin)) !=
+               std::ssize(source)) {
+      return fail("no room: the host is out of memory for a page");
+    }
+  }
+  // A warm copy may be there, or half of one, so zeros are written like any other bytes.
+  for (const PageRange& range : install.zeros) {
+    if (dense_) {
+      std::ranges::fill(writable_bytes(range), std::byte{0});
+    } else if (::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(range.begin),
+                           offset_of(range.size())) != 0) {
+      return fail_with_errno("can't make a hole");
+    }
+  }
+  return {};
+}
+
+uint64_t Image::zeros_end(PageIndex page) const {
+  if (!dense_) {
+    const off_t data = ::lseek(fd(), offset_of(page.value), SEEK_DATA);
+    if (data < 0 && errno == ENXIO) return pages_;
+    if (data > offset_of(page.value)) return std::min(pages_, data / kPageBytes);
+  }
+  return page.value + (is_zero(bytes(PageRange::of(page))) ? 1 : 0);
+}
+
+uint64_t Image::estimate_data_pages() const {
+  if (!dense_) {
+    struct stat status{};
+    ::fstat(fd(), &status);
+    return status.st_blocks * 512 / kPageBytes;
+  }
+  // This also maps the image here, which the lanes would otherwise wait for.
+  uint64_t count = 0;
+  for (uint64_t page = 0; page < pages_; ++page) {
+    count += is_zero(bytes({page, page + 1}).first(64)) ? 0 : 1;
+  }
+  return count;
+}
+
+}  // namespace ferry::memory

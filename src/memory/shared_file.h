@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "base/fd.h"
+#include "base/result.h"
+
+namespace ferry::memory {
+
+// A nameless file in memory, mapped whole. It lives as long as any process has it open.
+class SharedFile {
+ public:
+  // All holes, and sealed at this size.
+  static Result<SharedFile> create(const char* name, uint64_t bytes);
+  // The same on a given tmpfs, where files can't be sealed.
+  static Result<SharedFile> create_in(const std::filesystem::path& folder, uint64_t bytes);
+  // Fails unless it has exactly this size.
+  static Result<SharedFile> map(Fd fd, uint64_t bytes);
+
+  int fd() const { return fd_.get(); }
+  std::byte* data() const { return mapping_.get(); }
+  std::span<uint64_t> words(uint64_t offset_bytes, uint64_t count) const;
+
+ private:
+  struct Unmap {
+    uint64_t bytes;
+    void operator()(std::byte* data) const;
+  };
+
+  SharedFile(Fd fd, std::byte* data, uint64_t bytes)
+      : fd_(std::move(fd)), mapping_(data, {bytes}) {}
+
+  Fd fd_;
+  std::unique_ptr<std::byte, Unmap> mapping_;
+};
+
+// The same file, opened afresh with other flags.
+Result<Fd> reopen(int fd, int flags);
+
+}  // namespace ferry::memory
