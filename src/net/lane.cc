@@ -1,0 +1,170 @@
+#include "net/lane.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace ferry::net {
+namespace {
+
+constexpr size_t kMaxQueuedFrames = 1024;
+// Small enough to stay in the cache, and for the receiver to decrypt while we encrypt the rest.
+constexpr size_t kWriteBatchBytes = 64 * kKiB;
+constexpr int kExpeditedForwarding = 46 << 2;
+
+void set_option(int socket, int level, int option, int value) {
+  ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+// The pacer decides the rate, so the kernel's own pacing (BBR's) would only cost time.
+void choose_congestion_control(int socket) {
+  for (const char* name : {"cubic", "reno"}) {
+    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name, std::strlen(name)) == 0) return;
+  }
+}
+
+}  // namespace
+
+Lane::Lane(Fd socket, const Credentials& credentials, TlsStream::End end) {
+  choose_congestion_control(socket.get());
+  stream_.emplace(std::move(socket), credentials, end);
+}
+
+void Lane::attach(Reactor& reactor, Handlers handlers) {
+  if (!stream_) return;
+  handlers_ = std::make_shared<Handlers>(std::move(handlers));
+  if (reactor_ == &reactor) return;
+  reactor_ = &reactor;
+  awaits_room_ = false;
+  reactor.watch(stream_->fd(), EPOLLIN, [self = shared_from_this()] { self->on_ready(); });
+  // Bytes may be waiting in our buffers, of which epoll knows nothing.
+  reactor.post([self = shared_from_this()] {
+    if (self->reactor_ != nullptr) self->on_ready();
+  });
+}
+
+// By way of this reactor's queue, so that everything here has let go of the lane first.
+void Lane::move_to(Reactor& reactor, Reactor::Task then) {
+  reactor_->post([&reactor, then = std::move(then)] { reactor.post(then); });
+  detach();
+}
+
+void Lane::detach() {
+  const auto self = shared_from_this();
+  if (reactor_ != nullptr) std::exchange(reactor_, nullptr)->forget(stream_->fd());
+  handlers_.reset();
+}
+
+void Lane::close() {
+  const auto self = shared_from_this();
+  detach();
+  stream_.reset();
+  queue_.clear();
+}
+
+void Lane::break_off(const Fault& fault) {
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  close();
+  if (handlers) handlers->on_fault(fault);
+}
+
+void Lane::mark_urgent() {
+  if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+}
+
+Duration Lane::queue_delay() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0ns;
+  return (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)) * 1us;
+}
+
+void Lane::on_ready() {
+  if (awaits_room_) write_frames();
+  if (!stream_) return;
+  const Result<bool> received = stream_->receive();
+  if (!received) return break_off({received.error(), false});
+  if (established_) return read_frames();
+
+  const Result<bool> done = stream_->handshake();
+  write_frames();
+  if (!stream_) return;
+  if (!done) return break_off({done.error(), true});
+  if (!*done) return;
+  established_ = true;
+  peer_ = stream_->peer().value_or(Identity{});
+  std::shared_ptr(handlers_)->on_handshake();
+  if (reactor_ != nullptr) read_frames();
+}
+
+void Lane::read_frames() {
+  // A delayed acknowledgement would look like a queue to the sender.
+  set_option(stream_->fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
+  bool unreported_bytes = false;
+  while (true) {
+    if (frame_.size() < expected_) frame_.resize(expected_);
+    const Result<size_t> size = stream_->read(std::span(frame_).first(expected_).subspan(filled_));
+    if (!size) return break_off({size.error(), true});
+    if (*size == 0) break;
+    unreported_bytes = true;
+    filled_ += *size;
+    if (filled_ == wire::kFrameHeaderBytes) {
+      const auto length = wire::frame_length(std::span(frame_).first<wire::kFrameHeaderBytes>());
+      if (!length) return break_off({length.error(), true});
+      expected_ = *length;
+    }
+    if (filled_ < expected_) continue;
+
+    const Result<wire::Frame> frame = wire::decode_frame(std::span(frame_).first(filled_));
+    if (!frame) return break_off({frame.error(), true});
+    filled_ = 0;
+    expected_ = wire::kFrameHeaderBytes;
+    unreported_bytes = false;
+    std::shared_ptr(handlers_)->on_frame(*frame);
+    if (reactor_ == nullptr) return;
+  }
+  if (unreported_bytes) std::shared_ptr(handlers_)->on_bytes();
+}
+
+void Lane::send(Outgoing frame) {
+  if (!stream_ || !sending_) return;
+  if (queue_.size() >= kMaxQueuedFrames) return break_off({"the peer reads nothing", true});
+  frame.payload.insert(frame.payload.begin(), std::span<const std::byte>());
+  queue_.push_back(std::move(frame));
+  queue_.back().payload.front() = std::as_bytes(std::span(queue_.back().head));
+  if (!awaits_room_) write_frames();
+}
+
+void Lane::write_frames() {
+  while (sending_) {
+    if (const Result<> sent = stream_->flush(); !sent) return break_off({sent.error(), false});
+    if (stream_->unsent_bytes() > 0 || queue_.empty()) break;
+    while (!queue_.empty() && stream_->unsent_bytes() < kWriteBatchBytes) {
+      std::span<const std::byte>& rest = queue_.front().payload[next_span_];
+      const auto part = rest.first(std::min(rest.size(), kWriteBatchBytes));
+      if (const Result<> done = stream_->write(part); !done)
+        return break_off({done.error(), false});
+      rest = rest.subspan(part.size());
+      if (rest.empty() && ++next_span_ == queue_.front().payload.size()) {
+        queue_.pop_front();
+        next_span_ = 0;
+      }
+    }
+  }
+  const bool blocked = sending_ && stream_->unsent_bytes() > 0;
+  if (std::exchange(awaits_room_, blocked) != blocked && reactor_ != nullptr) {
+    reactor_->change(stream_->fd(), blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+void Lane::stop_sending() {
+  if (!stream_) return;
+  sending_ = false;
+  queue_.clear();
+  ::shutdown(stream_->fd(), SHUT_WR);
+  write_frames();
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+
+#include "net/reactor.h"
+#include "net/tls_stream.h"
+#include "wire/frame.h"
+
+namespace ferry::net {
+
+// One TLS connection that carries frames. It belongs to one reactor at a time, and is used only on
+// that thread. While it is attached, the reactor keeps it alive.
+class Lane : public std::enable_shared_from_this<Lane> {
+ public:
+  struct Fault {
+    std::string reason;
+    bool bad_bytes;  // the peer's doing, and not the network's
+  };
+  // Each may close, move or reattach the lane. After on_fault it is closed.
+  struct Handlers {
+    std::function<void()> on_handshake = [] {};
+    std::function<void()> on_bytes = [] {};  // that finish no frame
+    std::function<void(const wire::Frame&)> on_frame = [](const wire::Frame&) {};
+    std::function<void(const Fault&)> on_fault = [](const Fault&) {};
+  };
+  // The payload is read only when the socket can take it; `owner` keeps it valid until then.
+  struct Outgoing {
+    std::string head;
+    std::vector<std::span<const std::byte>> payload;
+    std::shared_ptr<const void> owner;
+  };
+
+  Lane(Fd socket, const Credentials& credentials, TlsStream::End end);
+
+  // Starts reading on this thread's reactor, or just changes the handlers.
+  void attach(Reactor& reactor, Handlers handlers);
+  // Stops reading here, and runs `then` on the other reactor, where it may be attached.
+  void move_to(Reactor& reactor, Reactor::Task then);
+  void close();
+
+  // Known once the handshake is done.
+  const Identity& peer() const { return peer_; }
+  // For switches that have priorities.
+  void mark_urgent();
+  // How much longer than at best a round trip now takes, by the kernel's measure.
+  Duration queue_delay() const;
+
+  void send(Outgoing frame);
+  // Drops what is queued, and ends the stream. Reading goes on.
+  void stop_sending();
+
+ private:
+  void detach();
+  void on_ready();
+  void read_frames();
+  void write_frames();
+  void break_off(const Fault& fault);
+
+  std::optional<TlsStream> stream_;
+  Reactor* reactor_ = nullptr;
+  std::shared_ptr<Handlers> handlers_;
+  bool established_ = false;
+  Identity peer_;
+
+  std::vector<std::byte> frame_;
+  size_t filled_ = 0;
+  size_t expected_ = wire::kFrameHeaderBytes;
+
+  std::deque<Outgoing> queue_;
+  size_t next_span_ = 0;  // in the first queued frame
+  bool sending_ = true;
+  bool awaits_room_ = false;
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <unordered_map>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/units.h"
+
+namespace ferry::net {
+
+inline Time now() { return std::chrono::steady_clock::now(); }
+
+// One thread on bare epoll, for the page path, where every wake-up and system call counts.
+// It runs until the process ends: an agent has nothing to do on its way out.
+class Reactor {
+ public:
+  using Task = std::function<void()>;
+
+  explicit Reactor(const std::string& name);
+
+  // Thread-safe.
+  void post(Task task);
+  void after(Duration delay, Task task);
+  // Runs the task at once if this is the reactor's thread.
+  void dispatch(Task task);
+  bool is_current() const { return std::this_thread::get_id() == thread_id_; }
+
+  // On the reactor's thread only. The handler runs while the descriptor is ready, and is kept alive
+  // until forget(), which must come before the descriptor is closed.
+  void watch(int fd, uint32_t events, Task handler);
+  void change(int fd, uint32_t events);
+  void forget(int fd);
+
+ private:
+  [[noreturn]] void run();
+  void run_tasks();
+
+  Fd epoll_;
+  Fd wake_;
+  Fd alarm_;
+  std::atomic<std::thread::id> thread_id_;
+  std::unordered_map<int, std::shared_ptr<Task>> handlers_;
+
+  std::mutex mutex_;
+  std::vector<Task> tasks_;
+  std::multimap<Time, Task> timed_tasks_;
+};
+
+}  // namespace ferry::net

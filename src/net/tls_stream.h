@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/units.h"
+#include "net/tls.h"
+
+namespace ferry::net {
+
+// TLS over a non-blocking socket. OpenSSL works on our buffers, not on the socket, so that one
+// system call carries many records. Not thread-safe.
+class TlsStream {
+ public:
+  enum class End { kClient, kServer };
+
+  TlsStream(Fd socket, const Credentials& credentials, End end);
+  TlsStream(const TlsStream&) = delete;
+  ~TlsStream();
+
+  int fd() const { return socket_.get(); }
+
+  // Reads the socket once. Everything that came must be consumed before the next call.
+  // Gives whether anything came; the end of the stream is a failure.
+  Result<bool> receive();
+  // True once it is complete.
+  Result<bool> handshake();
+  std::optional<Identity> peer() const { return peer_identity(ssl_); }
+  // Decrypts received bytes; 0 if there are no more. Fails only if they are not authentic.
+  Result<size_t> read(std::span<std::byte> into);
+
+  Result<> write(std::span<const std::byte> bytes);
+  // Sends as much as the socket takes.
+  Result<> flush();
+  size_t unsent_bytes() const { return outgoing_.size() - sent_; }
+
+ private:
+  static BIO* make_bio(TlsStream* stream);
+
+  Fd socket_;
+  SSL* ssl_;
+  std::vector<char> incoming_;
+  std::span<const char> unread_;
+  std::vector<char> outgoing_;
+  size_t sent_ = 0;
+};
+
+}  // namespace ferry::net
