@@ -1,0 +1,10 @@
+#pragma once
+
+#include "agent/host.h"
+
+namespace ferry::agent {
+
+// On the host's thread: takes orders and gives reports as JSON lines on RUN_DIR/agent.sock.
+Result<> serve_admin_socket(Runtime& runtime, Host& host);
+
+}  // namespace ferry::agent

@@ -1,0 +1,109 @@
+#include "agent/inbound.h"
+
+#include "net/lane_dialer.h"
+
+namespace ferry::agent {
+
+using migration::LaneId;
+
+Inbound::Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> block,
+                 std::shared_ptr<memory::GuestMemory> memory, Listener listener)
+    : Migration(runtime, block->inbound().spec(), wire::DESTINATION, std::move(listener)),
+      block_(std::move(block)),
+      memory_(std::move(memory)),
+      core_(block_->inbound(), block_->held(), block_->provisional(),
+            runtime.bulk_lanes_for(spec().vm()), runtime.options.protocol, net::now()) {}
+
+void Inbound::refuse(const std::string& reason) {
+  step([&](Time) { core_.refuse(reason); });
+}
+
+void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults) {
+  bool needs_memory = false;
+  const bool live = step([&](Time) {
+    link_ = std::move(link);
+    faults_.emplace(std::move(faults));
+    needs_memory = block_->inbound().phase == migration::DestinationPhase::kPrepared;
+  });
+  if (!live) return;
+  runtime_.urgent.post([self = self()] {
+    self->runtime_.urgent.watch(self->faults_->fd(), EPOLLIN, [self] { self->read_faults(); });
+    self->faults_->repeat_faults();
+  });
+  if (!needs_memory) return;
+  runtime_.chores.post([self = self()] {
+    const Result<> reserved = self->memory_->image().reserve();
+    self->step(
+        [&](Time) { reserved ? self->core_.on_prepared() : self->core_.refuse(reserved.error()); });
+  });
+}
+
+void Inbound::retire() {
+  runtime_.urgent.post([self = self()] {
+    if (self->faults_) self->runtime_.urgent.forget(self->faults_->fd());
+  });
+}
+
+void Inbound::read_faults() {
+  const std::vector<PageIndex> pages = faults_->read_faults();
+  runtime_.counters.add(Counter::kPageFaults, pages.size());
+  step([&](Time now) {
+    for (const PageIndex page : pages) core_.on_fault(page, now);
+  });
+}
+
+void Inbound::on_frame(LaneId lane, const wire::Frame& frame) {
+  std::optional<migration::Install> install;
+  step([&](Time now) { install = core_.on_frame(lane, frame, now); });
+  if (!install) return;
+  const Result<> written = memory_->image().write(*install, frame.payload);
+  runtime_.counters.add(Counter::kPageBytesReceived, frame.payload.size());
+  runtime_.counters.add(Counter::kDuplicatePagesDropped, install->duplicates);
+  step([&](Time now) {
+    written ? core_.on_installed(*install, now)
+            : core_.on_install_failed(*install, written.error(), now);
+  });
+}
+
+bool Inbound::command_guest(const migration::Effect& effect) {
+  const auto* start = std::get_if<migration::StartGuest>(&effect);
+  if (start != nullptr && link_) link_->start(start->state);
+  return start != nullptr;
+}
+
+void Inbound::carry_out(const migration::Effect& effect) {
+  if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
+    for (const migration::PageRange& range : map->pages) faults_->map(range);
+  } else if (const auto* wanted = std::get_if<migration::Dial>(&effect)) {
+    dial(wanted->lane);
+  } else if (std::holds_alternative<migration::ReleaseMemory>(effect)) {
+    faults_->release();
+  }
+}
+
+void Inbound::dial(LaneId id) {
+  const auto on_done = [self = self(), id](const Result<std::shared_ptr<net::Lane>>& lane) {
+    if (lane) {
+      (*lane)->move_to(self->reactor_for(id.index),
+                       [self, id, lane = *lane] { self->on_dialed(id, lane); });
+    } else {
+      self->step([&](Time now) { self->core_.on_lane_failed(id, lane.error(), now); });
+    }
+  };
+  net::dial_lane(runtime_.handshakes, runtime_.credentials,
+                 {.address = spec().source_address(),
+                  .peer = {"host", spec().source()},
+                  .still_wanted = [self = self(), id] { return self->is_current(id.epoch); },
+                  .on_done = on_done});
+}
+
+// A lane that comes too late is not kept, and so closes.
+void Inbound::on_dialed(LaneId id, const std::shared_ptr<net::Lane>& lane) {
+  step([&](Time now) {
+    if (!core_.is_current(id)) return;
+    add_lane(id, lane);
+    core_.on_lane_up(id, now);
+  });
+}
+
+}  // namespace ferry::agent

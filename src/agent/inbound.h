@@ -1,0 +1,40 @@
+#pragma once
+
+#include "agent/migration.h"
+#include "memory/userfault.h"
+#include "migration/destination.h"
+
+namespace ferry::agent {
+
+// A destination at work. A page travels from a lane, through the gate, to the guest.
+class Inbound final : public Migration {
+ public:
+  // `memory` is null if there was no room for it; the block then only carries the refusal.
+  Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> block,
+          std::shared_ptr<memory::GuestMemory> memory, Listener listener);
+
+  void refuse(const std::string& reason);
+  // The guest has answered. Nothing is asked of it before this.
+  void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);
+  // After the end: stop reading its faults.
+  void retire();
+
+ private:
+  migration::Side& side() override { return core_; }
+  void on_frame(migration::LaneId lane, const wire::Frame& frame) override;
+  bool command_guest(const migration::Effect& effect) override;
+  void carry_out(const migration::Effect& effect) override;
+
+  std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
+  void read_faults();
+  void dial(migration::LaneId id);
+  void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
+
+  const std::shared_ptr<const memory::ControlBlock> block_;
+  const std::shared_ptr<memory::GuestMemory> memory_;
+  std::shared_ptr<GuestLink> link_;
+  std::optional<memory::Userfault> faults_;
+  migration::Destination core_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,199 @@
+#include "agent/migration.h"
+
+#include "base/overloaded.h"
+
+namespace ferry::agent {
+
+using migration::LaneId;
+
+Migration::Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener)
+    : runtime_(runtime), spec_(std::move(spec)), role_(role), listener_(std::move(listener)) {}
+
+void Migration::poll() {
+  step([](Time) {});
+}
+
+void Migration::on_verdict(const wire::Orders::Verdict& verdict) {
+  step([&](Time) { side().on_verdict(verdict); });
+}
+
+void Migration::on_guest_died() {
+  step([&](Time) { side().on_guest_died(); });
+}
+
+void Migration::release(migration::HoldPoint point) {
+  step([&](Time) { side().release(point); });
+}
+
+wire::MigrationReport Migration::report() {
+  const auto held = lock();
+  return last_report_ ? *last_report_ : side().report(net::now());
+}
+
+bool Migration::is_current(Epoch epoch) {
+  const auto held = lock();
+  return !side().ended() && side().epoch() == epoch;
+}
+
+LogFields Migration::log_fields() const {
+  return {{"migration", spec_.id()},
+          {"vm", spec_.vm().vm()},
+          {"role", role_ == wire::SOURCE ? "source" : "destination"},
+          {"source", spec_.source()},
+          {"destination", spec_.destination()}};
+}
+
+net::Reactor& Migration::reactor_for(uint32_t lane) const {
+  return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec_.id()));
+}
+
+// The lock is held for microseconds, and going to sleep on it would cost a fault far more.
+std::unique_lock<std::mutex> Migration::lock() {
+  constexpr int kTries = 1000;
+  std::unique_lock held(mutex_, std::defer_lock);
+  for (int i = 0; i < kTries; ++i) {
+    if (held.try_lock()) return held;
+  }
+  held.lock();
+  return held;
+}
+
+bool Migration::step(const std::function<void(Time)>& input) {
+  const auto self = shared_from_this();
+  std::vector<Deed> deeds;
+  {
+    const auto held = lock();
+    if (side().ended()) return false;
+    const Time now = net::now();
+    input(now);
+    for (migration::Effect& effect : side().poll(now)) plan(effect, deeds);
+    set_alarm(now);
+  }
+  for (const Deed& deed : deeds) deed();
+  return true;
+}
+
+void Migration::set_alarm(Time now) {
+  if (alarm_at_ <= now) alarm_at_ = Time::max();
+  const Time deadline = side().deadline();
+  if (deadline >= alarm_at_) return;
+  alarm_at_ = deadline;
+  // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
+  reactor_for(1).after(deadline - now, [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->poll();
+  });
+}
+
+void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
+  if (command_guest(effect)) return;
+  const auto fence = [&](const migration::Fence& fenced) {
+    while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
+      auto entry = lanes_.extract(lanes_.begin());
+      net::Reactor& reactor = reactor_for(entry.key().index);
+      reactor.post([self = shared_from_this(), &reactor, lane = entry.mapped()] {
+        self->drain_fenced(reactor, lane);
+      });
+    }
+  };
+  const auto note = [&](migration::Note& noted) {
+    deeds.emplace_back(
+        [this, noted = std::move(noted), epoch = side().epoch()] { write_note(noted, epoch); });
+  };
+  const auto hold = [&](const migration::Hold& held) {
+    deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
+  };
+  std::visit(Overloaded{fence, note, hold, [&](migration::Send& send) { plan_send(send, deeds); },
+                        [&](const migration::End& end) { plan_end(end.outcome, deeds); },
+                        [&](const auto&) {
+                          deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
+                        }},
+             effect);
+}
+
+net::Lane::Outgoing Migration::encode(migration::Send& send, const net::Lane& /*lane*/) {
+  return {
+      wire::encode_frame_head(send.lane.epoch, send.message, migration::count_pages(send.payload))};
+}
+
+void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
+  const auto found = lanes_.find(send.lane);
+  if (found == lanes_.end()) return;
+  net::Reactor& reactor = reactor_for(send.lane.index);
+  Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
+    lane->send(self->encode(send, *lane));
+  };
+  if (reactor.is_current()) {
+    deeds.push_back(std::move(deed));
+  } else {
+    // Queued under the lock, so that frames from different threads keep their order.
+    reactor.post(std::move(deed));
+  }
+}
+
+void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds) {
+  last_report_ = outcome.last_report();
+  for (const auto& [id, lane] : std::exchange(lanes_, {})) {
+    net::Reactor& reactor = reactor_for(id.index);
+    reactor.post([&drain = runtime_.drain, &reactor, lane = lane, role = role_] {
+      role == wire::SOURCE ? drain.take(reactor, lane, [](Epoch) {}) : lane->close();
+    });
+  }
+  deeds.emplace_back([this, outcome, epoch = side().epoch()] {
+    std::string result = wire::Outcome::Result_Name(outcome.result());
+    std::ranges::transform(result, result.begin(), [](unsigned char c) { return std::tolower(c); });
+    write_note({"ended", {{"result", result}, {"reason", outcome.reason()}}}, epoch);
+    listener_.on_end(outcome);
+  });
+}
+
+void Migration::write_note(const migration::Note& note, Epoch epoch) {
+  LogFields fields = log_fields();
+  fields.emplace_back("epoch", epoch);
+  fields.insert(fields.end(), note.fields.begin(), note.fields.end());
+  log_info(note.event, fields);
+
+  if (note.event == "paused") runtime_.counters.add(Counter::kPauses);
+  if (note.event == "bad_frame") runtime_.counters.add(Counter::kBadFrames);
+  if (note.event == "stale_frame") runtime_.counters.add(Counter::kStaleFramesRejected);
+  if (note.event != "progress" && note.event != "flowing" && note.event != "stale_frame") {
+    listener_.on_change();
+  }
+}
+
+void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
+  lanes_[id] = lane;
+  if (id.index == migration::kUrgentLane) lane->mark_urgent();
+  const auto self = shared_from_this();
+  const auto on_frame = [self, id](const wire::Frame& frame) {
+    if (frame.epoch == id.epoch) return self->on_frame(id, frame);
+    self->step([&](Time now) { self->side().on_bad_frame(id, "another epoch's frame", now); });
+  };
+  const auto on_fault = [self, id](const net::Lane::Fault& fault) {
+    self->step([&](Time now) {
+      fault.bad_bytes ? self->side().on_bad_frame(id, fault.reason, now)
+                      : self->side().on_lane_failed(id, fault.reason, now);
+    });
+  };
+  const auto on_bytes = [self, id] {
+    self->step([&](Time now) { self->side().on_bytes(id, now); });
+  };
+  lane->attach(reactor_for(id.index),
+               {.on_bytes = on_bytes, .on_frame = on_frame, .on_fault = on_fault});
+}
+
+// The lane may outlive the migration, and must not keep its memory alive.
+void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane) {
+  runtime_.drain.take(
+      reactor, lane,
+      [&runtime = runtime_, weak = weak_from_this(), fields = log_fields()](Epoch epoch) {
+        const auto self = weak.lock();
+        if (self && self->step([&](Time) { self->side().count_stale_frame(epoch); })) return;
+        LogFields line = fields;
+        line.emplace_back("frame_epoch", epoch);
+        log_info("stale_frame", line);
+        runtime.counters.add(Counter::kStaleFramesRejected);
+      });
+  lane->stop_sending();
+}
+
+}  // namespace ferry::agent

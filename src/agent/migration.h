@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "agent/guest_link.h"
+#include "agent/runtime.h"
+#include "memory/guest_memory.h"
+#include "migration/side.h"
+#include "net/lane.h"
+
+namespace ferry::agent {
+
+// One side of a migration at work: the protocol's core under a lock, its lanes on their threads,
+// and its effects carried out. Public calls are thread-safe, and do nothing once it has ended.
+class Migration : public std::enable_shared_from_this<Migration> {
+ public:
+  // Called from any thread.
+  struct Listener {
+    std::function<void()> on_change;
+    std::function<void(wire::Outcome)> on_end;
+    std::function<void(std::shared_ptr<Migration>, migration::HoldPoint)> on_hold;
+  };
+
+  virtual ~Migration() = default;
+
+  void poll();
+  void on_verdict(const wire::Orders::Verdict& verdict);
+  void on_guest_died();
+  void release(migration::HoldPoint point);
+
+  // Still valid after the end, until the outcome has been taken.
+  wire::MigrationReport report();
+  const wire::MigrationSpec& spec() const { return spec_; }
+  wire::Role role() const { return role_; }
+  // What every line about it carries, less the epoch.
+  LogFields log_fields() const;
+
+ protected:
+  Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener);
+
+  virtual migration::Side& side() = 0;
+  virtual void on_frame(migration::LaneId lane, const wire::Frame& frame) = 0;
+  // Under the lock, as their order matters: effects on the guest. True if it was one of them.
+  virtual bool command_guest(const migration::Effect& effect) = 0;
+  // Outside the lock: the other effects that only this side has.
+  virtual void carry_out(const migration::Effect& effect) = 0;
+  virtual net::Lane::Outgoing encode(migration::Send& send, const net::Lane& lane);
+
+  // Gives the core one input and carries out what follows. False if the migration had ended.
+  bool step(const std::function<void(Time)>& input);
+  // Inside a step, on the lane's reactor: the lane now serves this migration.
+  void add_lane(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
+  // On the lane's reactor: its frames are rejected and counted from now on.
+  void drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane);
+  net::Reactor& reactor_for(uint32_t lane) const;
+  bool is_current(Epoch epoch);
+
+  Runtime& runtime_;
+
+ private:
+  using Deed = std::function<void()>;
+
+  std::unique_lock<std::mutex> lock();
+  // Under the lock: turns an effect into what is to be done once it is released.
+  void plan(migration::Effect& effect, std::vector<Deed>& deeds);
+  void plan_send(migration::Send& send, std::vector<Deed>& deeds);
+  void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
+  void write_note(const migration::Note& note, Epoch epoch);
+  void set_alarm(Time now);
+
+  const wire::MigrationSpec spec_;
+  const wire::Role role_;
+  const Listener listener_;
+  std::mutex mutex_;
+  std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_;
+  Time alarm_at_ = Time::max();
+  std::optional<wire::MigrationReport> last_report_;
+};
+
+}  // namespace ferry::agent

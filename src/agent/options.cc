@@ -1,0 +1,78 @@
+#include "agent/options.h"
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "net/tcp.h"
+
+namespace ferry::agent {
+
+std::variant<Options, int> parse_options(int argc, char** argv) {
+  Options options;
+  options.guest_program =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path() / "ferry-guest";
+  int64_t silence_limit_ms = options.protocol.silence_limit / 1ms;
+  std::vector<std::string> hold_points;
+  const std::vector<std::string> point_names(migration::kHoldPointNames.begin(),
+                                             migration::kHoldPointNames.end());
+  const auto address = [](const std::string& text) {
+    const Result<> checked = net::check_address(text);
+    return checked ? "" : checked.error();
+  };
+  const auto name = [](const std::string& text) -> std::string {
+    return is_valid_name(text) ? "" : "use letters, digits, '-' and '_' only";
+  };
+
+  CLI::App app("Runs one host's guests, and moves them to and from other hosts.", "ferry-agent");
+  app.set_version_flag("--version", "ferry-agent " FERRY_VERSION);
+  app.set_config("--config", "", "A TOML file with any of these options");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--tls-dir", options.tls_dir, "The folder with ca.pem, cert.pem and key.pem")
+      ->required();
+  app.add_option("--listen", options.listen, "IP:PORT for lanes, as other hosts reach it")
+      ->required()
+      ->check(address);
+  app.add_option("--memory-mib", options.memory_mib, "What the host may give to guests")
+      ->required()
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 32));
+  app.add_option("--run-dir", options.run_dir, "What a power loss wipes and a restart does not");
+  app.add_option("--data-dir", options.data_dir, "Outcomes not yet acknowledged");
+  app.add_option("--rack", options.rack, "The host's rack")->check(name);
+  app.add_option("--cell", options.cell, "The rack's cell")->check(name);
+  app.add_option("--controllers", options.controllers, "IP:PORT,... of the controllers")
+      ->delimiter(',')
+      ->check(address);
+  app.add_option("--huge-dir", options.huge_dir, "A tmpfs mounted with huge=always, for images");
+  app.add_option("--record-dir", options.record_dir, "Where guests write their own records");
+  app.add_option("--guest-program", options.guest_program,
+                 "ferry-guest, with ferry-verify beside it")
+      ->check(CLI::ExistingFile);
+  app.add_option("--link-mbit", options.link_mbit, "The host's link, as a hint for the planner");
+  app.add_option("--rack-uplink-mbit", options.rack_uplink_mbit, "The rack's uplink, likewise");
+  app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");
+  app.add_option("--metrics-listen", options.metrics_listen, "IP:PORT for metrics and health")
+      ->check(address);
+  app.add_option("--silence-limit-ms", silence_limit_ms, "How long a lane may be silent")
+      ->check(CLI::Range(100, 4000));
+  auto* hold_socket = app.add_option("--hold-socket", options.hold_socket, "For tests only");
+  app.add_option("--hold-points", hold_points, "For tests only")
+      ->delimiter(',')
+      ->needs(hold_socket)
+      ->check(CLI::IsMember(point_names));
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& mistake) {
+    std::cerr << "ferry-agent: " << mistake.what() << '\n';
+    return 2;
+  }
+  options.protocol.silence_limit = silence_limit_ms * 1ms;
+  for (size_t point = 0; point < point_names.size(); ++point) {
+    options.protocol.hold_points[point] = std::ranges::count(hold_points, point_names[point]) > 0;
+  }
+  return options;
+}
+
+}  // namespace ferry::agent

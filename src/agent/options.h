@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "migration/side.h"
+
+namespace ferry::agent {
+
+// docs/agent.md explains each.
+struct Options {
+  std::filesystem::path tls_dir;
+  std::string listen;
+  uint64_t memory_mib = 0;
+  std::filesystem::path run_dir = "/run/ferry";
+  std::filesystem::path data_dir = "/var/lib/ferry";
+  std::string rack = "default";
+  std::string cell = "default";
+  std::vector<std::string> controllers;
+  std::filesystem::path huge_dir;
+  std::filesystem::path record_dir;
+  std::filesystem::path guest_program;
+  uint32_t link_mbit = 0;
+  uint32_t rack_uplink_mbit = 0;
+  std::filesystem::path patch_level_file;
+  std::string metrics_listen;
+  std::filesystem::path hold_socket;
+  migration::Settings protocol;
+};
+
+// The options, or the exit code after printing help or one line about a mistake.
+std::variant<Options, int> parse_options(int argc, char** argv);
+
+}  // namespace ferry::agent

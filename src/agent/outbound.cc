@@ -1,0 +1,84 @@
+#include "agent/outbound.h"
+
+namespace ferry::agent {
+
+using migration::LaneId;
+
+Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory,
+                   std::shared_ptr<GuestLink> link, Listener listener)
+    : Migration(runtime, memory->control_block().outbound().spec(), wire::SOURCE,
+                std::move(listener)),
+      memory_(std::move(memory)),
+      link_(std::move(link)),
+      core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
+            runtime.options.protocol, net::now()) {}
+
+void Outbound::begin() {
+  poll();
+  runtime_.chores.post([self = self()] {
+    self->memory_->survey();
+    self->meet_condition(self->surveyed_);
+  });
+}
+
+void Outbound::allow_handover() { meet_condition(allowed_); }
+
+void Outbound::meet_condition(bool& condition) {
+  step([&](Time) {
+    condition = true;
+    if (surveyed_ && allowed_) core_.allow_handover();
+  });
+}
+
+void Outbound::take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
+                         const wire::Hello& hello) {
+  lane->move_to(reactor_for(hello.lane()),
+                [self = self(), lane, epoch, hello] { self->greet(lane, epoch, hello); });
+}
+
+void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
+                     const wire::Hello& hello) {
+  bool stale = false;
+  step([&](Time now) {
+    const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
+    if (!id) {
+      runtime_.refuse_connection(id.error());
+    } else if (core_.is_current(*id)) {
+      add_lane(*id, lane);
+    } else {
+      stale = true;
+    }
+  });
+  if (stale) drain_fenced(reactor_for(hello.lane()), lane);
+}
+
+void Outbound::on_frame(LaneId lane, const wire::Frame& frame) {
+  step([&](Time now) { core_.on_frame(lane, frame, now); });
+}
+
+bool Outbound::command_guest(const migration::Effect& effect) {
+  if (std::holds_alternative<migration::ResumeGuest>(effect)) {
+    link_->resume();
+    return true;
+  }
+  if (!std::holds_alternative<migration::StopGuest>(effect)) return false;
+  link_->stop([self = self()](const wire::GuestStatus& status, const std::vector<Fd>&) {
+    self->step([&](Time) { self->core_.on_guest_stopped(status.state()); });
+  });
+  return true;
+}
+
+net::Lane::Outgoing Outbound::encode(migration::Send& send, const net::Lane& lane) {
+  if (send.message.has_pages() && send.lane.index != migration::kUrgentLane) {
+    send.message.mutable_pages()->set_queue_delay_us(lane.queue_delay() / 1us);
+  }
+  net::Lane::Outgoing frame = Migration::encode(send, lane);
+  for (const migration::PageRange& range : send.payload) {
+    frame.payload.push_back(memory_->image().bytes(range));
+  }
+  frame.owner = memory_;
+  runtime_.counters.add(Counter::kPageBytesSent, migration::count_pages(send.payload) * kPageBytes);
+  return frame;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "agent/migration.h"
+#include "migration/source.h"
+
+namespace ferry::agent {
+
+// A source at work.
+class Outbound final : public Migration {
+ public:
+  Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory,
+           std::shared_ptr<GuestLink> link, Listener listener);
+
+  // Looks the image over, which the handover waits for.
+  void begin();
+  void allow_handover();
+  // On the lane's present reactor. If the migration ends meanwhile, the lane just closes.
+  void take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
+
+ private:
+  migration::Side& side() override { return core_; }
+  void on_frame(migration::LaneId lane, const wire::Frame& frame) override;
+  bool command_guest(const migration::Effect& effect) override;
+  void carry_out(const migration::Effect& /*effect*/) override {}
+  net::Lane::Outgoing encode(migration::Send& send, const net::Lane& lane) override;
+
+  std::shared_ptr<Outbound> self() {
+    return std::static_pointer_cast<Outbound>(shared_from_this());
+  }
+  void greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
+  void meet_condition(bool& condition);
+
+  const std::shared_ptr<memory::GuestMemory> memory_;
+  const std::shared_ptr<GuestLink> link_;
+  migration::Source core_;
+  bool surveyed_ = false;
+  bool allowed_ = false;
+};
+
+}  // namespace ferry::agent

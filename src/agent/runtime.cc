@@ -1,0 +1,57 @@
+#include "agent/runtime.h"
+
+#include <sched.h>
+
+#include <random>
+
+#include "base/files.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr int kMostBulkThreads = 4;
+constexpr uint64_t kPagesWorthALane = 256 * kMiB / kPageBytes;
+
+int usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace
+
+Runtime::Runtime(Options given, const net::Credentials& credentials)
+    : options(std::move(given)), credentials(credentials), name(credentials.identity().name) {
+  const int threads = std::clamp(usable_cores() / 2, 1, kMostBulkThreads);
+  for (int i = 0; i < threads; ++i) bulk.emplace_back("bulk" + std::to_string(i));
+}
+
+net::Reactor& Runtime::reactor_for_lane(uint32_t lane, size_t spread) {
+  return lane == migration::kUrgentLane ? urgent
+                                        : bulk[(spread % bulk.size() + lane) % bulk.size()];
+}
+
+uint32_t Runtime::bulk_lanes_for(const wire::VmSpec& spec) const {
+  return std::clamp<uint64_t>(spec.pages() / kPagesWorthALane, 1, bulk.size());
+}
+
+void Runtime::refuse_connection(const std::string& reason) {
+  counters.add(Counter::kRefusedConnections);
+  log_warning("refused_connection", {{"reason", reason}});
+}
+
+bool Runtime::save(const std::filesystem::path& path,
+                   const google::protobuf::MessageLite& message) {
+  const Result<> written = write_file(path, message.SerializeAsString(), Readers::kOwner);
+  if (!written) {
+    counters.add(Counter::kDiskErrors);
+    log_error("disk_error", {{"reason", written.error()}});
+  }
+  return written.has_value();
+}
+
+uint64_t random_name() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
+}
+
+}  // namespace ferry::agent

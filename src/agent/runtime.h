@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "agent/counters.h"
+#include "agent/drain.h"
+#include "agent/options.h"
+#include "net/reactor.h"
+#include "net/tls.h"
+
+namespace ferry::agent {
+
+// What every part of the agent shares, for the life of the process. These are all of its threads
+// that have to do with guests, however many there are.
+struct Runtime {
+  Runtime(Options options, const net::Credentials& credentials);
+
+  // Lane 0 of every migration is on the urgent thread. `spread` differs between migrations.
+  net::Reactor& reactor_for_lane(uint32_t lane, size_t spread);
+  uint32_t bulk_lanes_for(const wire::VmSpec& spec) const;
+
+  void refuse_connection(const std::string& reason);
+  // Replaces a file in one step. A failure is logged and counted.
+  bool save(const std::filesystem::path& path, const google::protobuf::MessageLite& message);
+
+  const Options options;
+  const net::Credentials& credentials;
+  const HostId name;
+  Counters counters;
+  Drain drain;
+
+  net::Reactor host{"host"};              // orders, reports, processes, disks
+  net::Reactor urgent{"urgent"};          // faults, urgent lanes, guests' sockets, timers
+  net::Reactor handshakes{"handshakes"};  // kept from the others, as each takes a millisecond
+  net::Reactor chores{"chores"};          // reserving, surveying and freeing memory
+  std::deque<net::Reactor> bulk;
+};
+
+// Random, and never zero.
+uint64_t random_name();
+
+}  // namespace ferry::agent

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "agent/outbound.h"
+#include "net/lane_listener.h"
+
+namespace ferry::agent {
+
+// Puts each incoming lane through to its migration. Thread-safe.
+class Switchboard {
+ public:
+  explicit Switchboard(Runtime& runtime);
+
+  Result<> listen(net::EventLoop& accept_loop);
+
+  void add(const std::shared_ptr<Outbound>& migration);
+  void remove(const MigrationId& id);
+  // A farewell is evidence that the image is gone, and so never said about a VM whose process we
+  // have yet to hear from, or whose image is kept.
+  void withhold_farewell(const VmId& vm);
+  void allow_farewell(const VmId& vm);
+
+ private:
+  void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
+
+  Runtime& runtime_;
+  net::LaneListener listener_;
+  std::mutex mutex_;
+  std::map<MigrationId, std::shared_ptr<Outbound>> migrations_;
+  std::multiset<VmId> withheld_;
+};
+
+}  // namespace ferry::agent
