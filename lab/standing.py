@@ -127,7 +127,6 @@ class Standing:
             self._urls.append(f"https://{outside}")
         for path in (credentials.AUTHORITY, credentials.ADMIN_TOKEN):
             shutil.copy(path, self._folder)
-        config = config.replace(str(credentials.FOLDER), str(self._folder))
         self._folder.joinpath("admin.toml").write_text(config)
 
     def _answer(self, request):
