@@ -1,2 +1,11 @@
 ferry_protos(ferry_fleet_messages api.proto records.proto)
 target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)
+
+ferry_library(ferry_planner
+  planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/waves.cc
+  LINKS ferry_base)
+
+ferry_library(ferry_fleet
+  adoption.cc cell.cc commands.cc dispatch.cc events.cc inventory.cc jobs.cc orders.cc progress.cc
+  verdicts.cc views.cc watch.cc
+  LINKS ferry_fleet_messages ferry_planner)

@@ -1,0 +1,302 @@
+#include "fleet/adoption.h"
+
+#include "fleet/events.h"
+#include "fleet/jobs.h"
+#include "fleet/progress.h"
+#include "fleet/verdicts.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = wire::GuestReport;
+using Outcome = wire::Outcome;
+
+bool is_sound(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
+  return is_valid_name(spec.id()) && is_valid_name(spec.vm().vm()) &&
+         is_valid_name(spec.source()) && is_valid_name(spec.destination()) &&
+         spec.source() != spec.destination() &&
+         (role == wire::SOURCE ? spec.source() : spec.destination()) == host.record.name();
+}
+
+// Replaces what one host last said with what it says now, and then reviews all that either touches.
+class Adoption {
+ public:
+  Adoption(Inventory& inventory, Host& host) : inventory_(inventory), host_(host) {}
+
+  void replace_report(const wire::Report& report) {
+    forget_report();
+    host_.report = report;
+    for (const Guest& guest : report.guests()) list_copy(guest);
+    // Outcomes come first, so that a migration known only by its outcome is still adopted.
+    for (const Outcome& outcome : report.outcomes()) absorb(outcome);
+    for (const Guest& guest : report.guests()) absorb(guest);
+    for (const wire::MigrationReport& migration : report.migrations()) absorb(migration);
+
+    for (const MigrationId& id : host_.migrations)
+      touched_.insert(inventory_.migrations.at(id).vm());
+    touched_.insert(host_.vms.begin(), host_.vms.end());
+    for (const VmId& id : touched_) review(inventory_, id);
+  }
+
+ private:
+  // Null if the report names a migration of that id which this host has no part in.
+  Migration::Side* own_side(Migration& migration, wire::Role role) const {
+    Migration::Side& side = role == wire::SOURCE ? migration.source : migration.destination;
+    return side.host == &host_ ? &side : nullptr;
+  }
+
+  void forget_report() {
+    for (const Guest& guest : host_.report.guests()) {
+      Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
+      if (vm == nullptr) continue;
+      std::erase_if(vm->copies, [&](const Copy& copy) { return copy.host == &host_; });
+      touched_.insert(vm->id());
+    }
+    for (const wire::MigrationReport& report : host_.report.migrations()) {
+      Migration* migration = find(inventory_.migrations, MigrationId(report.spec().id()));
+      Migration::Side* side = migration ? own_side(*migration, report.role()) : nullptr;
+      if (side) side->listed.reset();
+    }
+  }
+
+  void list_copy(const Guest& guest) {
+    if (!is_valid_name(guest.spec().vm())) return;
+    Vm* known = find(inventory_.vms, VmId(guest.spec().vm()));
+    Vm& vm = known ? *known : inventory_.add_vm(guest.spec());
+    vm.copies.push_back({&host_, guest.generation(), guest.state()});
+    touched_.insert(vm.id());
+    if (known) return;
+    // An image that has not started proves nothing of its own generation.
+    const bool started = guest.state() != Guest::INCOMING && guest.state() != Guest::BOOTING;
+    inventory_.place(vm, host_, host_.record.incarnation(), started ? guest.generation() : 0);
+  }
+
+  // A guest that we have watched run elsewhere, and have not moved, is not the one on this host.
+  bool is_namesake(const Vm& vm) const {
+    const Copy* own = vm.copy_on(inventory_.host(vm.record.host()), vm.record.generation());
+    return vm.tracked && vm.migrations.empty() && own && own->host != &host_ &&
+           own->state == Guest::RUNNING;
+  }
+
+  void absorb(const Guest& guest) {
+    Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
+    if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING)
+      return;
+    if (is_namesake(*vm)) return;
+    const uint64_t generation = guest.generation();
+    const bool runs = guest.state() == Guest::RUNNING || guest.state() == Guest::SPLIT;
+    if (runs && !vm->tracked && generation < vm->record.generation() && vm->migrations.empty() &&
+        host_.as_of >= vm->placed_at) {
+      // The record is of an earlier guest of that name.
+      inventory_.add_vm(guest.spec());
+      vm->whole_generation = 0;
+      inventory_.place(*vm, host_, host_.record.incarnation(), generation);
+    }
+    note_started(inventory_, *vm, host_, host_.record.incarnation(), generation);
+    if (guest.state() != Guest::SPLIT) note_whole(*vm, generation);
+    if (!runs || generation != vm->record.generation()) return;
+
+    const Copy* owner = vm->copy_on(inventory_.host(vm->record.host()), generation);
+    if (owner == nullptr || (owner->host != &host_ && owner->state == Guest::INCOMING)) {
+      inventory_.place(*vm, host_, host_.record.incarnation(), generation);
+    }
+    vm->tracked = true;
+    const Life::Life life = vm->record.life();
+    const bool deleting = life == Life::DELETING && vm->asked_here;
+    if (life != Life::ALIVE && !deleting && guest.state() == Guest::RUNNING) {
+      set_life(inventory_, *vm, Life::ALIVE, "");
+    }
+  }
+
+  Migration& adopt(const wire::MigrationSpec& spec) {
+    Migration* known = find(inventory_.migrations, MigrationId(spec.id()));
+    Migration& migration = known ? *known : inventory_.add_migration(spec);
+    touched_.insert(migration.vm());
+    // Only a guest with all of its pages is moved.
+    if (Vm* vm = find(inventory_.vms, migration.vm()); vm && !migration.ended()) {
+      note_started(inventory_, *vm, *migration.source.host, spec.source_incarnation(),
+                   spec.generation());
+      note_whole(*vm, spec.generation());
+    }
+    return migration;
+  }
+
+  void absorb(const wire::MigrationReport& report) {
+    if (!is_sound(report.spec(), report.role(), host_)) return;
+    Migration& migration = adopt(report.spec());
+    Migration::Side* side = own_side(migration, report.role());
+    if (side == nullptr) return;
+    side->listed = report;
+    if (!std::exchange(side->seen, true)) inventory_.changed = true;
+    if (report.committed() && !migration.committed()) {
+      migration.committed_at = inventory_.ask(*migration.destination.host);
+    }
+    if (migration.ended()) return;
+
+    Vm& vm = inventory_.vms.at(migration.vm());
+    const wire::MigrationSpec& spec = migration.spec();
+    if (report.role() == wire::DESTINATION && report.committed()) {
+      note_started(inventory_, vm, host_, spec.destination_incarnation(), spec.generation() + 1);
+      if (report.state() == wire::FINISHING) note_whole(vm, spec.generation() + 1);
+    }
+    note_figures(inventory_, migration, report);
+  }
+
+  void absorb(const Outcome& outcome) {
+    Vm* vm = find(inventory_.vms, VmId(outcome.vm()));
+    if (outcome.result() >= Outcome::VERIFIED) {
+      if (vm && vm->verification_id == outcome.id()) note_verification(*vm, outcome);
+    } else if (outcome.has_migration()) {
+      absorb_end(outcome, vm);
+    } else if (vm && outcome.result() == Outcome::DIED) {
+      note_death(*vm, outcome);
+    }
+  }
+
+  void absorb_end(const Outcome& outcome, const Vm* known_vm) {
+    const wire::MigrationSpec& spec = outcome.migration();
+    if (!is_sound(spec, outcome.role(), host_)) return;
+    // An old disk repeats outcomes from long ago, perhaps of a guest that has since been deleted.
+    const bool outdated = known_vm ? known_vm->tracked && known_vm->migrations.empty() &&
+                                         spec.generation() != known_vm->record.generation()
+                                   : host_.in_store;
+    if (outdated && !inventory_.migrations.contains(MigrationId(spec.id()))) return;
+
+    Migration& migration = adopt(spec);
+    Migration::Side* side = own_side(migration, outcome.role());
+    if (side == nullptr || std::exchange(side->ended, true)) return;
+    if (outcome.has_last_report()) note_figures(inventory_, migration, outcome.last_report());
+    if (outcome.result() == Outcome::LOST) note_missing(inventory_, migration, outcome);
+    if (migration.ended()) return;
+
+    Vm& vm = inventory_.vms.at(migration.vm());
+    const uint64_t next = spec.generation() + 1;
+    const bool at_destination = outcome.role() == wire::DESTINATION;
+    const bool stopped = at_destination &&
+                         (outcome.result() == Outcome::LOST ||
+                          (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
+    if (stopped || outcome.result() == Outcome::COMPLETED) {
+      note_started(inventory_, vm, *migration.destination.host, spec.destination_incarnation(),
+                   next);
+    }
+    if (stopped && vm.record.generation() == next) vm.tracked = true;  // it can't have moved on
+
+    if (outcome.result() == Outcome::COMPLETED) {
+      note_whole(vm, next);
+      end_migration(inventory_, migration, api::Migration::completed, "");
+    } else if (outcome.result() == Outcome::ABORTED && !at_destination) {
+      end_migration(inventory_, migration, api::Migration::aborted, outcome.reason());
+    } else if (outcome.result() == Outcome::ABORTED) {
+      abort_migration(inventory_, migration, "the destination refused: " + outcome.reason());
+    } else {
+      vm.death = host_.record.name() + " says: " + outcome.reason();
+    }
+  }
+
+  void note_death(Vm& vm, const Outcome& outcome) {
+    if (vm.copy_on(host_) || outcome.generation() < vm.record.generation()) return;
+    if (vm.record.host() != host_.record.name()) return;
+    vm.death = host_.record.name() + " says: " + outcome.reason();
+    if (vm.migrations.empty()) vm.tracked = true;
+    touched_.insert(vm.id());
+  }
+
+  void note_verification(Vm& vm, const Outcome& outcome) {
+    const auto result = outcome.result() == Outcome::VERIFIED  ? api::Verification::verified
+                        : outcome.result() == Outcome::CORRUPT ? api::Verification::corrupt
+                                                               : api::Verification::unverified;
+    end_verification(inventory_, vm, result, outcome.reason());
+  }
+
+  Inventory& inventory_;
+  Host& host_;
+  std::set<VmId> touched_;
+};
+
+// A link that has just come back may be flapping, above all if it was down only briefly.
+void note_outage(const Inventory& inventory, Host& host) {
+  const Settings& settings = inventory.settings;
+  const Duration outage = inventory.silence(host);
+  if (!host.heard() || outage < settings.quiet_limit) return;
+  const bool again = host.outage_ended_at > host.heard_at - 2 * settings.flap_memory;
+  const bool brief = outage < 2 * settings.flap_memory;
+  host.outage_ended_at = inventory.now;
+  host.unsteady_until = inventory.now + (again   ? settings.flap_memory
+                                         : brief ? settings.flap_memory / 2
+                                                 : settings.flap_memory / 5);
+}
+
+void note_identity(Inventory& inventory, Host& host, const wire::Report& report) {
+  records::Host& record = host.record;
+  const bool rebooted = record.incarnation() != report.incarnation();
+  if (!rebooted && !host.dead() && record.rack() == report.rack() &&
+      record.memory_pages() == report.memory_pages()) {
+    return;
+  }
+  if (record.declared_dead() || (host.proven_off && !rebooted && host.heard())) {
+    record.set_quarantined(true);
+  }
+  record.set_declared_dead(false);
+  host.proven_off = false;
+  if (rebooted) {
+    record.set_evacuated(false);
+    host.unsteady_until = inventory.now;
+    note_reboot(inventory, host, report);
+  }
+  record.set_incarnation(report.incarnation());
+  record.set_rack(report.rack());
+  record.set_memory_pages(report.memory_pages());
+  inventory.save(host);
+}
+
+bool differs_for_planner(const wire::Report& before, const wire::Report& after) {
+  const auto same_state = [](const Guest& a, const Guest& b) { return a.state() == b.state(); };
+  return before.cordoned() != after.cordoned() ||
+         before.safe_to_reboot() != after.safe_to_reboot() ||
+         before.migrations_size() != after.migrations_size() ||
+         !std::ranges::equal(before.guests(), after.guests(), same_state);
+}
+
+}  // namespace
+
+void absorb_report(Inventory& inventory, const wire::Report& report) {
+  if (!is_valid_name(report.host())) return;
+  Host& host = inventory.host(report.host());
+  const Term term(report.highest_term());
+  const bool our_term = term == inventory.reign.term;
+  if (term > inventory.reign.term || (our_term && report.orders_sequence() > host.sent)) {
+    inventory.outbox.superseded_by = term;
+    return;
+  }
+  if (!host.in_store && !host.heard() && term.value > 0 && !our_term) inventory.store_forgot = true;
+
+  host.connected = true;
+  inventory.review_orders(host);
+  if (host.claimed != Incarnation(report.incarnation())) {
+    host.claimed = Incarnation(report.incarnation());
+    host.believe_from = inventory.ask(host);
+  }
+  if (!our_term || report.orders_sequence() < std::max(host.believe_from, host.as_of)) return;
+
+  const bool first = !host.heard();
+  note_outage(inventory, host);
+  note_identity(inventory, host, report);
+  host.as_of = report.orders_sequence();
+  host.heard_at = inventory.now;
+  ++host.reports;
+  if (host.as_of >= host.lift_stamp && !report.cordoned()) host.lift_cordon = false;
+  inventory.changed |= first || differs_for_planner(host.report, report);
+
+  Adoption(inventory, host).replace_report(report);
+  if (first) join_covering_job(inventory, host);
+}
+
+void absorb_death(Inventory& inventory, Host& host) {
+  // Whatever it said before is not enough to bring it back.
+  host.believe_from = inventory.ask(host);
+  inventory.changed = true;
+  announce_if_changed(inventory, host);
+  Adoption(inventory, host).replace_report({});
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,350 @@
+#include "fleet/commands.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "fleet/adoption.h"
+#include "fleet/dispatch.h"
+#include "fleet/events.h"
+#include "fleet/jobs.h"
+#include "fleet/verdicts.h"
+#include "fleet/views.h"
+
+namespace ferry::fleet {
+namespace {
+
+using api::Command;
+using api::Reply;
+using Error = Reply::Error;
+using Request = api::JobRequest;
+using google::protobuf::util::MessageDifferencer;
+
+constexpr uint32_t kMaxMemoryMib = 4096 * 1024;
+constexpr uint32_t kMaxVcpus = 256;
+
+template <typename... Args>
+Reply refuse(Error::Code code, fmt::format_string<Args...> format, Args&&... args) {
+  Reply reply;
+  reply.mutable_error()->set_code(code);
+  reply.mutable_error()->set_message(fmt::format(format, std::forward<Args>(args)...));
+  return reply;
+}
+
+Reply show(const Inventory& inventory, const Job& job) {
+  Reply reply;
+  *reply.mutable_job() = view_of(inventory, job, /*in_full=*/true);
+  return reply;
+}
+
+Reply show(const Inventory& inventory, const Vm& vm) {
+  Reply reply;
+  *reply.mutable_vm() = view_of(inventory, vm);
+  return reply;
+}
+
+Reply show(const Inventory& inventory, const Host& host) {
+  Reply reply;
+  *reply.mutable_host() = view_of(inventory, host);
+  return reply;
+}
+
+std::optional<Reply> check_migrate(const Inventory& inventory, const Request& request) {
+  if (request.hosts_size() > 0) return refuse(Error::invalid, "a migrate job takes no hosts");
+  const Vm* vm = find(inventory.vms, VmId(request.vm()));
+  if (vm == nullptr) return refuse(Error::not_found, "there is no VM '{}'", request.vm());
+  if (vm->record.life() != Life::ALIVE || !vm->migrations.empty()) {
+    return refuse(Error::conflict, "{} is {}", request.vm(),
+                  api::Vm::State_Name(state_of(inventory, *vm)));
+  }
+  for (const auto& [id, job] : inventory.jobs) {
+    if (job.active() && job.request().vm() == request.vm()) {
+      return refuse(Error::conflict, "job {} is already moving {}", id.value, request.vm());
+    }
+  }
+  if (request.destination().empty()) return std::nullopt;
+  if (!inventory.hosts.contains(HostId(request.destination()))) {
+    return refuse(Error::impossible, "{}'s cell has no host '{}'", request.vm(),
+                  request.destination());
+  }
+  if (request.destination() == vm->record.host()) {
+    return refuse(Error::conflict, "{} is already on {}", request.vm(), request.destination());
+  }
+  return std::nullopt;
+}
+
+std::optional<Reply> check_hosts(const Inventory& inventory, const Request& request) {
+  if (request.hosts_size() == 0 || !request.vm().empty() || !request.destination().empty()) {
+    return refuse(Error::invalid, "this kind of job takes hosts, and no vm or destination");
+  }
+  bool any = false;
+  for (const auto& [id, host] : inventory.hosts) {
+    if (!covers(request, host)) continue;
+    any = true;
+    if (inventory.job_of(host)) {
+      return refuse(Error::conflict, "{} is part of job {}", id.value, host.record.job());
+    }
+  }
+  if (!any) return refuse(Error::not_found, "none of those hosts is known");
+  return std::nullopt;
+}
+
+Reply submit(Inventory& inventory, const Command::SubmitJob& command) {
+  const Request& request = command.request();
+  if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
+    return refuse(Error::invalid, "the kind or the mode is unknown");
+  }
+  if (!request.dry_run()) {
+    if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
+    if (const Job* first = find(inventory.jobs, JobId(command.id()))) {
+      if (MessageDifferencer::Equals(first->request(), request)) return show(inventory, *first);
+      return refuse(Error::conflict, "that key was used for a different request");
+    }
+  }
+  const bool migrate = request.kind() == Request::migrate;
+  if (auto refusal =
+          migrate ? check_migrate(inventory, request) : check_hosts(inventory, request)) {
+    return *refusal;
+  }
+
+  Job job;
+  api::Job& view = *job.record.mutable_view();
+  view.set_id(command.id());
+  view.set_kind(request.kind());
+  *view.mutable_request() = request;
+  view.set_created_by(command.created_by());
+  view.set_created_at(inventory.unix_time());
+  *view.mutable_cells() = command.cells();
+  view.set_after_cell(command.after_cell());
+  const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
+  job.record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
+  job.record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
+  if (migrate) job.record.set_generation(inventory.vms.at(VmId(request.vm())).record.generation());
+
+  if (request.dry_run()) {
+    Reply reply;
+    *reply.mutable_plan() = dry_run(inventory, job);
+    return reply;
+  }
+  // A store that was half written or rolled back may still tie hosts to this id.
+  for (auto& [id, host] : inventory.hosts) {
+    if (host.record.job() == command.id()) host.record.clear_job();
+  }
+  Job& stored = inventory.jobs[job.id()] = job;
+  for (auto& [id, host] : inventory.hosts) join_covering_job(inventory, host);
+  set_state(inventory, stored, api::Job::running);
+  return show(inventory, stored);
+}
+
+Reply steer(Inventory& inventory, const std::string& id, api::Job::State state) {
+  Job* job = find(inventory.jobs, JobId(id));
+  if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
+  const bool already = job->state() == state ||
+                       (state == api::Job::cancelling && job->state() == api::Job::cancelled);
+  if (!already && job->state() >= api::Job::cancelling) {
+    return refuse(Error::conflict, "job {} is {}", id, api::Job::State_Name(job->state()));
+  }
+  if (!already) set_state(inventory, *job, state);
+  return show(inventory, *job);
+}
+
+Reply release(Inventory& inventory, const std::string& id) {
+  Job* job = find(inventory.jobs, JobId(id));
+  if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
+  job->record.mutable_view()->clear_after_cell();
+  inventory.save(*job);
+  return show(inventory, *job);
+}
+
+// Why a host can't take a new guest; empty if it can.
+std::string objection(const Inventory& inventory, const Host& host, const wire::VmSpec& spec) {
+  if (!inventory.reachable(host)) return "is unreachable";
+  if (!inventory.takes_guests(host)) return "is not in service";
+  if (inventory.used_pages(host) + spec.pages() > host.record.memory_pages()) return "has no room";
+  if (!spec.anti_affinity().empty() &&
+      contains(inventory.labels(host), label_of(spec.anti_affinity()))) {
+    return "has a guest with that anti-affinity label";
+  }
+  return "";
+}
+
+Host* roomiest_host(Inventory& inventory, const wire::VmSpec& spec) {
+  Host* best = nullptr;
+  uint64_t most = 0;
+  for (auto& [id, host] : inventory.hosts) {
+    const uint64_t memory = host.record.memory_pages();
+    const uint64_t room = memory - std::min(memory, inventory.used_pages(host));
+    if (room <= most || !objection(inventory, host, spec).empty()) continue;
+    best = &host;
+    most = room;
+  }
+  return best;
+}
+
+Reply create(Inventory& inventory, const api::VmRequest& request) {
+  if (!is_valid_name(request.id())) {
+    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-' or '_'");
+  }
+  if (request.memory_mib() == 0 || request.memory_mib() > kMaxMemoryMib ||
+      request.vcpus() > kMaxVcpus || request.anti_affinity().size() > kMaxNameBytes) {
+    return refuse(Error::invalid,
+                  "a VM has 1 to {} MiB, up to {} vCPUs and a label of up to {} bytes",
+                  kMaxMemoryMib, kMaxVcpus, kMaxNameBytes);
+  }
+  wire::VmSpec spec;
+  spec.set_vm(request.id());
+  spec.set_pages(request.memory_mib() * kMiB / kPageBytes);
+  spec.set_vcpus(std::max(request.vcpus(), 1u));
+  spec.set_huge_pages(!request.has_huge_pages() || request.huge_pages());
+  spec.set_priority(request.priority());
+  spec.set_anti_affinity(request.anti_affinity());
+
+  Vm* first = find(inventory.vms, VmId(request.id()));
+  if (first && (first->record.life() != Life::FAILED || !first->copies.empty())) {
+    if (first->is_alive() && MessageDifferencer::Equals(first->record.spec(), spec)) {
+      return show(inventory, *first);
+    }
+    return refuse(Error::conflict, "there is already a VM '{}'", request.id());
+  }
+
+  Host* host = request.host().empty() ? roomiest_host(inventory, spec)
+                                      : find(inventory.hosts, HostId(request.host()));
+  if (host == nullptr) {
+    return request.host().empty()
+               ? refuse(Error::impossible, "no host in service can take {}", request.id())
+               : refuse(Error::not_found, "there is no host '{}'", request.host());
+  }
+  if (const std::string why = objection(inventory, *host, spec); !why.empty()) {
+    return refuse(inventory.reachable(*host) ? Error::impossible : Error::unavailable, "{} {}",
+                  host->record.name(), why);
+  }
+  if (first) inventory.erase(*first);
+  Vm& vm = inventory.add_vm(spec);
+  vm.tracked = vm.asked_here = true;
+  inventory.place(vm, *host, host->record.incarnation(), 0);
+  set_life(inventory, vm, Life::CREATING, "");
+  vm.workload = request.workload();
+  return show(inventory, vm);
+}
+
+Reply verify(Inventory& inventory, Vm& vm) {
+  if (const api::Vm::State state = state_of(inventory, vm); state != api::Vm::running) {
+    return refuse(Error::conflict, "{} is {}", vm.id().value, api::Vm::State_Name(state));
+  }
+  if (vm.verification_id.empty()) {
+    vm.verification.emplace();
+    vm.verification_id = inventory.random_name("v");
+    inventory.review_orders(inventory.host(vm.record.host()));
+  }
+  return show(inventory, vm);
+}
+
+Reply destroy(Inventory& inventory, Vm& vm) {
+  if (!vm.migrations.empty()) {
+    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.id().value);
+  }
+  vm.asked_here = true;
+  set_life(inventory, vm, Life::DELETING, "");
+  for (const Copy& copy : vm.copies) inventory.review_orders(*copy.host);
+  const Reply reply = show(inventory, vm);
+  review(inventory, vm.id());
+  return reply;
+}
+
+Reply cordon(Inventory& inventory, Host& host) {
+  host.record.set_cordoned(true);
+  host.lift_cordon = false;
+  inventory.save(host);
+  return show(inventory, host);
+}
+
+Reply uncordon(Inventory& inventory, Host& host) {
+  const Job* job = inventory.job_of(host);
+  const Phase::Phase phase = host.record.phase();
+  const bool held =
+      job && (job->is(Request::evacuate) || (phase != Phase::WAITING && phase < Phase::DONE));
+  if (held && !host.record.quarantined() && !host.record.cordoned()) {
+    return refuse(Error::conflict, "job {} is emptying {}", host.record.job(), host.record.name());
+  }
+  host.record.set_cordoned(false);
+  host.record.set_quarantined(false);
+  inventory.save(host);
+  if (!held) return_to_service(inventory, host);
+  return show(inventory, host);
+}
+
+Reply declare_dead(Inventory& inventory, Host& host, uint64_t incarnation) {
+  if (incarnation != 0 && incarnation != host.record.incarnation()) {
+    return refuse(Error::conflict, "that is not {}'s latest boot", host.record.name());
+  }
+  if (inventory.reachable(host)) {
+    return refuse(Error::conflict, "{} is reporting, so it is not dead", host.record.name());
+  }
+  host.record.set_declared_dead(true);
+  inventory.save(host);
+  absorb_death(inventory, host);
+  return show(inventory, host);
+}
+
+Reply patched(Inventory& inventory, Host& host) {
+  const Job* job = inventory.job_of(host);
+  if (job && job->is(Request::rolling) && host.record.phase() == Phase::PATCHING) {
+    note_patch(inventory, host, "");
+  } else if (!view_of(inventory, host).patched()) {
+    return refuse(Error::conflict, "no job is waiting for {} to be patched", host.record.name());
+  }
+  return show(inventory, host);
+}
+
+template <typename Action>
+Reply with_vm(Inventory& inventory, const std::string& name, Action action) {
+  Vm* vm = find(inventory.vms, VmId(name));
+  return vm ? action(inventory, *vm) : refuse(Error::not_found, "there is no VM '{}'", name);
+}
+
+template <typename Action>
+Reply with_host(Inventory& inventory, const std::string& name, Action action) {
+  Host* host = find(inventory.hosts, HostId(name));
+  return host ? action(inventory, *host) : refuse(Error::not_found, "there is no host '{}'", name);
+}
+
+}  // namespace
+
+Reply carry_out(Inventory& inventory, const Command& command) {
+  if (!inventory.ready) {
+    return refuse(Error::unavailable, "cell {} has a new leader, which is waiting for its hosts",
+                  inventory.reign.cell.value);
+  }
+  switch (command.command_case()) {
+    case Command::kSubmitJob:
+      return submit(inventory, command.submit_job());
+    case Command::kPauseJob:
+      return steer(inventory, command.pause_job(), api::Job::paused);
+    case Command::kResumeJob:
+      return steer(inventory, command.resume_job(), api::Job::running);
+    case Command::kCancelJob:
+      return steer(inventory, command.cancel_job(), api::Job::cancelling);
+    case Command::kReleaseJob:
+      return release(inventory, command.release_job());
+    case Command::kCreateVm:
+      return create(inventory, command.create_vm());
+    case Command::kVerifyVm:
+      return with_vm(inventory, command.verify_vm(), verify);
+    case Command::kDeleteVm:
+      return with_vm(inventory, command.delete_vm(), destroy);
+    case Command::kCordonHost:
+      return with_host(inventory, command.cordon_host(), cordon);
+    case Command::kUncordonHost:
+      return with_host(inventory, command.uncordon_host(), uncordon);
+    case Command::kHostPatched:
+      return with_host(inventory, command.host_patched(), patched);
+    case Command::kDeclareDead:
+      return with_host(inventory, command.declare_dead().host(), [&](Inventory&, Host& host) {
+        return declare_dead(inventory, host, command.declare_dead().incarnation());
+      });
+    case Command::COMMAND_NOT_SET:
+      break;
+  }
+  return refuse(Error::invalid, "the command is unknown");
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,234 @@
+#include "fleet/inventory.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ferry::fleet {
+
+const Copy* Vm::copy_on(const Host& host) const {
+  const auto copy = std::ranges::find(copies, &host, &Copy::host);
+  return copy == copies.end() ? nullptr : &*copy;
+}
+
+const Copy* Vm::copy_on(const Host& host, uint64_t generation) const {
+  for (const Copy& copy : copies) {
+    if (copy.host == &host && copy.generation == generation) return &copy;
+  }
+  return nullptr;
+}
+
+Inventory::Inventory(Reign reign_, Settings settings_, const std::vector<records::Record>& records)
+    : reign(std::move(reign_)), settings(settings_), now(reign.start) {
+  for (const records::Record& record : records) {
+    if (record.has_host()) {
+      Host& loaded = host(record.host().name());
+      loaded.record = record.host();
+      loaded.in_store = true;
+    } else if (record.has_vm()) {
+      const VmId id(record.vm().spec().vm());
+      vms[id].record = record.vm();
+      host(record.vm().host()).vms.insert(id);
+    } else if (record.has_job()) {
+      jobs[JobId(record.job().view().id())].record = record.job();
+    }
+  }
+  for (const records::Record& record : records) {
+    if (!record.has_migration()) continue;
+    Migration& migration = migrations[MigrationId(record.migration().spec().id())];
+    migration.record = record.migration();
+    link(migration);
+  }
+  std::ranges::sort(history);
+}
+
+// Names sort by age, and the random part keeps an emptied store from using one again.
+std::string Inventory::random_name(std::string_view prefix) {
+  return fmt::format("{}-{:08x}{:010x}", prefix, static_cast<uint32_t>(unix_time()),
+                     reign.random() & 0xff'ffff'ffff);
+}
+
+Host& Inventory::host(const std::string& name) {
+  const auto [entry, added] = hosts.try_emplace(HostId(name));
+  if (added) {
+    entry->second.record.set_name(name);
+    entry->second.heard_at = now;
+    census_done = false;
+  }
+  return entry->second;
+}
+
+bool Inventory::reachable(const Host& host) const {
+  return host.heard() && !host.dead() && silence(host) < settings.silence_limit;
+}
+
+bool Inventory::steady(const Host& host) const {
+  return reachable(host) && host.connected && host.as_of >= host.believe_from &&
+         silence(host) < settings.quiet_limit && now >= host.unsteady_until;
+}
+
+namespace {
+
+template <typename Visit>
+void for_each_spec(const Inventory& inventory, const Host& host, Visit visit) {
+  for (const wire::GuestReport& guest : host.report.guests()) visit(guest.spec());
+  for (const MigrationId& id : host.migrations) {
+    const Migration& migration = inventory.migrations.at(id);
+    if (migration.destination.host == &host && !migration.destination.seen) {
+      visit(migration.spec().vm());
+    }
+  }
+  for (const VmId& id : host.vms) {
+    const Vm& vm = inventory.vms.at(id);
+    if (vm.record.life() == Life::CREATING && !vm.copy_on(host)) visit(vm.record.spec());
+  }
+}
+
+}  // namespace
+
+uint64_t Inventory::used_pages(const Host& host) const {
+  uint64_t pages = 0;
+  for_each_spec(*this, host, [&](const wire::VmSpec& spec) { pages += spec.pages(); });
+  return pages;
+}
+
+std::vector<Label> Inventory::labels(const Host& host) const {
+  std::vector<Label> labels;
+  for_each_spec(*this, host, [&](const wire::VmSpec& spec) {
+    if (!spec.anti_affinity().empty()) labels.push_back(label_of(spec.anti_affinity()));
+  });
+  return labels;
+}
+
+bool Inventory::takes_guests(const Host& host) const {
+  const records::Host& record = host.record;
+  if (host.dead() || record.quarantined() || record.cordoned() || record.evacuated()) return false;
+  if (host.report.cordoned() || host.report.safe_to_reboot()) return false;
+  return !job_of(host) || record.phase() == Phase::WAITING || record.phase() == Phase::DONE;
+}
+
+const Job* Inventory::job_of(const Host& host) const {
+  const Job* job = find(jobs, JobId(host.record.job()));
+  return job && job->active() ? job : nullptr;
+}
+
+// A move that a forgotten job began counts for the job that took its place.
+const Job* Inventory::job_of(const Migration& migration) const {
+  const Job* job = find(jobs, JobId(migration.spec().job()));
+  if (job) return job->active() ? job : nullptr;
+  return job_of(*migration.source.host);
+}
+
+Job* Inventory::job_of(const Host& host) {
+  return const_cast<Job*>(std::as_const(*this).job_of(host));
+}
+
+Job* Inventory::job_of(const Migration& migration) {
+  return const_cast<Job*>(std::as_const(*this).job_of(migration));
+}
+
+Vm& Inventory::add_vm(const wire::VmSpec& spec) {
+  Vm& vm = vms[VmId(spec.vm())];
+  *vm.record.mutable_spec() = spec;
+  save(vm);
+  return vm;
+}
+
+void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generation) {
+  if (Host* from = find(hosts, HostId(vm.record.host()))) from->vms.erase(vm.id());
+  to.vms.insert(vm.id());
+  vm.record.set_host(to.record.name());
+  vm.record.set_incarnation(incarnation);
+  vm.record.set_generation(generation);
+  vm.placed_at = vm.copy_on(to, generation) ? 0 : ask(to);
+  save(vm);
+}
+
+void Inventory::erase(Vm& vm) {
+  save(vm);
+  host(vm.record.host()).vms.erase(vm.id());
+  vms.erase(vm.id());
+}
+
+Migration& Inventory::add_migration(const wire::MigrationSpec& spec) {
+  Migration& migration = migrations[MigrationId(spec.id())];
+  *migration.record.mutable_spec() = spec;
+  api::Migration& view = *migration.record.mutable_view();
+  view.set_id(spec.id());
+  view.set_cell(reign.cell.value);
+  view.set_job(spec.job());
+  view.set_vm(spec.vm().vm());
+  view.set_memory_mib(to_mib(spec.vm().pages()));
+  view.set_source(spec.source());
+  view.set_destination(spec.destination());
+  view.set_mode(spec.mode() == wire::WARM ? api::warm : api::postcopy);
+  view.set_started_at(unix_time());
+  link(migration);
+  save(migration);
+  return migration;
+}
+
+void Inventory::link(Migration& migration) {
+  const wire::MigrationSpec& spec = migration.spec();
+  migration.source.host = &host(spec.source());
+  migration.destination.host = &host(spec.destination());
+  migration.last_healthy_at = now;
+  if (migration.ended()) return history.push_back(migration.id());
+
+  if (!vms.contains(migration.vm())) {
+    place(add_vm(spec.vm()), *migration.source.host, spec.source_incarnation(), spec.generation());
+  }
+  vms.at(migration.vm()).migrations.insert(migration.id());
+  migration.source.host->migrations.insert(migration.id());
+  migration.destination.host->migrations.insert(migration.id());
+  in_flight.insert(migration.id());
+}
+
+void Inventory::retire(Migration& migration) {
+  if (Vm* vm = find(vms, migration.vm())) vm->migrations.erase(migration.id());
+  migration.source.host->migrations.erase(migration.id());
+  migration.destination.host->migrations.erase(migration.id());
+  in_flight.erase(migration.id());
+  history.push_back(migration.id());
+  save(migration);
+}
+
+void Inventory::save(const Host& host) {
+  unsaved_hosts.insert(host.id());
+  review_orders(host);
+  changed = true;
+}
+
+void Inventory::save(const Vm& vm) {
+  unsaved_vms.insert(vm.id());
+  changed = true;
+}
+
+void Inventory::save(const Migration& migration) {
+  unsaved_migrations.insert(migration.id());
+  changed = true;
+}
+
+void Inventory::save(const Job& job) {
+  unsaved_jobs.insert(job.id());
+  changed = true;
+}
+
+Stamp Inventory::ask(Host& host) {
+  host.must_echo = true;
+  review_orders(host);
+  return stamp;
+}
+
+api::Event& Inventory::announce(std::string_view kind, std::string_view state,
+                                std::string message) {
+  api::Event& event = outbox.events.emplace_back();
+  event.set_time(unix_time());
+  event.set_kind(std::string(kind));
+  event.set_state(std::string(state));
+  event.set_message(std::move(message));
+  event.set_cell(reign.cell.value);
+  return event;
+}
+
+}  // namespace ferry::fleet

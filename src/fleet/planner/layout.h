@@ -1,0 +1,102 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+namespace ferry::fleet {
+
+using Index = uint32_t;  // into one of a Layout's lists
+constexpr Index kNone = UINT32_MAX;
+
+using Label = uint64_t;  // an anti-affinity label; 0 = none
+
+inline Label label_of(std::string_view text) {
+  return text.empty() ? 0 : std::hash<std::string_view>{}(text) | 1;
+}
+
+template <typename Value>
+bool contains(const std::vector<Value>& values, const Value& value) {
+  return std::ranges::find(values, value) != values.end();
+}
+
+// A cell at one moment: all that the planner knows.
+struct Layout {
+  struct Rack {
+    uint32_t uplink_mbit = 0;   // 0 = unknown
+    uint32_t uplink_flows = 2;  // how many it is thought to serve, if its speed is unknown
+  };
+
+  struct Host {
+    enum class Stage {
+      kSettled,   // patched, or in no job
+      kWaiting,   // a rolling job will empty it later
+      kEmptying,  // or empty, and waiting for its turn to go down
+      kDown,      // being patched
+    };
+    Index rack = 0;
+    uint64_t free_pages = 0;  // less what is on its way here
+    uint32_t link_mbit = 0;   // 0 = unknown
+    bool steady = true;       // neither silent nor flapping
+    bool open = true;         // may be given guests, when steady
+    Index job = kNone;
+    Stage stage = Stage::kSettled;
+    std::vector<Label> labels;  // of its guests, and of those on their way
+  };
+
+  // One that a job has yet to move.
+  struct Guest {
+    Index host = 0;
+    Index job = 0;
+    uint64_t pages = 0;
+    int32_t priority = 0;
+    Label label = 0;
+    bool movable = true;
+    Index destination = kNone;   // if the operator chose it
+    std::vector<Index> barred;   // hosts that still have an older image of it
+    std::vector<Index> shunned;  // hosts to which it failed to move lately
+  };
+
+  struct Flow {
+    enum class Stage {
+      kParked,  // prepared or preparing, and told to wait
+      kRunning,
+      kEnding,   // off its links by the time that an order could arrive
+      kStalled,  // cut off, so its links are idle
+    };
+    Index source = 0;
+    Index destination = 0;
+    Index job = kNone;
+    Stage stage = Stage::kRunning;
+  };
+
+  // A ceiling of 0 is none.
+  struct Job {
+    uint32_t max_in_flight = 0;
+    uint32_t max_per_host = 0;
+    uint32_t max_per_rack = 0;
+    uint32_t max_hosts_down = 0;
+    uint32_t bandwidth_mbit = 0;
+    bool fill = false;
+    bool rolling = false;
+    bool paused = false;
+  };
+
+  std::vector<Rack> racks;
+  std::vector<Host> hosts;
+  std::vector<Guest> guests;
+  std::vector<Flow> flows;  // oldest first
+  std::vector<Job> jobs;
+  uint32_t max_in_flight = 0;
+
+  // A guest of a rolling job stays put until its host's turn.
+  bool is_due(const Guest& guest) const {
+    return !jobs[guest.job].rolling || hosts[guest.host].stage == Host::Stage::kEmptying;
+  }
+};
+
+inline bool below(uint32_t count, uint32_t ceiling) { return ceiling == 0 || count < ceiling; }
+
+}  // namespace ferry::fleet

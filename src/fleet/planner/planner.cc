@@ -1,0 +1,304 @@
+#include "fleet/planner/planner.h"
+
+#include <map>
+#include <optional>
+#include <queue>
+#include <set>
+#include <tuple>
+#include <variant>
+
+#include "fleet/planner/links.h"
+#include "fleet/planner/room.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = Layout::Guest;
+using FlowStage = Layout::Flow::Stage;
+
+// Unfinished flows, however they are doing: what the ceilings are about.
+struct Count {
+  uint32_t out = 0;
+  uint32_t in = 0;
+};
+
+class Planner {
+ public:
+  explicit Planner(const Layout& layout)
+      : layout_(layout),
+        room_(layout),
+        running_(layout),
+        parked_(layout),
+        job_flows_(layout.jobs.size()),
+        host_flows_(layout.hosts.size()),
+        uplink_flows_(layout.racks.size()),
+        exposed_(layout.racks.size()),
+        feeder_(layout.hosts.size(), kNone),
+        queues_(layout.hosts.size()),
+        backlog_(layout.hosts.size()) {}
+
+  Moves plan() && {
+    count_flows();
+    release_parked();
+    queue_guests();
+    start_guests(/*parked=*/false);
+    start_guests(/*parked=*/true);
+    return std::move(moves_);
+  }
+
+ private:
+  Index rack_of(Index host) const { return layout_.hosts[host].rack; }
+  bool fills(Index job) const { return job != kNone && layout_.jobs[job].fill; }
+
+  void count(Index source, Index destination, Index job) {
+    ++all_flows_;
+    if (job != kNone) ++job_flows_[job];
+    ++host_flows_[source].out;
+    ++host_flows_[destination].in;
+    ++exposed_[rack_of(source)];
+    feeder_[destination] = source;
+    if (rack_of(source) == rack_of(destination)) return;
+    ++exposed_[rack_of(destination)];
+    ++uplink_flows_[rack_of(source)].out;
+    ++uplink_flows_[rack_of(destination)].in;
+  }
+
+  void count_flows() {
+    for (const Layout::Flow& flow : layout_.flows) {
+      count(flow.source, flow.destination, flow.job);
+      if (flow.stage == FlowStage::kRunning) running_.add(flow.source, flow.destination, flow.job);
+      if (flow.stage == FlowStage::kStalled) cut_paths_.emplace(flow.source, flow.destination);
+    }
+  }
+
+  bool path_is_cut(Index source, Index destination) const {
+    return cut_paths_.contains({source, destination});
+  }
+
+  void release_parked() {
+    for (Index index = 0; index < layout_.flows.size(); ++index) {
+      const auto& [source, destination, job, stage] = layout_.flows[index];
+      if (stage != FlowStage::kParked) continue;
+      const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
+                      !path_is_cut(source, destination) &&
+                      (job == kNone || !layout_.jobs[job].paused) &&
+                      (fills(job) || running_.can_carry(source, destination));
+      (go ? running_ : parked_).add(source, destination, job);
+      if (go) moves_.releases.push_back(index);
+    }
+  }
+
+  std::optional<Wait> obstacle(const Guest& guest) const {
+    if (layout_.jobs[guest.job].paused) return Wait::kJobPaused;
+    if (!layout_.hosts[guest.host].steady) return Wait::kSourceUnsteady;
+    if (!layout_.is_due(guest)) return Wait::kHostsTurn;
+    if (!guest.movable) return Wait::kGuestBusy;
+    return std::nullopt;
+  }
+
+  // Large guests go first: they are the hardest to place, and small ones even out the job's end.
+  void queue_guests() {
+    for (Index index = 0; index < layout_.guests.size(); ++index) {
+      const Guest& guest = layout_.guests[index];
+      const std::optional<Wait> wait = obstacle(guest);
+      moves_.waits.push_back(wait.value_or(Wait::kNotPlanned));
+      if (wait) continue;
+      queues_[guest.host].push_back(index);
+      backlog_[guest.host] += guest.pages;
+    }
+    for (std::vector<Index>& queue : queues_) {
+      std::ranges::stable_sort(queue, std::greater<>(), [&](Index index) {
+        return std::pair(layout_.guests[index].priority, layout_.guests[index].pages);
+      });
+    }
+  }
+
+  // Greatest first: priority; the rack where a switch reboot would freeze fewest; the host with
+  // fewest flows, so that none takes every slot; the longest backlog, which bounds the job's time.
+  auto urgency(Index source) const {
+    return std::tuple(layout_.guests[queues_[source].front()].priority,
+                      -int64_t{exposed_[rack_of(source)]}, -int64_t{host_flows_[source].out},
+                      backlog_[source], kNone - source);
+  }
+
+  void start_guests(bool parked) {
+    refusals_.clear();
+    std::priority_queue<decltype(urgency(0))> sources;
+    for (Index host = 0; host < queues_.size(); ++host) {
+      if (!queues_[host].empty()) sources.push(urgency(host));
+    }
+    while (!sources.empty()) {
+      const auto top = sources.top();
+      sources.pop();
+      const Index source = kNone - std::get<4>(top);
+      const bool outdated = top != urgency(source);
+      if (outdated || (start_one(source, parked) && !queues_[source].empty())) {
+        sources.push(urgency(source));
+      }
+    }
+  }
+
+  bool start_one(Index source, bool parked) {
+    std::vector<Index>& queue = queues_[source];
+    for (auto entry = queue.begin(); entry != queue.end(); ++entry) {
+      const Guest& guest = layout_.guests[*entry];
+      if (parked && fills(guest.job)) continue;
+      Links& links = parked ? parked_ : running_;
+      const Choice choice = choose(guest, links);
+      if (const Wait* wait = std::get_if<Wait>(&choice)) {
+        if (!parked) moves_.waits[*entry] = *wait;
+        continue;
+      }
+      const Index destination = std::get<Index>(choice);
+      moves_.starts.push_back({*entry, destination, parked});
+      links.add(source, destination, guest.job);
+      count(source, destination, guest.job);
+      room_.place(guest, destination);
+      backlog_[source] -= guest.pages;
+      queue.erase(entry);
+      return true;
+    }
+    return false;
+  }
+
+  using Choice = std::variant<Index, Wait>;
+
+  Choice choose(const Guest& guest, const Links& links) {
+    const Layout::Job& job = layout_.jobs[guest.job];
+    if (!below(all_flows_, layout_.max_in_flight)) return Wait::kJobCeiling;
+    if (!below(job_flows_[guest.job], job.max_in_flight)) return Wait::kJobCeiling;
+    if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
+    if (!job.fill && !links.can_send(guest.host)) return Wait::kSourceLink;
+
+    // Room and links only shrink within a pass, so what one guest was refused, so are its likes.
+    const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
+                          guest.shunned.empty() && !layout_.hosts[guest.host].open;
+    const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label);
+    if (const auto known = refusals_.find(likes); ordinary && known != refusals_.end()) {
+      return known->second;
+    }
+    bool met_cut_path = false;
+    const Choice choice = search(guest, links, met_cut_path);
+    if (const Wait* wait = std::get_if<Wait>(&choice); wait && ordinary && !met_cut_path) {
+      refusals_.emplace(likes, *wait);
+    }
+    return choice;
+  }
+
+  bool has_slot(const Guest& guest, Index host, const Links& links) const {
+    const Layout::Job& job = layout_.jobs[guest.job];
+    const Index from = rack_of(guest.host);
+    const Index to = rack_of(host);
+    return below(host_flows_[host].in, job.max_per_host) &&
+           (from == to || (below(uplink_flows_[from].out, job.max_per_rack) &&
+                           below(uplink_flows_[to].in, job.max_per_rack))) &&
+           (job.fill || links.can_carry(guest.host, host));
+  }
+
+  // Least first, among hosts that are equally right for the guest. A move inside a rack takes no
+  // uplink, and only one switch can freeze it.
+  auto cost(const Guest& guest, Index host) const {
+    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
+    const uint32_t rivals = follows_own && !fills(guest.job) ? 0 : host_flows_[host].in;
+    return std::tuple(rivals, rack_of(host) != rack_of(guest.host), exposed_[rack_of(host)],
+                      UINT64_MAX - room_.free_pages(host));
+  }
+
+  // A guest waits for a link to the right kind of host rather than take a free link to a worse
+  // kind: one that would move it again, that just failed it, or whose room others need.
+  Choice search(const Guest& guest, const Links& links, bool& met_cut_path) const {
+    Wait wait = Wait::kNoRoom;
+    const auto note = [&](Wait nearer) { wait = std::min(wait, nearer); };
+    int best_kind = INT32_MAX;
+    Index best = kNone;
+
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      const Layout::Host& host = layout_.hosts[index];
+      if (!host.open || index == guest.host || room_.free_pages(index) < guest.pages) continue;
+      if (guest.destination != kNone && guest.destination != index) continue;
+      if (room_.clashes(guest.label, index)) {
+        note(Wait::kAntiAffinity);
+        continue;
+      }
+      const Room::Harm harm = room_.harm(guest, index);
+      if (harm == Room::Harm::kToLarger && guest.destination == kNone) {
+        note(Wait::kRoomHeld);
+        continue;
+      }
+      const bool cut = path_is_cut(guest.host, index);
+      met_cut_path |= cut;
+      if (!host.steady || cut || contains(guest.barred, index)) {
+        note(Wait::kDestinationsUnsteady);
+        continue;
+      }
+      note(Wait::kDestinationsBusy);
+
+      const int kind = 4 * contains(guest.shunned, index) +
+                       2 * (host.stage == Layout::Host::Stage::kWaiting) +
+                       (harm != Room::Harm::kHarmless);
+      if (kind < best_kind) {
+        best_kind = kind;
+        best = kNone;
+      }
+      if (kind > best_kind || !has_slot(guest, index, links)) continue;
+      if (best == kNone || cost(guest, index) < cost(guest, best)) best = index;
+    }
+    return best == kNone ? Choice(wait) : Choice(best);
+  }
+
+  const Layout& layout_;
+  Room room_;
+  Links running_;
+  Links parked_;  // one more set of flows may be prepared behind those that run
+
+  uint32_t all_flows_ = 0;
+  std::vector<uint32_t> job_flows_;
+  std::vector<Count> host_flows_;
+  std::vector<Count> uplink_flows_;
+  std::vector<uint32_t> exposed_;  // flows with an end in each rack
+  std::vector<Index> feeder_;      // a host that sends to each host
+  std::set<std::pair<Index, Index>> cut_paths_;
+
+  std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
+  std::vector<uint64_t> backlog_;
+  std::map<std::tuple<Index, Index, uint64_t, Label>, Wait> refusals_;
+  Moves moves_;
+};
+
+}  // namespace
+
+Moves plan_moves(const Layout& layout) { return Planner(layout).plan(); }
+
+std::string_view describe(Wait wait) {
+  switch (wait) {
+    case Wait::kNotPlanned:
+      return "it has not been planned yet";
+    case Wait::kJobPaused:
+      return "the job is paused, or waits for its turn after another cell";
+    case Wait::kHostsTurn:
+      return "its host's turn has not come";
+    case Wait::kSourceUnsteady:
+      return "its host is silent or flapping";
+    case Wait::kGuestBusy:
+      return "it is starting, being verified, or just out of a failed move";
+    case Wait::kJobCeiling:
+      return "as many are in flight as the ceiling allows";
+    case Wait::kHostCeiling:
+      return "its host is sending as many as the ceiling allows";
+    case Wait::kSourceLink:
+      return "its host's link is busy";
+    case Wait::kDestinationsBusy:
+      return "the links to the hosts that suit it are busy";
+    case Wait::kDestinationsUnsteady:
+      return "the hosts with room for it are silent or flapping";
+    case Wait::kRoomHeld:
+      return "the room left is needed for guests that are harder to place";
+    case Wait::kAntiAffinity:
+      return "each host with room has a guest with its anti-affinity label";
+    case Wait::kNoRoom:
+      return "no host in service has room for it";
+  }
+  return {};
+}
+
+}  // namespace ferry::fleet

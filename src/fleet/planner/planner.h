@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "fleet/planner/layout.h"
+
+namespace ferry::fleet {
+
+// Why a guest is not moving; the last five are in order of how far it is from a destination.
+enum class Wait {
+  kNotPlanned,
+  kJobPaused,
+  kHostsTurn,
+  kSourceUnsteady,
+  kGuestBusy,
+  kJobCeiling,
+  kHostCeiling,
+  kSourceLink,
+  kDestinationsBusy,
+  kDestinationsUnsteady,
+  kRoomHeld,
+  kAntiAffinity,
+  kNoRoom,
+};
+
+std::string_view describe(Wait wait);
+
+// Whether waiting alone won't help, once nothing else is moving or being patched.
+inline bool cannot_fit(Wait wait) { return wait == Wait::kAntiAffinity || wait == Wait::kNoRoom; }
+
+struct Moves {
+  struct Start {
+    Index guest;
+    Index destination;
+    bool parked;  // prepare it now, so that it can go the moment that its links are free
+  };
+  std::vector<Index> releases;  // parked flows that may go
+  std::vector<Start> starts;
+  std::vector<Wait> waits;  // for each guest that doesn't start
+};
+
+// What to start now. Unless a job says `fill`, only what the links can serve at full speed: a guest
+// stalls, and is exposed to faults, for as long as it is split across two hosts.
+Moves plan_moves(const Layout& layout);
+
+}  // namespace ferry::fleet

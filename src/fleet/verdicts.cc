@@ -1,0 +1,276 @@
+#include "fleet/verdicts.h"
+
+#include <fmt/format.h>
+
+#include "fleet/events.h"
+#include "fleet/jobs.h"
+#include "fleet/progress.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = wire::GuestReport;
+using Verdict = wire::Orders::Verdict;
+using View = api::Migration;
+
+// The agents normally finish by themselves; a relay is only for when they can't.
+constexpr Duration kRelayDelay = 1s;
+
+std::string why_gone(const Host& host, uint64_t incarnation) {
+  const std::string& name = host.record.name();
+  if (host.record.declared_dead()) return name + " was declared dead";
+  if (host.proven_off) return name + " has no power";
+  if (host.lost_boot(incarnation)) return name + " has rebooted";
+  return name + " no longer has the image";
+}
+
+// The source had the image before the migration existed, so any believed report will do.
+bool source_gone(const Migration& migration, const Vm* vm) {
+  const Host& host = *migration.source.host;
+  if (host.lost_boot(migration.spec().source_incarnation())) return true;
+  return host.heard() && !migration.source.listed &&
+         !(vm && vm->copy_on(host, migration.spec().generation()));
+}
+
+// It has no image for this migration, and will never have one.
+bool destination_gone(const Migration& migration, const Vm* vm) {
+  const Migration::Side& side = migration.destination;
+  if (side.host->lost_boot(migration.spec().destination_incarnation())) return true;
+  if (side.listed || (vm && vm->copy_on(*side.host, migration.spec().generation() + 1)))
+    return false;
+  if (migration.ours() && side.ordered_at == 0) return migration.ticket.empty();
+  return side.host->heard() &&
+         side.host->as_of >= std::max(side.ordered_at, migration.committed_at);
+}
+
+// The guest runs on at the source, and the source knows nothing of the migration.
+bool source_gave_up(const Migration& migration, const Vm& vm) {
+  const Migration::Side& side = migration.source;
+  const Copy* copy = vm.copy_on(*side.host, migration.spec().generation());
+  return copy && copy->state == Guest::RUNNING && !side.listed &&
+         side.host->as_of >= side.ordered_at;
+}
+
+// Whether the guest can't have gone anywhere that we don't know of.
+bool accounted_for(const Inventory& inventory, const Vm& vm) {
+  return vm.tracked || inventory.census_done;
+}
+
+void review(Inventory& inventory, Migration& migration, Vm& vm) {
+  const uint64_t next = migration.spec().generation() + 1;
+  const uint64_t latest = vm.record.generation();
+  const bool here = latest == next && vm.record.host() == migration.spec().destination();
+
+  if (here && vm.whole_generation >= next) {
+    end_migration(inventory, migration, View::completed, "");
+  } else if (latest > next) {  // it has moved on, which it could do only with all of its pages
+    const bool by_another = migration.source.ended || source_gave_up(migration, vm);
+    end_migration(inventory, migration, by_another ? View::aborted : View::completed,
+                  "the guest has since moved on");
+  } else if (latest == next && !here) {
+    end_migration(inventory, migration, View::aborted, "another migration moved the guest");
+  } else if (latest < next && source_gave_up(migration, vm)) {
+    const std::string& reason = migration.abort_reason;
+    end_migration(inventory, migration, View::aborted,
+                  reason.empty() ? "the source does not have it" : reason);
+  } else {
+    if (source_gone(migration, &vm)) migration.ticket.clear();
+    if (destination_gone(migration, &vm) && !migration.committed()) {
+      abort_migration(
+          inventory, migration,
+          migration.ours() || migration.destination.seen
+              ? why_gone(*migration.destination.host, migration.spec().destination_incarnation())
+              : "its leader left before the destination was prepared");
+    }
+    if (!migration.ended()) update_state(inventory, migration);
+  }
+}
+
+// Its host has been heard since we learned that the guest was there, or is dead.
+bool host_has_answered(Inventory& inventory, const Vm& vm) {
+  const Host& host = inventory.host(vm.record.host());
+  return host.dead() || (host.heard() && host.as_of >= vm.placed_at);
+}
+
+// No image of it runs, or ever can. A frozen one can't once a later generation has started.
+bool is_beyond_hope(Inventory& inventory, const Vm& vm) {
+  const auto could_run = [&](const Copy& copy) {
+    return copy.state != Guest::KEPT && copy.generation >= vm.record.generation();
+  };
+  const auto could_prepare = [&](const MigrationId& id) {
+    return !destination_gone(inventory.migrations.at(id), &vm);
+  };
+  return std::ranges::none_of(vm.copies, could_run) &&
+         std::ranges::none_of(vm.migrations, could_prepare) && host_has_answered(inventory, vm) &&
+         accounted_for(inventory, vm);
+}
+
+void lose(Inventory& inventory, Vm& vm) {
+  const Host& host = inventory.host(vm.record.host());
+  const std::string reason = vm.death.empty() ? why_gone(host, vm.record.incarnation()) : vm.death;
+  if (vm.record.life() == Life::CREATING) return set_life(inventory, vm, Life::FAILED, reason);
+
+  count_loss(inventory, vm);
+  for (const MigrationId& id : std::set(vm.migrations)) {
+    vm.record.set_lost_in(id.value);
+    end_migration(inventory, inventory.migrations.at(id), View::lost, reason);
+  }
+  set_life(inventory, vm, Life::LOST, reason);
+}
+
+void review_verification(Inventory& inventory, Vm& vm) {
+  if (vm.verification_id.empty()) return;
+  const Copy* copy = vm.copy_on(inventory.host(vm.record.host()), vm.record.generation());
+  if (copy == nullptr || copy->state != Guest::RUNNING) {
+    end_verification(inventory, vm, api::Verification::unverified, "it is no longer running there");
+  }
+}
+
+Verdict verdict(const Migration& migration, Verdict::Kind kind, std::string reason) {
+  Verdict verdict;
+  verdict.set_migration(migration.spec().id());
+  verdict.set_kind(kind);
+  verdict.set_reason(std::move(reason));
+  return verdict;
+}
+
+}  // namespace
+
+void note_started(Inventory& inventory, Vm& vm, Host& host, uint64_t incarnation,
+                  uint64_t generation) {
+  if (generation <= vm.record.generation()) return;
+  vm.death.clear();
+  inventory.place(vm, host, incarnation, generation);
+}
+
+void note_whole(Vm& vm, uint64_t generation) {
+  vm.whole_generation = std::max(vm.whole_generation, generation);
+}
+
+void review(Inventory& inventory, const VmId& id) {
+  Vm* vm = find(inventory.vms, id);
+  if (vm == nullptr) return;
+  for (const MigrationId& unfinished : std::set(vm->migrations)) {
+    Migration& migration = inventory.migrations.at(unfinished);
+    review(inventory, migration, *vm);
+    for (const Migration::Side* side : {&migration.source, &migration.destination}) {
+      inventory.review_orders(*side->host);
+    }
+  }
+  review_verification(inventory, *vm);
+
+  if (vm->record.life() == Life::DELETING) {
+    if (vm->copies.empty() && vm->migrations.empty() && host_has_answered(inventory, *vm)) {
+      inventory.announce("vm", "deleted", id.value + ": deleted").set_vm(id.value);
+      return inventory.erase(*vm);
+    }
+    // The record may be older than the guest of that name, so it is no licence to destroy.
+    if (vm->asked_here || vm->copies.empty()) return;
+    set_life(inventory, *vm, Life::ALIVE, "a change of leader interrupted its deletion");
+  }
+  const Life::Life life = vm->record.life();
+  const bool settled = life == Life::FAILED || (life == Life::LOST && vm->migrations.empty());
+  if (!settled && is_beyond_hope(inventory, *vm)) lose(inventory, *vm);
+}
+
+std::optional<Verdict> verdict_for(const Inventory& inventory, const Migration& migration,
+                                   wire::Role role) {
+  const wire::MigrationSpec& spec = migration.spec();
+  const Vm* vm = find(inventory.vms, migration.vm());
+  const Migration::Side& side = role == wire::SOURCE ? migration.source : migration.destination;
+  if (!side.listed) return std::nullopt;
+
+  if (role == wire::DESTINATION && source_gone(migration, vm)) {
+    return verdict(migration, Verdict::SOURCE_DEAD,
+                   why_gone(*migration.source.host, spec.source_incarnation()));
+  }
+  if (!side.listed->committed()) {
+    if (migration.ended()) return verdict(migration, Verdict::ABORT, migration.view().reason());
+    if (migration.abort_reason.empty()) return std::nullopt;
+    return verdict(migration, Verdict::ABORT, migration.abort_reason);
+  }
+  if (role == wire::DESTINATION || vm == nullptr) return std::nullopt;
+
+  // Only one migration of a generation stays committed, so a whole successor is this one's doing.
+  if (vm->whole_generation > spec.generation() || migration.view().state() == View::completed) {
+    if (inventory.now < migration.ended_at + kRelayDelay) return std::nullopt;
+    return verdict(migration, Verdict::COMPLETED, "");
+  }
+  if (destination_gone(migration, vm) && accounted_for(inventory, *vm)) {
+    return verdict(migration, Verdict::DESTINATION_DEAD,
+                   why_gone(*migration.destination.host, spec.destination_incarnation()));
+  }
+  return std::nullopt;
+}
+
+void abort_migration(Inventory& inventory, Migration& migration, std::string reason) {
+  if (migration.ended() || !migration.abort_reason.empty()) return;
+  migration.abort_reason = std::move(reason);
+  migration.ticket.clear();
+  inventory.review_orders(*migration.source.host);
+  inventory.review_orders(*migration.destination.host);
+  // One that we never let go can't commit, so it needn't hold a slot until a silent source agrees.
+  if (migration.ours() && !migration.released) {
+    end_migration(inventory, migration, View::aborted, migration.abort_reason);
+  }
+}
+
+void end_migration(Inventory& inventory, Migration& migration, View::State state,
+                   const std::string& reason) {
+  View& view = *migration.record.mutable_view();
+  view.set_state(state);
+  view.set_reason(reason);
+  view.set_ended_at(inventory.unix_time());
+  view.set_paused_for_s(0);
+  view.set_blocked_vcpus(0);
+  if (state != View::lost) {
+    view.clear_page_map();
+    view.set_pages_missing(0);
+  }
+  if (state == View::completed) view.set_bytes_done(view.bytes_total());
+  migration.ended_at = inventory.now;
+  migration.ticket.clear();
+  inventory.retire(migration);
+  inventory.review_orders(*migration.source.host);
+  inventory.review_orders(*migration.destination.host);
+  count_move(inventory, migration);
+  announce(inventory, migration);
+}
+
+void end_verification(Inventory& inventory, Vm& vm, api::Verification::Result result,
+                      const std::string& reason) {
+  vm.verification_id.clear();
+  vm.verification->set_result(result);
+  vm.verification->set_reason(reason);
+  inventory.changed = true;
+  announce(inventory, vm,
+           fmt::format("{}{}{}", api::Verification::Result_Name(result), reason.empty() ? "" : ": ",
+                       reason));
+}
+
+void set_life(Inventory& inventory, Vm& vm, Life::Life life, const std::string& reason) {
+  if (vm.record.life() == life) return;
+  vm.record.set_life(life);
+  vm.record.set_reason(life == Life::ALIVE ? "" : reason);
+  if (life == Life::ALIVE) vm.record.clear_lost_in();
+  vm.workload.clear();
+  inventory.save(vm);
+  announce(inventory, vm, reason);
+}
+
+const Host* presumed_lost_with(const Inventory& inventory, const Vm& vm) {
+  const auto overdue = [&](const Host* host) {
+    return inventory.silence(*host) >= inventory.settings.presume_lost_after;
+  };
+  for (const MigrationId& id : vm.migrations) {
+    const Migration& migration = inventory.migrations.at(id);
+    if (overdue(migration.source.host)) return migration.source.host;
+    if (migration.committed() && overdue(migration.destination.host)) {
+      return migration.destination.host;
+    }
+  }
+  const Host* host = find(inventory.hosts, HostId(vm.record.host()));
+  return host && overdue(host) ? host : nullptr;
+}
+
+}  // namespace ferry::fleet

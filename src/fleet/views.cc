@@ -1,0 +1,264 @@
+#include "fleet/views.h"
+
+#include <fmt/format.h>
+
+#include "fleet/jobs.h"
+#include "fleet/verdicts.h"
+
+namespace ferry::fleet {
+namespace {
+
+bool is_rolled(const Inventory& inventory, const Host& host) {
+  const Job* job = inventory.job_of(host);
+  return job && job->is(api::JobRequest::rolling);
+}
+
+// In a rolling job this is the signal to patch, so it waits for the host's turn to be recorded.
+bool is_safe_to_reboot(const Inventory& inventory, const Host& host) {
+  if (!inventory.reachable(host) || !host.connected || !host.report.safe_to_reboot() ||
+      host.lift_cordon) {
+    return false;
+  }
+  return !is_rolled(inventory, host) ||
+         (host.record.phase() >= Phase::PATCHING && inventory.recorded_batch >= host.phase_batch);
+}
+
+std::string reason_for(const Inventory& inventory, const Host& host, api::HostState state) {
+  const records::Host& record = host.record;
+  if (state == api::dead) {
+    return record.declared_dead() ? "an operator declared it dead"
+                                  : "the power probe says it is off";
+  }
+  if (state == api::unreachable) {
+    return fmt::format("silent for {:.0f} s", to_seconds(inventory.silence(host)));
+  }
+  if (state == api::quarantined)
+    return "it came back after being called dead; look, then uncordon it";
+  if (record.cordoned() && !record.patch_failure().empty()) {
+    return "its patch failed: " + record.patch_failure();
+  }
+  if (state == api::in_service) return inventory.steady(host) ? "" : "its link was down just now";
+  if (state == api::patching || state == api::safe_to_reboot) return "";
+  for (const wire::GuestReport& guest : host.report.guests()) {
+    if (guest.state() == wire::GuestReport::KEPT) {
+      return "it keeps the image of " + guest.spec().vm() +
+             ", which is lost, until that is deleted";
+    }
+  }
+  if (host.report.guests_size() == 0) return "";
+  return fmt::format("guests that need it: {}", host.report.guests_size());
+}
+
+bool admits(const std::string& wanted, const std::string& value) {
+  return wanted.empty() || wanted == value;
+}
+
+bool admits(const std::vector<std::string>& wanted, const std::string& state) {
+  return wanted.empty() || contains(wanted, state);
+}
+
+bool admits(const Query& query, const Host& host) {
+  return admits(query.host, host.record.name()) && admits(query.rack, host.record.rack());
+}
+
+void count_flights(const Inventory& inventory, const Job& job, api::Job& view) {
+  api::Job::Vms& vms = *view.mutable_vms();
+  for (const MigrationId& id : inventory.in_flight) {
+    const Migration& migration = inventory.migrations.at(id);
+    if (inventory.job_of(migration) != &job) continue;
+    const api::Migration& move = migration.view();
+    const bool paused = move.state() == api::Migration::paused;
+    const double size =
+        move.bytes_total() > 0 ? move.bytes_total() : to_bytes(migration.spec().vm().pages());
+    vms.set_moving(vms.moving() + 1);
+    vms.set_paused(vms.paused() + paused);
+    view.set_bytes_total(view.bytes_total() + size);
+    view.set_bytes_done(view.bytes_done() + std::min(move.bytes_done(), size));
+    view.set_stall_s(view.stall_s() + move.stall_s());
+    if (!paused && inventory.now - migration.progress_at < 2s) {
+      view.set_bytes_per_s(view.bytes_per_s() + migration.bytes_per_s);
+    }
+  }
+}
+
+}  // namespace
+
+api::HostState state_of(const Inventory& inventory, const Host& host) {
+  const records::Host& record = host.record;
+  if (record.declared_dead()) return api::dead;
+  if (is_rolled(inventory, host) && record.phase() == Phase::PATCHING) return api::patching;
+  if (host.proven_off) return api::dead;
+  if (!inventory.reachable(host)) return api::unreachable;
+  if (record.quarantined()) return api::quarantined;
+  if (is_safe_to_reboot(inventory, host)) return api::safe_to_reboot;
+  const bool begun = record.phase() != Phase::WAITING && record.phase() < Phase::DONE;
+  if (inventory.job_of(host) && begun) return api::draining;
+  return inventory.takes_guests(host) || host.lift_cordon ? api::in_service : api::cordoned;
+}
+
+api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
+  switch (vm.record.life()) {
+    case Life::CREATING:
+      return api::Vm::creating;
+    case Life::FAILED:
+      return api::Vm::failed;
+    case Life::LOST:
+      return api::Vm::lost;
+    case Life::DELETING:
+      return api::Vm::deleting;
+    default:
+      break;
+  }
+  if (presumed_lost_with(inventory, vm)) return api::Vm::presumed_lost;
+  if (!vm.migrations.empty()) return api::Vm::migrating;
+  const Host& host = inventory.hosts.at(HostId(vm.record.host()));
+  const Copy* copy = vm.copy_on(host, vm.record.generation());
+  const bool runs = copy && copy->state == wire::GuestReport::RUNNING && inventory.reachable(host);
+  return runs ? api::Vm::running : api::Vm::unknown;
+}
+
+api::Host view_of(const Inventory& inventory, const Host& host) {
+  const records::Host& record = host.record;
+  const Job* job = find(inventory.jobs, JobId(record.job()));
+  api::Host view;
+  view.set_id(record.name());
+  view.set_rack(record.rack());
+  view.set_cell(inventory.reign.cell.value);
+  view.set_state(state_of(inventory, host));
+  view.set_reachable(inventory.reachable(host));
+  view.set_safe_to_reboot(is_safe_to_reboot(inventory, host));
+  view.set_patched(job && job->is(api::JobRequest::rolling) && record.phase() == Phase::DONE);
+  view.set_patch_level(host.report.patch_level());
+  view.set_incarnation(record.incarnation());
+  view.set_address(host.report.address());
+  view.set_memory_mib(to_mib(record.memory_pages()));
+  view.set_used_mib(to_mib(inventory.used_pages(host)));
+  view.set_vms(host.report.guests_size());
+  for (const MigrationId& id : host.migrations) {
+    const bool out = inventory.migrations.at(id).source.host == &host;
+    view.set_migrations_out(view.migrations_out() + out);
+    view.set_migrations_in(view.migrations_in() + !out);
+  }
+  view.set_reason(reason_for(inventory, host, view.state()));
+  return view;
+}
+
+api::Vm view_of(const Inventory& inventory, const Vm& vm) {
+  const records::Vm& record = vm.record;
+  api::Vm view;
+  view.set_id(record.spec().vm());
+  view.set_cell(inventory.reign.cell.value);
+  view.set_host(record.host());
+  view.set_state(state_of(inventory, vm));
+  view.set_generation(record.generation());
+  view.set_memory_mib(to_mib(record.spec().pages()));
+  view.set_vcpus(record.spec().vcpus());
+  view.set_priority(record.spec().priority());
+  view.set_anti_affinity(record.spec().anti_affinity());
+  view.set_migration(vm.migrations.empty() ? record.lost_in() : vm.migrations.rbegin()->value);
+  view.set_reason(record.reason());
+  if (view.state() == api::Vm::presumed_lost) {
+    view.set_reason(presumed_lost_with(inventory, vm)->record.name() +
+                    " has long been silent; the guest will carry on if it returns");
+  }
+  if (vm.verification) *view.mutable_verification() = *vm.verification;
+  return view;
+}
+
+api::Migration view_of(const Inventory& inventory, const Migration& migration, bool in_full) {
+  api::Migration view = migration.view();
+  view.set_source_rack(migration.source.host->record.rack());
+  view.set_destination_rack(migration.destination.host->record.rack());
+  if (!migration.ended()) {
+    view.set_presumed_lost(presumed_lost_with(inventory, inventory.vms.at(migration.vm())));
+    if (!migration.committed() && !migration.released && migration.ours()) {
+      view.set_reason("prepared ahead, to go when its links are free");
+    }
+  }
+  if (!in_full) {
+    view.clear_page_map();
+    view.clear_missing_ranges();
+  }
+  return view;
+}
+
+api::Job view_of(const Inventory& inventory, const Job& job, bool in_full) {
+  api::Job view = job.record.view();
+  if (!in_full) view.clear_waiting();
+  if (!job.active()) return view;
+
+  view.set_bytes_total(view.bytes_done());
+  count_flights(inventory, job, view);
+  api::Job::Vms& vms = *view.mutable_vms();
+  for (const Vm* vm : waiting_guests(inventory, job)) {
+    vms.set_waiting(vms.waiting() + 1);
+    view.set_bytes_total(view.bytes_total() + to_bytes(vm->record.spec().pages()));
+    if (!in_full) continue;
+    api::Waiting& waiting = *view.add_waiting();
+    waiting.set_vm(vm->record.spec().vm());
+    waiting.set_host(vm->record.host());
+    waiting.set_reason(
+        fmt::format("{}{}{}", describe(vm->wait),
+                    vm->last_failure.empty() ? "" : "; its last move failed: ", vm->last_failure));
+  }
+  vms.set_total(vms.waiting() + vms.moving() + vms.moved() + vms.lost());
+
+  api::Job::Hosts& hosts = *view.mutable_hosts();
+  for (const auto& [id, host] : inventory.hosts) {
+    if (host.record.job() != view.id()) continue;
+    hosts.set_total(hosts.total() + 1);
+    hosts.set_done(hosts.done() + (host.record.phase() == Phase::DONE));
+  }
+
+  // A rolling job's pace is set by its patches too, so it is judged by its pace so far.
+  const double elapsed_s = inventory.unix_time() - view.created_at();
+  const bool by_average = job.is(api::JobRequest::rolling) && elapsed_s > 0;
+  const double pace = by_average ? view.bytes_done() / elapsed_s : view.bytes_per_s();
+  if (pace > 0) view.set_time_left_s((view.bytes_total() - view.bytes_done()) / pace);
+  return view;
+}
+
+bool matches(const Inventory& inventory, const Query& query, const Host& host) {
+  return admits(query, host) && admits(query.job, host.record.job()) &&
+         admits(query.states, api::HostState_Name(state_of(inventory, host)));
+}
+
+bool matches(const Inventory& inventory, const Query& query, const Vm& vm) {
+  return admits(query, inventory.hosts.at(HostId(vm.record.host()))) &&
+         admits(query.vm, vm.record.spec().vm()) &&
+         admits(query.states, api::Vm::State_Name(state_of(inventory, vm)));
+}
+
+bool matches(const Inventory&, const Query& query, const Migration& migration) {
+  const api::Migration& view = migration.view();
+  return !(query.active && migration.ended()) && admits(query.job, view.job()) &&
+         admits(query.vm, view.vm()) &&
+         (admits(query, *migration.source.host) || admits(query, *migration.destination.host)) &&
+         admits(query.states, api::Migration::State_Name(view.state()));
+}
+
+bool matches(const Inventory&, const Query& query, const Job& job) {
+  return (job.active() || !query.active) && admits(query.states, api::Job::State_Name(job.state()));
+}
+
+api::CellStatus status_of(const Inventory& inventory) {
+  api::CellStatus status;
+  status.set_id(inventory.reign.cell.value);
+  status.set_term(inventory.reign.term.value);
+  status.set_ready(inventory.ready);
+  auto& hosts = *status.mutable_hosts();
+  auto& vms = *status.mutable_vms();
+  auto& migrations = *status.mutable_migrations();
+  hosts["total"] = inventory.hosts.size();
+  vms["total"] = inventory.vms.size();
+  migrations["total"] = inventory.migrations.size();
+  for (const auto& [id, host] : inventory.hosts)
+    ++hosts[api::HostState_Name(state_of(inventory, host))];
+  for (const auto& [id, vm] : inventory.vms) ++vms[api::Vm::State_Name(state_of(inventory, vm))];
+  for (const auto& [id, migration] : inventory.migrations) {
+    ++migrations[api::Migration::State_Name(migration.view().state())];
+  }
+  return status;
+}
+
+}  // namespace ferry::fleet

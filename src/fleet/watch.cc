@@ -1,0 +1,123 @@
+#include "fleet/watch.h"
+
+#include "fleet/adoption.h"
+#include "fleet/events.h"
+#include "fleet/progress.h"
+#include "fleet/verdicts.h"
+
+namespace ferry::fleet {
+namespace {
+
+void watch_presumption(Inventory& inventory, Vm& vm) {
+  const bool presumed = vm.record.life() == Life::ALIVE && presumed_lost_with(inventory, vm);
+  if (std::exchange(vm.announced_presumed_lost, presumed) != presumed && presumed) {
+    announce(inventory, vm);
+  }
+}
+
+void watch_host(Inventory& inventory, Host& host) {
+  const Settings& settings = inventory.settings;
+  const Duration silence = inventory.silence(host);
+  if (host.heard() || silence >= settings.silence_limit) announce_if_changed(inventory, host);
+  if (host.dead()) return;
+
+  if (settings.power_probe && silence >= settings.quiet_limit &&
+      inventory.now >= host.next_probe_at) {
+    host.next_probe_at = inventory.now + settings.probe_interval;
+    inventory.outbox.probes.push_back(
+        {host.id(), Incarnation(host.record.incarnation()), host.reports});
+  }
+  if (silence >= settings.presume_lost_after) {
+    for (const VmId& id : host.vms) watch_presumption(inventory, inventory.vms.at(id));
+  }
+}
+
+void take_census(Inventory& inventory) {
+  if (inventory.census_done && inventory.ready) return;
+  const Settings& settings = inventory.settings;
+  const Duration waited = inventory.now - inventory.reign.start;
+  const bool all_heard = std::ranges::all_of(inventory.hosts, [](const auto& entry) {
+    return entry.second.heard() || entry.second.dead();
+  });
+  const bool store_seems_whole =
+      !inventory.hosts.empty() &&
+      std::ranges::all_of(inventory.hosts, [](const auto& entry) { return entry.second.in_store; });
+  inventory.ready |= (all_heard && store_seems_whole) || waited >= settings.settle_time;
+
+  const Duration patience =
+      inventory.store_forgot ? settings.amnesia_census_time : settings.census_time;
+  if (!all_heard || waited < patience || inventory.census_done) return;
+  inventory.census_done = true;
+  std::vector<VmId> hearsay;
+  for (const auto& [id, vm] : inventory.vms) {
+    if (!vm.tracked) hearsay.push_back(id);
+  }
+  for (const VmId& id : hearsay) review(inventory, id);
+}
+
+// Agents never time a migration out. Before the commit, giving up costs only what was prepared.
+void watch_prepare(Inventory& inventory, Migration& migration) {
+  const Migration::Side& source = migration.source;
+  const bool heard =
+      inventory.reachable(*source.host) && inventory.reachable(*migration.destination.host);
+  if (heard && source.listed && source.listed->ready()) migration.last_healthy_at = inventory.now;
+  const Duration stuck = inventory.now - migration.last_healthy_at;
+
+  if (migration.view().bytes_done() > 0) {
+    if (stuck < inventory.settings.stuck_warm_pass) return;
+    return abort_migration(inventory, migration, "its warm pass was cut for too long");
+  }
+  for (const Host* host : {migration.destination.host, source.host}) {
+    if (inventory.silence(*host) >= inventory.settings.silence_limit) {
+      return abort_migration(inventory, migration, host->record.name() + " went silent");
+    }
+  }
+  const Duration allowance = inventory.settings.stuck_prepare +
+                             from_seconds(to_bytes(migration.spec().vm().pages()) / kGiB);
+  // Patience grows, so that hosts which are merely slow get there in the end.
+  if (stuck > allowance * (1 + inventory.vms.at(migration.vm()).failed_moves)) {
+    abort_migration(inventory, migration, "the hosts did not reach each other in time");
+  }
+}
+
+void forget_old_records(Inventory& inventory) {
+  while (inventory.history.size() > inventory.settings.ended_migrations_kept) {
+    inventory.unsaved_migrations.insert(inventory.history.front());
+    inventory.migrations.erase(inventory.history.front());
+    inventory.history.pop_front();
+  }
+  while (inventory.jobs.size() > inventory.settings.ended_jobs_kept) {
+    const auto oldest = std::ranges::min_element(inventory.jobs, {}, [](const auto& entry) {
+      return std::pair(entry.second.active(), entry.second.record.view().ended_at());
+    });
+    if (oldest->second.active()) break;
+    inventory.unsaved_jobs.insert(oldest->first);
+    inventory.jobs.erase(oldest);
+  }
+}
+
+}  // namespace
+
+void keep_watch(Inventory& inventory) {
+  take_census(inventory);
+  for (auto& [id, host] : inventory.hosts) watch_host(inventory, host);
+  for (const MigrationId& id :
+       std::vector(inventory.in_flight.begin(), inventory.in_flight.end())) {
+    Migration& migration = inventory.migrations.at(id);
+    watch_presumption(inventory, inventory.vms.at(migration.vm()));
+    if (!migration.committed()) watch_prepare(inventory, migration);
+  }
+  measure_uplinks(inventory);
+  forget_old_records(inventory);
+}
+
+void absorb_probe(Inventory& inventory, const Probe& probe, Power power) {
+  Host* host = find(inventory.hosts, probe.host);
+  // If it has spoken since, it may have been off only before the boot that we now know.
+  if (host == nullptr || power != Power::kOff || host->dead() || host->reports != probe.asked)
+    return;
+  host->proven_off = true;
+  absorb_death(inventory, *host);
+}
+
+}  // namespace ferry::fleet
