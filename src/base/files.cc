@@ -34,4 +34,12 @@ Result<> write_file(const std::filesystem::path& path, std::string_view text, Re
   return {};
 }
 
+Result<> sync_to_disk(std::initializer_list<std::filesystem::path> paths) {
+  for (const auto& path : paths) {
+    const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || ::fsync(file.get()) != 0) return fail_with_errno("can't save " + path.string());
+  }
+  return {};
+}
+
 }  // namespace ferry

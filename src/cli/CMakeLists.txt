@@ -4,7 +4,7 @@ find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 ferry_library(ferry_cli
-  api.cc certificates.cc checkup.cc client.cc config_file.cc explain.cc files.cc fleet_folder.cc
+  api.cc certificates.cc checkup.cc client.cc config_file.cc explain.cc fleet_folder.cc
   format.cc http.cc json.cc live_view.cc server.cc watch.cc wording.cc
   LINKS ferry_base Boost::json CURL::libcurl OpenSSL::Crypto Threads::Threads
         tomlplusplus::tomlplusplus)

@@ -7,7 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
-#include "cli/files.h"
+#include "base/files.h"
 
 namespace ferry::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include <cstring>
 
 #include "base/fd.h"
+#include "base/files.h"
 #include "cli/certificates.h"
-#include "cli/files.h"
 #include "cli/format.h"
 
 namespace ferry::cli {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/files.h"
 #include "cli/config_file.h"
-#include "cli/files.h"
 #include "cli/server.h"
 
 namespace ferry::cli {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include "cli/files.h"
+#include "base/files.h"
 
 namespace ferry::cli {
 

@@ -10,8 +10,8 @@
 #include <thread>
 
 #include "base/fd.h"
+#include "base/files.h"
 #include "cli/certificates.h"
-#include "cli/files.h"
 
 namespace ferry::cli {
 namespace {

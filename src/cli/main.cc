@@ -5,7 +5,7 @@ namespace {
 
 void add_client_flags(CLI::App& program, ClientOptions& options) {
   program.add_option("-o,--output", options.output, "How to print answers")
-      ->type_name("")
+      ->type_name("FORMAT")
       ->check(CLI::IsMember({"table", "json"}));
   program.add_option("--config", options.config, "The next three, as a TOML file")
       ->type_name("FILE")

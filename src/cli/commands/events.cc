@@ -43,7 +43,7 @@ void add_events_command(CLI::App& program, Client& client) {
       ->check(CLI::Range(1, 10000).description(""))
       ->capture_default_str();
   command.add_option("--kind", options->filters["kind"], "audit is who asked for what")
-      ->type_name("")
+      ->type_name("KIND")
       ->check(CLI::IsMember({"leader", "host", "vm", "migration", "job", "audit"}));
   for (const std::string about : {"host", "vm", "job", "migration"}) {
     command.add_option("--" + about, options->filters[about], "Only those about this " + about)

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "base/files.h"
 #include "base/ids.h"
 #include "cli/commands/commands.h"
-#include "cli/files.h"
 #include "cli/fleet_folder.h"
 
 namespace ferry::cli {

@@ -34,13 +34,13 @@ std::string missing_pages(const Json& migration) {
   constexpr size_t kMostRanges = 4;
   if (number(migration, "pages_missing") == 0) return "";
   std::string words = text(migration, "pages_missing");
-  const auto& ranges = items(migration, "missing_ranges");
-  for (size_t index = 0; index < std::min(ranges.size(), kMostRanges); ++index) {
-    const auto first = ranges[index].at(0).to_number<uint64_t>();
-    const auto count = ranges[index].at(1).to_number<uint64_t>();
+  const auto& ranges = items(migration, "missing_ranges");  // first page, count, ...
+  for (size_t index = 0; index + 1 < std::min(ranges.size(), 2 * kMostRanges); index += 2) {
+    const auto first = ranges[index].to_number<uint64_t>();
+    const auto count = ranges[index + 1].to_number<uint64_t>();
     words += fmt::format("{} {}-{}", index == 0 ? ":" : ",", first, first + count - 1);
   }
-  return ranges.size() > kMostRanges ? words + ", and more (see -o json)" : words;
+  return ranges.size() > 2 * kMostRanges ? words + ", and more (see -o json)" : words;
 }
 
 std::string timeline(const Json& migration) {

@@ -77,6 +77,7 @@ class JobCommand {
         });
     add_timeout_flag(command, client);
     add_text("--mode", "mode", "warm copies some memory before the handover")
+        ->type_name("MODE")
         ->check(CLI::IsMember({"postcopy", "warm"}));
     add_count("--bandwidth-mbit", "bandwidth_mbit", "A cap for each migration");
     on_run(command, [&client, submission = submission_] { return submit(client, *submission); });
@@ -103,6 +104,7 @@ class JobCommand {
         ->required();
     add_count("--max-in-flight", "max_in_flight", "A ceiling on the job's migrations");
     add_count("--max-per-host", "max_per_host", "A ceiling on a host's, out and in");
+    add_count("--max-per-rack", "max_per_rack", "A ceiling on a rack uplink's, each way");
     command_.add_flag_callback(
         "--fill", [set = setter("fill")] { set(true); },
         "Start as many as the ceilings allow, not as the links can serve");

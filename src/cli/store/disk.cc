@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "cli/files.h"
+#include "base/files.h"
 
 namespace ferry::cli {
 

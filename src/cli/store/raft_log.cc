@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
+#include "base/files.h"
 #include "base/units.h"
-#include "cli/files.h"
 
 namespace ferry::cli {
 namespace {
