@@ -9,3 +9,8 @@ ferry_library(ferry_fleet
   adoption.cc cell.cc commands.cc dispatch.cc events.cc inventory.cc jobs.cc orders.cc progress.cc
   verdicts.cc views.cc watch.cc
   LINKS ferry_fleet_messages ferry_planner)
+
+ferry_test(fleet_test
+  cell_test.cc jobs_test.cc verdicts_test.cc planner/planner_test.cc
+  testing/model_hosts.cc testing/rig.cc
+  LINKS ferry_fleet)

@@ -16,7 +16,9 @@ std::string sentence(std::string_view subject, std::string state, std::string_vi
 
 void announce(Inventory& inventory, const Vm& vm, const std::string& detail) {
   const api::Vm view = view_of(inventory, vm);
-  const std::string& state = api::Vm::State_Name(view.state());
+  // An event goes out only once it is recorded, so it need not lag as the view does.
+  const std::string& state = api::Vm::State_Name(
+      vm.record.life() == Life::ALIVE ? state_if_alive(inventory, vm) : view.state());
   api::Event& event = inventory.announce(
       "vm", state,
       sentence(view.id() + " on " + view.host(), state, detail.empty() ? view.reason() : detail));

@@ -85,6 +85,7 @@ struct Vm {
   Stamp placed_at = 0;            // when we learned of its host, if not from that host
   uint64_t whole_generation = 0;  // the latest known to have held every page
   bool asked_here = false;        // its creation or deletion was asked of this leader
+  uint64_t born_batch = 0;        // the writes that record that it has run
   std::string workload;           // until its host has it
   std::string death;              // what a host said when an image of it went
 

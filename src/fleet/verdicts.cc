@@ -250,6 +250,7 @@ void end_verification(Inventory& inventory, Vm& vm, api::Verification::Result re
 
 void set_life(Inventory& inventory, Vm& vm, Life::Life life, const std::string& reason) {
   if (vm.record.life() == life) return;
+  if (vm.record.life() == Life::CREATING) vm.born_batch = inventory.batch;
   vm.record.set_life(life);
   vm.record.set_reason(life == Life::ALIVE ? "" : reason);
   if (life == Life::ALIVE) vm.record.clear_lost_in();

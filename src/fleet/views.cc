@@ -109,6 +109,12 @@ api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
     default:
       break;
   }
+  // Or the next leader could say of a guest that was seen running that it was never created.
+  if (inventory.recorded_batch < vm.born_batch) return api::Vm::creating;
+  return state_if_alive(inventory, vm);
+}
+
+api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
   if (presumed_lost_with(inventory, vm)) return api::Vm::presumed_lost;
   if (!vm.migrations.empty()) return api::Vm::migrating;
   const Host& host = inventory.hosts.at(HostId(vm.record.host()));

@@ -6,6 +6,7 @@ namespace ferry::fleet {
 
 api::HostState state_of(const Inventory& inventory, const Host& host);
 api::Vm::State state_of(const Inventory& inventory, const Vm& vm);
+api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm);
 
 // Lists leave out what is long, which `in_full` asks for.
 api::Host view_of(const Inventory& inventory, const Host& host);

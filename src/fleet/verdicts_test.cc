@@ -1,0 +1,164 @@
+#include <gtest/gtest.h>
+
+#include "fleet/testing/rig.h"
+
+namespace ferry::fleet::testing {
+namespace {
+
+using Guest = wire::GuestReport;
+
+// One guest, on its way from r0h0 to r0h1.
+class Verdicts : public ::testing::Test {
+ protected:
+  explicit Verdicts(bool probe = true)
+      : rig(1, 3, 2048, {.power_probe = probe, .presume_lost_after = 30s}) {
+    rig.create("vm", "r0h0", 1024);
+  }
+
+  void move_until(Guest::State state) {
+    rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+    rig.await("vm", state);
+  }
+  bool becomes(api::Vm::State state, Duration limit = 20s) {
+    return rig.run_until([&] { return rig.cell->vm(VmId("vm")) && rig.vm("vm").state() == state; },
+                         limit);
+  }
+
+  Rig rig;
+  ModelHosts::Host& source = rig.hosts["r0h0"];
+  ModelHosts::Host& destination = rig.hosts["r0h1"];
+};
+
+class VerdictsWithoutProbe : public Verdicts {
+ protected:
+  VerdictsWithoutProbe() : Verdicts(false) {}
+};
+
+TEST_F(Verdicts, ASourceWithoutPowerLosesASplitGuest) {
+  move_until(Guest::SPLIT);
+  rig.hosts.power_off(source);
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  EXPECT_TRUE(destination.images.empty());
+  EXPECT_EQ(rig.finish().vms().lost(), 1u);
+  EXPECT_EQ(rig.cell->migrations().at(0).state(), api::Migration::lost);
+}
+
+TEST_F(Verdicts, ASourceThatDiesAfterTheLastPageLosesNothing) {
+  move_until(Guest::SPLIT);
+  rig.await("vm", Guest::RUNNING);
+  rig.hosts.power_off(source);
+  EXPECT_FALSE(becomes(api::Vm::lost));
+  EXPECT_EQ(rig.finish().vms().moved(), 1u);
+  EXPECT_FALSE(destination.images.at("vm").inbound);
+}
+
+TEST_F(Verdicts, ADeadDestinationLeavesTheImageKeptUntilItIsDeleted) {
+  move_until(Guest::FROZEN);
+  rig.hosts.power_off(destination);
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  rig.await("vm", Guest::KEPT);
+
+  rig.submit("hosts: 'r0h0'", "drain");
+  EXPECT_EQ(rig.finish("drain").hosts().done(), 0u);
+  EXPECT_FALSE(rig.host("r0h0").safe_to_reboot());
+  rig.command("delete_vm: 'vm'");
+  EXPECT_TRUE(rig.run_until([&] { return rig.host("r0h0").safe_to_reboot(); }));
+  EXPECT_TRUE(rig.cell->vms().empty());
+}
+
+TEST_F(Verdicts, SilenceOnlyPresumesAndTheGuestCarriesOn) {
+  move_until(Guest::SPLIT);
+  source.cut = true;
+  ASSERT_TRUE(becomes(api::Vm::presumed_lost, 40s));
+  EXPECT_FALSE(becomes(api::Vm::lost, 200s));
+  source.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(Verdicts, AnAnswerFromTheProbeIsNotAboutALaterBoot) {
+  source.cut = true;
+  rig.run(4s);
+  const std::vector<Probe> probes = rig.cell->poll(rig.now += 3s).probes;
+  source.cut = false;
+  rig.run(1s);
+  for (const Probe& probe : probes) rig.cell->handle_probe(probe, Power::kOff, rig.now);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+}
+
+TEST_F(VerdictsWithoutProbe, ARebootIsEvidence) {
+  move_until(Guest::SPLIT);
+  rig.hosts.power_off(destination);
+  EXPECT_FALSE(becomes(api::Vm::lost));
+  rig.hosts.power_on(destination);
+  EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(VerdictsWithoutProbe, AHostDeclaredDeadComesBackQuarantined) {
+  EXPECT_TRUE(rig.command("declare_dead { host: 'r0h0' }").has_error());
+  source.cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
+  source.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.host("r0h0").state(), api::quarantined);
+  rig.command("uncordon_host: 'r0h0'");
+  EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+}
+
+TEST_F(Verdicts, ALaterMoveProvesToACutSourceThatItsOwnCompleted) {
+  move_until(Guest::SPLIT);
+  rig.await("vm", Guest::RUNNING);
+  source.cut = true;
+  rig.finish();
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
+  rig.finish("onward");
+  rig.run(1s);
+  rig.hosts.power_off(destination);
+  rig.hosts.power_on(destination);
+  rig.store.clear();
+  rig.elect();
+  source.cut = false;
+  EXPECT_FALSE(becomes(api::Vm::lost, 100s));
+  EXPECT_TRUE(source.images.empty());
+}
+
+TEST_F(Verdicts, AnOldStoreNeitherLosesNorCopiesAGuestThatMovedToASilentHost) {
+  Store old = rig.store;
+  old.at("vm/vm").mutable_vm()->set_life(records::Vm::CREATING);
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.run(1s);
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  destination.cut = true;
+  rig.store = old;
+  rig.elect();
+  EXPECT_FALSE(becomes(api::Vm::failed, 200s));
+  destination.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.hosts.creations.at("vm"), 1);
+}
+
+TEST_F(Verdicts, AStoredDeletionDestroysNothing) {
+  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::DELETING);
+  rig.elect();
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(Verdicts, ADeathThatNoDiskRemembersIsFoundByTheCensus) {
+  rig.depose();
+  rig.hosts.kill_guest(source, "vm");
+  source.self.clear_outcomes();
+  rig.elect();
+  EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(Verdicts, AHigherTermEndsTheReign) {
+  source.self.set_highest_term(9);
+  rig.cell->handle_report(rig.hosts.report(source), rig.now);
+  EXPECT_EQ(rig.cell->poll(rig.now).superseded_by, Term(9));
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing
