@@ -1,0 +1,117 @@
+"""Bugs to plant in the model. Each replaces one piece of text, and must fail in the named way."""
+
+from typing import NamedTuple
+
+CYCLE = "non-progress cycle"
+
+
+class Bug(NamedTuple):
+    name: str
+    right: str
+    wrong: str
+    caught_by: str
+    faults: int = 1
+    warm: bool = False
+
+
+BUGS = [
+    Bug(
+        "the source resumes on silence",
+        "has(broken, source.connection) -> close_source_channel()",
+        "has(broken, source.connection) -> abort_source()",
+        "never_resumes_after_the_start",
+    ),
+    Bug(
+        "a second control block's refusal is believed",
+        "(source.receiver != 0 && source.receiver != receiver_of[n])",
+        "false",
+        "never_resumes_after_the_start",
+        faults=3,
+    ),
+    Bug(
+        "a late start overrides a refusal",
+        "kind == Start && destination.phase == PREPARED",
+        "kind == Start && destination.guest == EMPTY",
+        "runs_in_one_place",
+    ),
+    Bug(
+        "the start is sent only once",
+        "  source.start_sent = false\n",
+        "",
+        "both_sides_end",
+    ),
+    Bug(
+        "the destination has no fence",
+        "(c == destination.connection)",
+        "(receiver_of[c] == destination.receiver)",
+        "only_the_current_epoch_delivers",
+    ),
+    Bug(
+        "a held page is overwritten",
+        ":: may_claim(page) && !(is_warm",
+        ":: !(is_warm",
+        "sees_only_its_last_write",
+    ),
+    Bug(
+        "a page is held before its bytes are written",
+        "destination.install[page] = CLAIMED;",
+        "destination.install[page] = CLAIMED; add(destination.held, page);",
+        "sees_only_its_last_write",
+        faults=0,
+    ),
+    Bug(
+        "the source frees its image once the guest has started",
+        "stance == FINISHED &&",
+        "stance != PREPARED &&",
+        "frees_only_what_has_arrived",
+        faults=0,
+    ),
+    Bug(
+        "loss is declared though the last page has arrived",
+        "destination.source_gone && gate_is_idle && !holds_everything",
+        "destination.source_gone && gate_is_idle",
+        "lost_only_with_cause",
+    ),
+    Bug(
+        "a new agent forgets that its guest is stopped",
+        "(source.phase == OFFERED || source.phase == ABORTED)",
+        "false",
+        "runs_if_it_can",
+    ),
+    Bug(
+        "a second control block is turned away without a farewell",
+        "(source.phase == KEPT && !is_stranger(n))",
+        "source.phase == KEPT || is_stranger(n)",
+        "both_sides_end",
+    ),
+    Bug(
+        "the destination fetches a held page again and again",
+        "is_agreed && may_claim(p) &&",
+        "is_agreed && p == 0 &&",
+        CYCLE,
+        faults=0,
+    ),
+    Bug(
+        "the review misses a dirty page",
+        "source.copied & ~source.dirty",
+        "source.copied",
+        "sees_only_its_last_write",
+        faults=0,
+        warm=True,
+    ),
+    Bug(
+        "a dirty bit is cleared again when its page is asked for again",
+        ":: !has(source.copied, p) -> remove",
+        ":: true -> remove",
+        "sees_only_its_last_write",
+        warm=True,
+    ),
+    Bug(
+        "the guest is stopped between a write and its dirty bit",
+        "half_written == 0 && ",
+        "",
+        "sees_only_its_last_write",
+        faults=0,
+        warm=True,
+    ),
+]

@@ -1,0 +1,97 @@
+/* The guest, the controller and the faults. */
+
+byte warm_writes_left = WARM;
+byte final_writes_left = 1;
+
+/* A fault on a held page only maps it, so the guest can see a page once it is held. */
+#define can_see(p) (destination.guest == RUNNING && has(destination.held, p))
+
+inline guest_page_step(p) {
+  if
+  /* On the source: the bytes, and later the dirty bit. */
+  :: p < PAGES && source.guest == RUNNING && source.phase == OFFERED && warm_writes_left > 0 ->
+     warm_writes_left--;
+     latest[p]++;
+     source.memory[p] = latest[p];
+     add(half_written, p)
+  :: has(half_written, p) -> remove(half_written, p); add(source.dirty, p)
+  :: can_see(p) && destination.memory[p] != latest[p] -> check(sees_only_its_last_write, false)
+  :: can_see(p) && final_writes_left > 0 ->
+     final_writes_left--;
+     latest[p]++;
+     destination.memory[p]++
+  fi
+}
+
+inline guest_step() {
+  if
+  :: guest_page_step(0)
+  :: guest_page_step(1)
+  fi
+}
+
+inline hear_destination_dead() {
+  if
+  :: source.phase == OFFERED -> abort_source()
+  :: source.phase == COMMITTED -> end_source(KEPT)
+  fi
+}
+
+#define receiver_is_gone (destination.phase == NONE || \
+                          (source.receiver == 1 && destination.receiver == 2))
+
+/* It speaks only after a death, so every other run shows that the agents finish alone. */
+inline controller_step() {
+  if
+  :: source_died && destination_is_active && !destination.source_gone ->
+     destination.source_gone = true
+  :: source_is_active && receiver_is_gone -> hear_destination_dead()
+  :: source.phase == COMMITTED && destination_died && ever_finished -> complete_source()
+  fi
+}
+
+inline fault_step() {
+  if
+  :: faults_left > 0 -> faults_left = 0 /* calm from here on */
+  /* A cut. Either side may notice first, or alone. */
+  :: fault(destination.connection != 0 && !has(broken, destination.connection));
+     add(broken, destination.connection)
+  :: fault(source.guest != GONE); restart_source_agent()
+  :: fault(destination_is_active);
+     if
+     :: destination.guest == GONE -> lose_destination_block()
+     :: else -> restart_destination_agent()
+     fi
+  /* The source's guest is killed, or its host loses power for good. */
+  :: fault(source_is_active);
+     if
+     :: end_source(NONE)
+     :: close_source_channel(); source.phase = NONE; source_host_answers = false
+     fi;
+     source.guest = GONE;
+     source.stopping = false;
+     source.resume_due = false;
+     source_died = true
+  /* The destination's empty guest is killed. Its agent still has the block. */
+  :: fault(destination.phase == PREPARED);
+     refuse();
+     destination.guest = GONE;
+     destination_died = true
+  /* The block is gone. An order that is still about may prepare a second one. */
+  :: fault(destination_is_active);
+     lose_destination_block();
+     destination_died = true;
+     if
+     :: destination.receiver == 1 ->
+        destination.receiver = 2;
+        destination.phase = PREPARED;
+        destination.guest = EMPTY
+     :: skip
+     fi
+  :: fault(source.phase == OFFERED); abort_source(); cancelled = true
+  :: fault(destination.phase == PREPARED); refuse(); cancelled = true
+  /* An operator declares a living host dead. */
+  :: fault(source_is_active); hear_destination_dead(); misjudged = true
+  :: fault(destination_is_active); destination.source_gone = true; misjudged = true
+  fi
+}
