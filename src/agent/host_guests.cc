@@ -185,7 +185,8 @@ void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
 }
 
 void Host::let_go(const GuestPtr& guest) {
-  if (!guest->memory || guest->kept) switchboard_.allow_farewell(guest->key().first);
+  if (!guest->memory) switchboard_.allow_farewell(guest->key().first);
+  if (guest->kept) switchboard_.drop_image_for(guest->memory->control_block().outbound().receiver);
   guest->remove_folder();
   guests_.erase(guest->key());
   report_soon();

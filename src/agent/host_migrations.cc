@@ -129,7 +129,7 @@ void Host::on_end(const wire::Outcome& outcome) {
       destroy(guest, outcome);
     } else if (outcome.result() == wire::Outcome::LOST) {
       guest->kept = true;
-      switchboard_.withhold_farewell(guest->key().first);
+      switchboard_.keep_image_for(block.outbound().receiver);
     } else {
       // The guest runs here. With the outcome saved, the block need not tell of it again.
       if (is_source) block.outbound().phase = migration::SourcePhase::kNone;

@@ -30,6 +30,13 @@ void Outbound::meet_condition(bool& condition) {
   });
 }
 
+void say_farewell(Runtime& runtime, net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                  Epoch epoch) {
+  const auto farewell = migration::Source::farewell("the source has no image for this migration");
+  lane->send({wire::encode_frame_head(epoch, farewell, 0)});
+  runtime.drain.take(reactor, lane, [](Epoch) {});
+}
+
 void Outbound::take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
                          const wire::Hello& hello) {
   lane->move_to(reactor_for(hello.lane()),
@@ -39,10 +46,12 @@ void Outbound::take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
 void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
                      const wire::Hello& hello) {
   bool stale = false;
+  bool second_block = false;
   step([&](Time now) {
     const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
     if (!id) {
       runtime_.refuse_connection(id.error());
+      second_block = core_.is_second_block(hello);
     } else if (core_.is_current(*id)) {
       add_lane(*id, lane);
     } else {
@@ -50,6 +59,7 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
     }
   });
   if (stale) drain_fenced(reactor_for(hello.lane()), lane);
+  if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
 }
 
 void Outbound::on_frame(LaneId lane, const wire::Frame& frame) {

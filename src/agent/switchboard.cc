@@ -32,6 +32,16 @@ void Switchboard::allow_farewell(const VmId& vm) {
   withheld_.extract(vm);
 }
 
+void Switchboard::keep_image_for(uint64_t receiver) {
+  const std::lock_guard lock(mutex_);
+  kept_for_.insert(receiver);
+}
+
+void Switchboard::drop_image_for(uint64_t receiver) {
+  const std::lock_guard lock(mutex_);
+  kept_for_.extract(receiver);
+}
+
 void Switchboard::on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame) {
   const auto refuse = [&](const std::string& reason) {
     runtime_.refuse_connection(reason);
@@ -44,15 +54,14 @@ void Switchboard::on_first_frame(const std::shared_ptr<net::Lane>& lane, const w
   std::unique_lock lock(mutex_);
   const auto found = migrations_.find(MigrationId(hello.migration()));
   const std::shared_ptr<Outbound> migration = found == migrations_.end() ? nullptr : found->second;
-  const bool withheld = withheld_.contains(VmId(hello.vm()));
+  const bool withheld =
+      withheld_.contains(VmId(hello.vm())) || kept_for_.contains(hello.receiver());
   lock.unlock();
 
   if (migration) return migration->take_lane(lane, frame.epoch, hello);
   if (withheld) return lane->close();
   runtime_.refuse_connection("a hello for no migration of ours");
-  const auto farewell = migration::Source::farewell("the source has no image for this migration");
-  lane->send({wire::encode_frame_head(frame.epoch, farewell, 0)});
-  runtime_.drain.take(runtime_.handshakes, lane, [](Epoch) {});
+  say_farewell(runtime_, runtime_.handshakes, lane, frame.epoch);
 }
 
 }  // namespace ferry::agent

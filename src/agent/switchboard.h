@@ -17,9 +17,11 @@ class Switchboard {
   void add(const std::shared_ptr<Outbound>& migration);
   void remove(const MigrationId& id);
   // A farewell is evidence that the image is gone, and so never said about a VM whose process we
-  // have yet to hear from, or whose image is kept.
+  // have yet to hear from, or to the control block that a kept image was committed to.
   void withhold_farewell(const VmId& vm);
   void allow_farewell(const VmId& vm);
+  void keep_image_for(uint64_t receiver);
+  void drop_image_for(uint64_t receiver);
 
  private:
   void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
@@ -29,6 +31,7 @@ class Switchboard {
   std::mutex mutex_;
   std::map<MigrationId, std::shared_ptr<Outbound>> migrations_;
   std::multiset<VmId> withheld_;
+  std::multiset<uint64_t> kept_for_;
 };
 
 }  // namespace ferry::agent

@@ -18,6 +18,9 @@ class Source final : public Side {
   // What an agent answers to a hello for a migration that it is sure not to have.
   static wire::LaneMessage farewell(std::string_view reason);
 
+  // Is this hello from a control block other than the one we know? It is refused like any bad
+  // hello, but is owed a farewell: nothing else would end that side.
+  bool is_second_block(const wire::Hello& hello) const;
   // A new connection's first frame. On success it is that lane of the migration: a stale one if its
   // epoch is old, to be drained like any other.
   Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);

@@ -16,10 +16,15 @@ bool equal_in_constant_time(std::string_view a, std::string_view b) {
 
 }  // namespace
 
+bool Source::is_second_block(const wire::Hello& hello) const {
+  return record_.receiver != 0 && hello.receiver() != record_.receiver &&
+         equal_in_constant_time(hello.ticket(), record_.ticket.view());
+}
+
 Result<> Source::check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const {
   if (peer.value != spec().destination()) return fail("not this migration's destination");
   if (!equal_in_constant_time(hello.ticket(), record_.ticket.view())) return fail("wrong ticket");
-  if (hello.receiver() == 0 || (record_.receiver != 0 && hello.receiver() != record_.receiver)) {
+  if (hello.receiver() == 0 || is_second_block(hello)) {
     return fail("not the control block that was prepared");
   }
   if (epoch.value == 0 || epoch.value > record_.epoch + kMaxEpochLeap) {
