@@ -176,6 +176,10 @@ Effects Cell::poll(Time now) {
   return effects;
 }
 
+void Cell::set_max_in_flight(uint32_t share) { parts_->inventory.settings.max_in_flight = share; }
+
+bool Cell::ready() const { return parts_->inventory.ready; }
+
 api::CellStatus Cell::status() const { return status_of(parts_->inventory); }
 
 bool Cell::has_host_or_rack(const std::string& name) const {

@@ -59,7 +59,11 @@ class Cell {
   // to 50 ms besides; it costs next to nothing when nothing is due.
   Effects poll(Time now);
 
+  // The cell's share of the fleet's ceiling changes as cells appear.
+  void set_max_in_flight(uint32_t share);
+
   // Views, as of the latest input.
+  bool ready() const;
   api::CellStatus status() const;
   bool has_host_or_rack(const std::string& name) const;
   std::optional<api::Host> host(const HostId& name) const;

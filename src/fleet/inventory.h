@@ -164,7 +164,7 @@ class Inventory {
   Inventory(Reign reign, Settings settings, const std::vector<records::Record>& records);
 
   const Reign reign;
-  const Settings settings;
+  Settings settings;
   Time now;
 
   std::map<HostId, Host> hosts;  // never erased, so they may be pointed to

@@ -1,0 +1,4 @@
+find_package(CLI11 REQUIRED)
+
+add_executable(ferry-light-hosts)
+ferry_configure(ferry-light-hosts PRIVATE light_host.cc main.cc LINKS ferry_control_net CLI11::CLI11)

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/api/json.h"
+#include "controller/api/tokens.h"
+#include "controller/leaders.h"
+#include "net/http.h"
+
+namespace ferry::controller {
+
+// What handlers work with. Everything runs on `loop`.
+struct ApiParts {
+  const Services& services;
+  Leaders& leaders;
+  net::EventLoop& loop;
+  net::EventLoop& store_loop;  // for calls that block
+};
+
+// One authenticated request, from its routing to its one response.
+class Call {
+ public:
+  Call(const ApiParts& parts, std::string route, std::string id, User user,
+       net::HttpRequest request, std::shared_ptr<net::HttpReply> reply);
+
+  // Empty if absent.
+  std::string parameter(std::string_view name) const;
+  bool flag(std::string_view name) const { return parameter(name) == "true"; }
+  size_t limit() const;
+
+  // Leaves an entry in the audit trail whatever the answer. Refuses a read-only user, and says
+  // whether to go on.
+  [[nodiscard]] bool may_change();
+
+  void respond(int status, const json::object& body);
+  void refuse(int status, const std::string& why);
+  // Each answers with the first error, if there is one, and says whether there was.
+  bool failed(const Answer& answer);
+  bool failed(const std::vector<Answer>& answers);
+
+  const ApiParts& parts;
+  const std::string route;
+  const std::string id;  // from the path
+  const User user;
+  const net::HttpRequest request;
+  const std::shared_ptr<net::HttpReply> reply;
+
+ private:
+  void audit(int status, const json::object& response) const;
+
+  const Time start_;
+  bool audited_ = false;
+};
+
+using CallPtr = std::shared_ptr<Call>;
+
+net::HttpResponse error_response(int status, const std::string& why);
+
+}  // namespace ferry::controller

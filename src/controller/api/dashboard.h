@@ -1,0 +1,17 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "net/http.h"
+
+namespace ferry::controller {
+
+// The files of web/dist by their paths, such as "/index.html". The build generates this function.
+const std::map<std::string_view, std::string_view>& dashboard_files();
+
+// They hold no secrets, and need no token.
+std::optional<net::HttpResponse> dashboard_file(const net::HttpRequest& request);
+
+}  // namespace ferry::controller

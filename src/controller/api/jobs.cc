@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "controller/api/handlers.h"
+#include "controller/job_parts.h"
+
+namespace ferry::controller {
+namespace {
+
+using OnParts = std::function<void(const std::vector<Answer>&, const api::Job& whole)>;
+
+void find_job(const CallPtr& call, OnParts on_parts) {
+  Question question;
+  question.set_job(call->id);
+  call->parts.leaders.ask_all(question, [=](const std::vector<Answer>& answers) {
+    const std::vector<api::Job> parts = job_parts_in(answers);
+    const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
+    if (!whole && call->failed(answers)) return;
+    const auto job = join_job(parts);
+    if (!job) return call->refuse(404, "there is no job " + call->id);
+    on_parts(answers, *job);
+  });
+}
+
+void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
+  if (!call->may_change()) return;
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
+    std::vector<Question> commands;
+    for (const Answer& answer : found) {
+      // A part that has ended would refuse, which is the right answer only if they all have.
+      if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
+      Question& command = commands.emplace_back();
+      command.set_cell(answer.cell());
+      *(command.mutable_command()->*kind)() = call->id;
+    }
+    call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
+      const auto unsure = std::ranges::find_if(answers, is_unavailable);
+      if (unsure != answers.end() && call->failed(*unsure)) return;
+      if (job_parts_in(answers).empty() && call->failed(answers)) return;
+      show_job(call);
+    });
+  });
+}
+
+// Sorts by age, and still marks a place in the list once the job is forgotten.
+std::string cursor_of(const api::Job& job) {
+  return fmt::format("{:014.0f}-{}", job.created_at() * 1000, job.id());
+}
+
+}  // namespace
+
+std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {
+  std::vector<api::Job> parts;
+  for (const Answer& answer : answers) {
+    parts.insert(parts.end(), answer.jobs().begin(), answer.jobs().end());
+  }
+  return parts;
+}
+
+void list_jobs(const CallPtr& call) {
+  Question question;
+  question.mutable_jobs();
+  call->parts.leaders.ask_all(question, [call](const std::vector<Answer>& answers) {
+    if (call->failed(answers)) return;
+    std::map<std::string, std::vector<api::Job>> parts_by_id;
+    for (api::Job& part : job_parts_in(answers)) parts_by_id[part.id()].push_back(std::move(part));
+
+    const std::vector<std::string> states = states_asked_for(*call);
+    std::map<std::string, api::Job> jobs;
+    for (const auto& [id, parts] : parts_by_id) {
+      const auto job = join_job(parts);
+      if (!job) continue;
+      if (states.empty() || std::ranges::count(states, api::Job::State_Name(job->state())) > 0) {
+        jobs.emplace(cursor_of(*job), *job);
+      }
+    }
+
+    json::array items;
+    auto next = jobs.upper_bound(call->parameter("after"));
+    for (; next != jobs.end() && items.size() < call->limit(); ++next) {
+      items.push_back(to_json(next->second));
+    }
+    json::object page{{"items", std::move(items)}};
+    if (next != jobs.end()) page["next"] = std::prev(next)->first;
+    call->respond(200, page);
+  });
+}
+
+void show_job(const CallPtr& call) {
+  find_job(call, [call](const auto&, const api::Job& job) { call->respond(200, to_json(job)); });
+}
+
+void pause_job(const CallPtr& call) { steer(call, &api::Command::mutable_pause_job); }
+
+void resume_job(const CallPtr& call) { steer(call, &api::Command::mutable_resume_job); }
+
+void cancel_job(const CallPtr& call) { steer(call, &api::Command::mutable_cancel_job); }
+
+}  // namespace ferry::controller

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/fd.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "net/event_loop.h"
+
+namespace ferry::controller {
+
+// An operator's shell command that takes a host's name, such as the power probe. Thread-safe.
+class HostCommand {
+ public:
+  struct Target {
+    HostId host;
+    RackId rack;
+    CellId cell;
+  };
+  // The first line that it printed, if it exited with 0. Runs on this object's thread.
+  using Done = std::function<void(const Result<std::string>&)>;
+
+  HostCommand(std::string command, size_t most_at_once, std::optional<Duration> time_limit);
+
+  bool exists() const { return !command_.empty(); }
+
+  // Each call gets a run of its own that starts after it: an earlier run may tell of an earlier
+  // boot. Runs for one host never overlap.
+  void run(Target target, Done done);
+
+ private:
+  struct Request {
+    Target target;
+    Done done;
+  };
+  struct Running {
+    pid_t process;
+    Fd output;
+    Time start;
+    Done done;
+  };
+
+  void advance();
+  Result<Running> spawn(const Request& request) const;
+
+  const std::string command_;
+  const size_t most_at_once_;
+  const std::optional<Duration> time_limit_;
+  net::EventLoop loop_;
+  net::Timer timer_{loop_};
+  std::deque<Request> waiting_;
+  std::map<HostId, Running> running_;
+};
+
+}  // namespace ferry::controller

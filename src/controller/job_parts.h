@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fleet/api.pb.h"
+
+// A job has one part in each cell that it concerns. These split and join them; they do no I/O.
+namespace ferry::controller {
+
+struct CellShare {
+  std::string cell;
+  uint32_t hosts = 0;
+};
+
+// One for each cell, in order. Together they never exceed the job's ceilings: if those are too low
+// for every cell to have a share, cells take turns.
+std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& whole,
+                                               const std::vector<CellShare>& cells);
+
+// Nothing if a part is missing and the others have ended: the job was never wholly accepted, or is
+// being forgotten, and must not pass for completed.
+std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
+
+api::Plan join_plans(const std::vector<api::Plan>& parts);
+
+}  // namespace ferry::controller

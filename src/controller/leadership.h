@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace ferry::controller {
+
+// A job has a part in each cell, and every cell has its own threads.
+constexpr size_t kMaxCells = 256;
+
+// Who led what at this controller's last heartbeat.
+struct Leadership {
+  struct Leader {
+    std::string controller;  // empty during an election
+    std::string address;
+    Term term;
+    std::string reign;  // if it is this controller: the name under which it writes
+  };
+
+  std::map<CellId, Leader> cells;
+  std::vector<std::string> controllers;  // those alive
+  Time lease_end = Time::min();
+
+  // Long enough past the lease for the store to have elected a leader of its own.
+  bool store_reachable(Time now) const { return now - 2s < lease_end; }
+};
+
+}  // namespace ferry::controller

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "fleet/api.pb.h"
+
+namespace ferry::controller {
+
+// What /metrics shows. Every label comes from a fixed set, or is a cell. Thread-safe.
+class Metrics {
+ public:
+  enum class Refusal { kHandshake, kIdentity, kBadFrame, kVersion, kTerm, kCapacity, kToken };
+
+  Metrics();
+  ~Metrics();
+
+  void count_refusal(Refusal refusal);
+  void count_report();
+  void count_connections(int change);
+  void count_request(const std::string& route, int status, Duration took);
+  void count_store_write(Duration took);
+  void count_event(const api::Event& event);
+
+  // A cell is shown only by its leader, so sums over controllers are right.
+  void show_cell(const api::CellStatus& status);
+  void hide_cell(const CellId& cell);
+
+  std::string text(bool store_reachable, size_t cells_without_leader) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ferry::controller

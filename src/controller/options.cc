@@ -1,0 +1,52 @@
+#include "controller/options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "net/tcp.h"
+
+namespace ferry::controller {
+
+Options parse_options(int argc, char** argv) {
+  const CLI::Validator address(
+      [](const std::string& text) {
+        const auto checked = net::check_address(text);
+        return checked ? "" : checked.error();
+      },
+      "IP:PORT");
+
+  Options options;
+  CLI::App app("Plans and watches migrations for a fleet of ferry-agents.", "ferry-controller");
+  app.option_defaults()->always_capture_default();
+  app.set_version_flag("--version", FERRY_VERSION);
+  app.set_config("--config", "", "A TOML file with any of these options");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--tls-dir", options.tls_dir, "ca.pem, cert.pem and key.pem")->required();
+  app.add_option("--tokens", options.tokens, "The API's tokens")->required();
+  app.add_option("--store", options.store, "etcd's client ports")->required()->delimiter(',');
+  app.add_option("--listen", options.listen, "For agents and other controllers")->check(address);
+  app.add_option("--advertise", options.advertise, "That port as they reach it")->check(address);
+  app.add_option("--api-listen", options.api_listen, "For the API and dashboard")->check(address);
+  app.add_option("--metrics-listen", options.metrics_listen, "For monitoring, in plain HTTP")
+      ->check(address);
+  app.add_option("--power-probe", options.power_probe,
+                 "A command that prints on or off for a host");
+  app.add_option("--patch-command", options.patch_command, "A command that patches a host");
+  app.add_option("--max-in-flight", options.max_in_flight, "Migrations at once in the whole fleet")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
+                 "Silence after which a guest is reported presumed_lost")
+      ->check(CLI::Range(0.1, 1e9));
+
+  try {
+    app.parse(argc, argv);
+    if (options.advertise.empty()) options.advertise = options.listen;
+    if (options.advertise.starts_with("0.0.0.0:") || options.advertise.starts_with("[::]:")) {
+      throw CLI::ValidationError("give --listen or --advertise an address that agents can dial");
+    }
+  } catch (const CLI::ParseError& error) {
+    std::exit(app.exit(error) == 0 ? 0 : 2);
+  }
+  return options;
+}
+
+}  // namespace ferry::controller

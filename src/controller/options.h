@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace ferry::controller {
+
+// docs/controller.md says what each means.
+struct Options {
+  std::filesystem::path tls_dir;
+  std::filesystem::path tokens;
+  std::vector<std::string> store;
+  std::string listen = "0.0.0.0:7400";
+  std::string advertise;
+  std::string api_listen = "0.0.0.0:7443";
+  std::string metrics_listen;
+  std::string power_probe;
+  std::string patch_command;
+  uint32_t max_in_flight = 2000;
+  double presume_lost_after_s = 300;
+};
+
+// Exits after --help, or a mistake.
+Options parse_options(int argc, char** argv);
+
+}  // namespace ferry::controller

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "controller/election.h"
+#include "controller/event_log.h"
+#include "controller/host_command.h"
+#include "controller/metrics.h"
+#include "controller/options.h"
+#include "net/tls.h"
+#include "store/client.h"
+
+namespace ferry::controller {
+
+// What all parts of the controller share. Each is thread-safe, and lasts as long as the process.
+struct Services {
+  const Options& options;
+  const std::string& name;
+  const net::Credentials& credentials;
+  store::Client& store;
+  Election& election;
+  EventLog& events;
+  Metrics& metrics;
+  HostCommand& power_probe;
+  HostCommand& patch_command;
+};
+
+}  // namespace ferry::controller

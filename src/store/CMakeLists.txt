@@ -1,0 +1,6 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
+
+ferry_protos(ferry_etcd_messages etcd.proto)
+ferry_library(ferry_store cell_records.cc client.cc transaction.cc
+  LINKS ferry_base ferry_etcd_messages PkgConfig::grpc)

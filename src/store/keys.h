@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+
+// Everything that Ferry keeps in the store.
+namespace ferry::store::keys {
+
+inline const std::string kElection = "ferry/election/";
+inline const std::string kControllers = kElection + "controllers/";  // NAME: its heartbeat
+inline const std::string kLeaders = kElection + "leaders/";          // CELL: who, and the term
+inline const std::string kEvents = "ferry/events/";                  // NUMBER: a batch
+inline const std::string kNewVms = "ferry/new-vms/";                 // NAME: the cell creating it
+
+inline std::string fence(const CellId& cell) { return "ferry/cells/" + cell.value + "/fence"; }
+inline std::string records(const CellId& cell) { return "ferry/cells/" + cell.value + "/records/"; }
+
+}  // namespace ferry::store::keys

@@ -1,0 +1,169 @@
+"""Controllers and store members fail while clients keep real guests moving."""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import threading
+
+import pytest
+
+from programs import wait_until
+from small_fleet import HOSTS, create_guests, small_fleet, verify
+
+
+class Movers:
+    """Each guest has a client that moves it again and again, and remembers what it was promised."""
+
+    def __init__(self, plane, guests):
+        self.plane = plane
+        self.guests = guests
+        self.acknowledged = []
+        self.completed = dict.fromkeys(guests, 0)
+        self.faults = []
+        self.stop = threading.Event()
+
+    def keep_moving(self, guest):
+        clients = [self.plane.client(name, timeout_s=2) for name in self.plane.addresses]
+        turns = itertools.cycle(clients)
+
+        def ask(*request):
+            while (result := next(turns).try_call(*request))[0] == 503:
+                assert not self.stop.wait(0.05) or not self.faults
+            return result
+
+        while not self.stop.is_set():
+            key = {"Idempotency-Key": f"{guest}-{self.completed[guest]}"}
+            status, job = ask("POST", "/v1/jobs", {"kind": "migrate", "vm": guest}, key)
+            assert status == 201, job
+            self.acknowledged.append(job["id"])
+            while "ended_at" not in job:
+                self.stop.wait(0.1)
+                status, job = ask("GET", f"/v1/jobs/{job['id']}")
+                assert status == 200, f"an acknowledged job is forgotten: {job}"
+            assert job["state"] == "completed" and job["vms"]["moved"] == 1, job
+            self.completed[guest] += 1
+            self.stop.wait(0.5)
+
+    def run(self, guest):
+        try:
+            self.keep_moving(guest)
+        except AssertionError as error:
+            self.faults.append(error)
+
+    def wait_for_progress(self):
+        before = dict(self.completed)
+        wait_until(
+            lambda: self.faults or all(self.completed[vm] > before[vm] + 1 for vm in self.guests),
+            "every guest has moved again",
+        )
+        assert not self.faults
+
+
+@contextlib.contextmanager
+def moving(plane):
+    api = plane.client()
+    movers = Movers(plane, create_guests(api, ["a0h0", "b0h0"], each=3))
+    threads = [threading.Thread(target=movers.run, args=[vm], daemon=True) for vm in movers.guests]
+    for thread in threads:
+        thread.start()
+    try:
+        movers.wait_for_progress()
+        yield movers
+        movers.wait_for_progress()
+    finally:
+        movers.stop.set()
+    for thread in threads:
+        thread.join(60)
+    assert not movers.faults
+    assert sorted(job["id"] for job in api.items("/v1/jobs")) == sorted(movers.acknowledged)
+    for guest, moves in movers.completed.items():
+        assert api.get(f"/v1/vms/{guest}")["generation"] == 1 + moves, "each job moved it once"
+        verify(api, guest)
+
+
+@pytest.fixture
+def plane():
+    with small_fleet() as plane:
+        yield plane
+
+
+def test_a_leader_is_killed_and_another_frozen(plane):
+    with moving(plane) as movers:
+        first = plane.leaders()["a"]
+        plane.kill(first["leader"])
+        movers.wait_for_progress()
+        plane.start_controllers(first["leader"])
+
+        second = plane.leaders()["a"]
+        assert second["term"] > first["term"]
+        plane.signal(second["leader"], signal.SIGSTOP)
+        movers.wait_for_progress()
+        plane.signal(second["leader"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_leader_and_its_store_member_lose_power(plane, disk):
+    leader = plane.leaders()["a"]["leader"]
+    member = leader.replace("c", "s")
+    plane.store.copy_disk(member)
+    with moving(plane) as movers:
+        plane.kill(leader)
+        plane.store.kill(member)
+        movers.wait_for_progress()
+        plane.store.set_disk(member, disk)
+        plane.store.start(member)
+        plane.start_controllers(leader)
+        plane.store.wait_until_whole()
+
+
+def test_leaders_spread_over_the_controllers_that_come_back(plane):
+    for name in "c1", "c2":
+        plane.signal(name, signal.SIGTERM)
+        assert plane.processes.pop(name).wait() == 0
+    assert {cell["leader"] for cell in plane.leaders().values()} == {"c0"}
+    plane.start_controllers("c1", "c2")
+    wait_until(lambda: len({cell["leader"] for cell in plane.leaders().values()}) == 2, "they part")
+
+
+@pytest.mark.parametrize("controllers_survive", [True, False])
+def test_an_emptied_store_is_rebuilt_from_the_hosts(plane, controllers_survive):
+    api = plane.client()
+    guests = create_guests(api, ["a0h0", "b0h0"], each=2)
+    job = api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["a0"]}))
+    places = {vm["id"]: (vm["host"], vm["generation"]) for vm in api.items("/v1/vms")}
+    before = plane.leaders()
+
+    if not controllers_survive:
+        plane.kill(*plane.addresses)
+    plane.store.kill()
+    shutil.rmtree(plane.folder / "disks")
+    plane.store.start()
+    if not controllers_survive:
+        plane.start_controllers()
+
+    wait_until(lambda: api.try_call("GET", f"/v1/jobs/{job['id']}")[0] == 404, "the job is gone")
+    wait_until(lambda: api.get("/v1/status")["vms"].get("running") == 4, "the guests are found")
+    assert {vm["id"]: (vm["host"], vm["generation"]) for vm in api.items("/v1/vms")} == places
+    assert all(cell["term"] > before[name]["term"] for name, cell in plane.leaders().items())
+    api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["b0"]}))
+    for guest in guests:
+        verify(api, guest)
+
+
+def test_the_power_probe_and_the_patch_command(tmp_path):
+    probe = f'probe() {{ test -e "{tmp_path}/$1" && echo off || echo on; }}; probe'
+    patch = f'echo "$FERRY_RACK" >>{tmp_path}/patched'
+    with small_fleet(["--power-probe", probe, "--patch-command", patch]) as plane:
+        api = plane.client()
+        survivor, victim = create_guests(api, ["a0h0", "b0h0"], each=1)
+        api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "rolling", "hosts": ["a0", "a1"]}))
+        patched = sorted((tmp_path / "patched").read_text().splitlines())
+        assert patched == [f"{host[:2]} {host}" for host in HOSTS[:4]]
+
+        silent = api.get(f"/v1/vms/{survivor}")["host"]
+        plane.kill(silent, "b0h0")
+        (tmp_path / "b0h0").touch()
+        wait_until(lambda: api.get(f"/v1/vms/{victim}")["state"] == "lost", "the probe is believed")
+        wait_until(lambda: api.get(f"/v1/hosts/{silent}")["state"] == "unreachable", "it is missed")
+        assert api.get(f"/v1/vms/{survivor}")["state"] != "lost"
