@@ -33,7 +33,8 @@ inline close_source_channel() {
 inline end_source(next) {
   source.phase = next;
   if
-  :: source.channel != DOWN && next != KEPT -> send(to_destination, source.connection, Farewell, 0, 0)
+  :: source.channel != DOWN && next != KEPT ->
+     send(to_destination, source.connection, Farewell, 0, 0)
   :: else
   fi;
   close_source_channel()

@@ -1,0 +1,20 @@
+# Making the Spin model small enough, and what it found
+
+**Problem.** The model has to be searched exhaustively in every CI run, on 2 cores.
+
+**First try:** a Promela process for each end of each connection, and one bag of messages. With one
+fault and no warm mode it had stored 90,000 states when it stopped at an error, and the run took 16 s,
+nearly all of it compiling the inlined handlers. **Kept:** one process that picks a message and then
+handles it, and a rule that a message which a fence would reject is rejected at once. A fence is for
+good, so that loses no behaviour, and a planted bug that removes the fence is still caught. The same
+case has 10,053 states in all.
+
+Warm mode is what costs: 3.5 million states for two pages and one fault, against 155,000 for one
+page. So CI checks it with one page and two faults, and with two pages and none.
+
+**The hole that it found.** The destination's control block dies, and a late order prepares a
+second. The source rightly refused its hello, but said nothing more, and a destination ends only on
+a farewell or the source's death. So the second block held its room and redialled for ever. No
+promise of safety broke. `tests/test_second_block.py` showed the same on real agents, against a
+committed source and against one that keeps its image. Both now say farewell to any receiver but
+their own.
