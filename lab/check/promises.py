@@ -35,14 +35,13 @@ def old_epochs_deliver_nothing(history, _):
     """A page that slipped through would also break the replay; this catches it by its epoch."""
     for migration in history.migrations:
         fence = 0
-        for line in migration.lines:
+        for line in migration.of("flowing", "reconciled"):
             event, epoch = line["event"], line["epoch"]
             if event == "flowing" and epoch < fence:
                 yield f"{migration.vm} got pages in epoch {epoch}, after epoch {fence} had begun"
             if event == "reconciled" and epoch <= fence:
                 yield f"{migration.vm} resumed in epoch {epoch}, which is not above {fence}"
-            if event in ("flowing", "reconciled"):
-                fence = max(fence, epoch)
+            fence = max(fence, epoch)
     rejecting = {line["host"] for m in history.migrations for line in m.of("stale_frame")}
     counters = history.read("counters")
     counting = {line["host"] for line in counters if line["counters"].get("stale_frames_rejected")}
