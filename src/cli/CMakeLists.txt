@@ -16,8 +16,8 @@ add_subdirectory(store)
 ferry_program(ferry main.cc
   commands/command.cc commands/commands.cc commands/complete.cc commands/doctor.cc
   commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/migrations.cc
-  commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
-  LINKS ferry_cli ferry_cli_store CLI11::CLI11)
+  commands/plan.cc commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
+  LINKS ferry_cli ferry_cli_store ferry_forecast CLI11::CLI11)
 target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 # CLI11 is slow to compile, so it is done once, and nothing here needs to be fast.
 set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)

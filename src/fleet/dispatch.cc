@@ -194,15 +194,12 @@ class Survey {
 // Returns whether the job can empty none of the hosts that it has left.
 bool turn_hosts(Inventory& inventory, Survey& survey, Index job) {
   const Wave wave = plan_wave(survey.layout, job);
-  for (const Index index : wave.begin) {
-    set_phase(inventory, *survey.hosts[index], Phase::EMPTYING);
-    survey.layout.hosts[index].stage = HostStage::kEmptying;
-    survey.layout.hosts[index].open = false;
-  }
+  apply(wave, survey.layout);
+  for (const Index index : wave.begin) set_phase(inventory, *survey.hosts[index], Phase::EMPTYING);
   if (wave.give_back != kNone) {
     set_phase(inventory, *survey.hosts[wave.give_back], Phase::WAITING);
     return_to_service(inventory, *survey.hosts[wave.give_back]);
-    survey.layout.hosts[wave.give_back].stage = HostStage::kWaiting;
+    survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
   return wave.stuck;
 }

@@ -23,7 +23,7 @@ struct Settings {
   Duration census_time = 5s;
   Duration amnesia_census_time = 60s;
 
-  Duration stuck_prepare = 10s;     // plus a second a GiB: then the guest is tried elsewhere
+  Duration stuck_prepare = 10s;     // plus 3 s a GiB: then the guest is tried elsewhere
   Duration stuck_warm_pass = 120s;  // the same, once there are pages to lose
   Duration plan_interval = 5ms;     // and as much again for each 1,000 hosts and guests
 

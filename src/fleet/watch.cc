@@ -73,7 +73,7 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
     }
   }
   const Duration allowance = inventory.settings.stuck_prepare +
-                             from_seconds(to_bytes(migration.spec().vm().pages()) / kGiB);
+                             from_seconds(3 * to_bytes(migration.spec().vm().pages()) / kGiB);
   // Patience grows, so that hosts which are merely slow get there in the end.
   if (stuck > allowance * (1 + inventory.vms.at(migration.vm()).failed_moves)) {
     abort_migration(inventory, migration, "the hosts did not reach each other in time");

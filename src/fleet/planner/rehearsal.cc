@@ -31,14 +31,7 @@ bool turn_hosts(Layout& layout, Index job, bool& stuck) {
   }
 
   const Wave wave = plan_wave(layout, job);
-  for (const Index index : wave.begin) {
-    layout.hosts[index].stage = Stage::kEmptying;
-    layout.hosts[index].open = false;
-  }
-  if (wave.give_back != kNone) {
-    layout.hosts[wave.give_back].stage = Stage::kWaiting;
-    layout.hosts[wave.give_back].open = true;
-  }
+  apply(wave, layout);
   stuck = wave.stuck;
   return changed || !wave.begin.empty() || wave.give_back != kNone;
 }

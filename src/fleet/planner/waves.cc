@@ -241,4 +241,14 @@ class WavePlanner {
 
 Wave plan_wave(const Layout& layout, Index job) { return WavePlanner(layout, job).plan(); }
 
+void apply(const Wave& wave, Layout& layout) {
+  for (const Index index : wave.begin) {
+    layout.hosts[index].stage = Stage::kEmptying;
+    layout.hosts[index].open = false;
+  }
+  if (wave.give_back == kNone) return;
+  layout.hosts[wave.give_back].stage = Stage::kWaiting;
+  layout.hosts[wave.give_back].open = true;
+}
+
 }  // namespace ferry::fleet

@@ -17,4 +17,6 @@ struct Wave {
 // unpatched ones.
 Wave plan_wave(const Layout& layout, Index job);
 
+void apply(const Wave& wave, Layout& layout);
+
 }  // namespace ferry::fleet
