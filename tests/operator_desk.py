@@ -1,0 +1,45 @@
+"""A whole fleet in a sandbox, driven as its operator would: through `ferry`."""
+
+import json
+import os
+import subprocess
+
+from programs import BIN, ferry
+
+from lab import credentials, sandbox
+from lab.deployment import Deployment
+from lab.scenario import Fleet
+
+SMALL = {"racks": 2, "hosts_per_rack": 2, "host_memory_mib": 512, "host_link_mbit": 200}
+
+
+def on_fleet(**changes):
+    """Turns a function of a running Deployment into a test."""
+
+    def decorate(check):
+        def start_and_check():
+            fleet = Deployment(Fleet(**SMALL | changes))
+            fleet.start()
+            os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
+            check(fleet)
+
+        return lambda: sandbox.run(start_and_check)
+
+    return decorate
+
+
+def answer(*arguments, code=0):
+    return json.loads(ferry(*arguments, "-o", "json", code=code).stdout)
+
+
+def in_background(*arguments, **options) -> subprocess.Popen:
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    return subprocess.Popen([BIN / "ferry", *arguments], **pipes | options)
+
+
+def create(name, host, memory="64M"):
+    ferry("vm", "create", name, "--memory", memory, "--host", host)
+
+
+def migrations_in(state):
+    return answer("migrations", "--state", state)
