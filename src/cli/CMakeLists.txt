@@ -22,3 +22,9 @@ target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 # CLI11 is slow to compile, so it is done once, and nothing here needs to be fast.
 set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 target_compile_options(ferry PRIVATE -O0)
+
+# Never built. It tells the linter and editors how each of those files would compile alone.
+get_target_property(sources ferry SOURCES)
+add_library(ferry_apart OBJECT EXCLUDE_FROM_ALL)
+ferry_configure(ferry_apart PRIVATE ${sources} LINKS ferry_cli ferry_cli_store CLI11::CLI11)
+target_compile_definitions(ferry_apart PRIVATE $<TARGET_PROPERTY:ferry,COMPILE_DEFINITIONS>)
