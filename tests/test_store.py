@@ -96,7 +96,8 @@ def test_a_new_store_keeps_what_the_survivor_held(store):
         store.set_disk(name, "empty")
     store.start("s0", "s1")
     wait_until(lambda: "stop s2" in store.log("s0").read_text(), "s0 asks for an operator")
-    assert "no majority" in store.status().stderr
+    status = store.status()
+    assert "no majority" in status.stderr and "stop s2" in status.stdout
     assert "stop it first" in ferry("store", "recover", *store.flags("s2"), code=1).stderr
     store.kill("s2")
     ferry("store", "recover", *store.flags("s2"))

@@ -48,12 +48,14 @@ put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
 put_in $DOC docs/{cli,agent,controller,deployment,runbook}.md docs/openapi.yaml
-put LICENSE $DOC/copyright
+put deploy/package/copyright $DOC/copyright
 
 { cat docs/cli.md && printf '\n## Reference\n' && command_reference; } |
   manual ferry 1 "move running VMs, and empty hosts for patching"
 manual ferry-agent 8 "move a host's guests" <docs/agent.md
 manual ferry-controller 8 "plan migrations, and serve the API" <docs/controller.md
+manual ferry-guest 8 "the model VM, and its verifier" <docs/guest.md
+ln -s ferry-guest.8.gz "$TREE/usr/share/man/man8/ferry-verify.8.gz"
 manual ferry-runbook 7 "what to do when something breaks" <docs/runbook.md
 
 # dpkg-shlibdeps wants to stand in a source package.

@@ -76,7 +76,7 @@ Finding check_huge_pages(const std::string& huge_dir) {
             "this kernel gives none to a tmpfs, so pages install more slowly"};
   }
   if (huge_dir.empty()) {
-    return {Finding::kWarning, check, "no huge-dir is set, so pages install more slowly"};
+    return {Finding::kOk, check, "available, but used only by an agent that is given a huge-dir"};
   }
   if (::access(huge_dir.c_str(), W_OK) != 0) {
     return {Finding::kFailed, check, fail_with_errno("can't write in " + huge_dir).value()};

@@ -66,7 +66,7 @@ Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& cl
     if (standing == standings.end()) {
       state = "unreachable";
     } else if (!standing->running()) {
-      state = standing->store() == 0 ? "waiting, with an empty disk" : "waiting";
+      state = standing->waiting_for().empty() ? "starting" : "waiting: " + standing->waiting_for();
     } else if (const Etcd etcd(settings, member); const auto status = etcd.status()) {
       applied = status->applied_index;
       if (status->is_learner) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -45,6 +46,10 @@ class Member {
     standing.set_name(settings_.self.name);
     standing.set_running(running_);
     standing.set_store(disk_.store());
+    {
+      const std::lock_guard lock(waiting_mutex_);
+      standing.set_waiting_for(waiting_for_);
+    }
     if (detail == Detail::kWithLog) {
       if (const auto log = read_raft_log(disk_.etcd_folder())) *standing.mutable_log() = *log;
     }
@@ -58,6 +63,7 @@ class Member {
     const std::string reason = progress ? "" : progress.error();
     if (reason != waiting_for_ && !progress) log_warning("waiting", {{"reason", reason}});
     const bool is_stuck = !progress && reason == waiting_for_;
+    const std::lock_guard lock(waiting_mutex_);
     waiting_for_ = reason;
     return is_stuck ? 4 * kTick : kTick;
   }
@@ -194,6 +200,7 @@ class Member {
   std::atomic<bool> running_ = false;
   bool votes_ = false;
   Time next_look_;
+  mutable std::mutex waiting_mutex_;
   std::string waiting_for_;
 };
 
