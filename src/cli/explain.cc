@@ -73,7 +73,7 @@ std::string particulars(const Json& migration) {
     more += fmt::format(" Blocked now: {}.", counted(count("blocked_vcpus"), "vCPU"));
   }
   if (count("pauses") > (state == "paused" ? 1 : 0)) {
-    more += fmt::format(" The link broke {}.", counted(count("pauses"), "time"));
+    more += fmt::format(" It has had {}.", counted(count("pauses"), "pause"));
   }
   if (count("stale_frames") > 0) {
     more += fmt::format(" The fence turned away {} of an older connection.",

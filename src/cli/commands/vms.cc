@@ -25,6 +25,11 @@ Row vm_row(const Json& vm) {
 
 std::string verdict(const Json& vm) { return text(field(vm, "verification"), "result"); }
 
+std::string verdict_in_words(const Json& vm) {
+  return verdict(vm) == "verified" ? "verified"
+                                   : with_reason(verdict(vm), field(vm, "verification"));
+}
+
 std::string vm_details(const Json& vm) {
   return details({
       {"Guest", text(vm, "id")},
@@ -37,7 +42,7 @@ std::string vm_details(const Json& vm) {
       {"Anti-affinity", text(vm, "anti_affinity")},
       {"Generation", text(vm, "generation")},
       {"Migration", text(vm, "migration")},
-      {"Last check", with_reason(verdict(vm), field(vm, "verification"))},
+      {"Last check", verdict_in_words(vm)},
   });
 }
 
@@ -86,8 +91,7 @@ Exit verify(Client& client, const std::string& id) {
   if (vm.is_null()) return complain(Exit::kFailed, id + " is gone");
   if (verdict(vm).empty())
     return complain(Exit::kNotYet, "a new leader forgot the check; try again");
-  client.print(vm,
-               fmt::format("{}: {}\n", id, with_reason(verdict(vm), field(vm, "verification"))));
+  client.print(vm, fmt::format("{}: {}\n", id, verdict_in_words(vm)));
   if (verdict(vm) == "verified") return Exit::kOk;
   return verdict(vm) == "corrupt" ? Exit::kFailed : Exit::kNotYet;
 }
