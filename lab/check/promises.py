@@ -34,14 +34,16 @@ def memory_is_the_last_write(history, _):
 def old_epochs_deliver_nothing(history, _):
     """A page that slipped through would also break the replay; this catches it by its epoch."""
     for migration in history.migrations:
-        fence = 0
-        for line in migration.of("flowing", "reconciled"):
+        fence, agreed = 0, 1  # faults are served while a full map is still on its way
+        for line in migration.of("started", "flowing", "reconciled"):
             event, epoch = line["event"], line["epoch"]
-            if event == "flowing" and epoch < fence:
-                yield f"{migration.vm} got pages in epoch {epoch}, after epoch {fence} had begun"
-            if event == "reconciled" and epoch <= fence:
-                yield f"{migration.vm} resumed in epoch {epoch}, which is not above {fence}"
+            if epoch < fence:
+                yield f"{migration.vm} was {event} in epoch {epoch}, after epoch {fence} had begun"
+            elif event == "reconciled" and epoch <= agreed:
+                yield f"{migration.vm} resumed in epoch {epoch}, which had been used before"
             fence = max(fence, epoch)
+            if event == "reconciled":
+                agreed = fence
     rejecting = {line["host"] for m in history.migrations for line in m.of("stale_frame")}
     counters = history.read("counters")
     counting = {line["host"] for line in counters if line["counters"].get("stale_frames_rejected")}

@@ -79,7 +79,20 @@ def test_a_guest_that_vanishes(story):
 def test_pages_of_an_old_epoch(story):
     story.resume(102, 103)
     story.log(104, "flowing", epoch=1)
-    assert_broken(story.finish(105, epoch=2), 3, "got pages in epoch 1")
+    assert_broken(story.finish(105, epoch=2), 3, "was flowing in epoch 1")
+
+
+@pytest.mark.parametrize("epochs", [[1], [2, 2]])
+def test_an_epoch_that_is_used_twice(story, epochs):
+    for epoch in epochs:
+        story.log(103, "reconciled", epoch, bytes=100)
+    assert_broken(story.finish(105, epoch=2), 3, "used before")
+
+
+def test_pages_may_flow_before_a_full_map_is_agreed(story):
+    story.log(103, "flowing", epoch=2)
+    story.log(103.1, "reconciled", epoch=2, bytes=100)
+    assert story.finish(105, epoch=2)["violations"] == []
 
 
 def test_stale_frames_that_are_not_counted(story):

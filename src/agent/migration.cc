@@ -96,8 +96,7 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
     }
   };
   const auto note = [&](migration::Note& noted) {
-    deeds.emplace_back(
-        [this, noted = std::move(noted), epoch = side().epoch()] { write_note(noted, epoch); });
+    deeds.emplace_back([this, noted = std::move(noted)] { write_note(noted); });
   };
   const auto hold = [&](const migration::Hold& held) {
     deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
@@ -141,14 +140,14 @@ void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds)
   deeds.emplace_back([this, outcome, epoch = side().epoch()] {
     std::string result = wire::Outcome::Result_Name(outcome.result());
     std::ranges::transform(result, result.begin(), [](unsigned char c) { return std::tolower(c); });
-    write_note({"ended", {{"result", result}, {"reason", outcome.reason()}}}, epoch);
+    write_note({"ended", epoch, {{"result", result}, {"reason", outcome.reason()}}});
     listener_.on_end(outcome);
   });
 }
 
-void Migration::write_note(const migration::Note& note, Epoch epoch) {
+void Migration::write_note(const migration::Note& note) {
   LogFields fields = log_fields();
-  fields.emplace_back("epoch", epoch);
+  fields.emplace_back("epoch", note.epoch);
   fields.insert(fields.end(), note.fields.begin(), note.fields.end());
   log_info(note.event, fields);
 

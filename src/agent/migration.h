@@ -66,7 +66,7 @@ class Migration : public std::enable_shared_from_this<Migration> {
   void plan(migration::Effect& effect, std::vector<Deed>& deeds);
   void plan_send(migration::Send& send, std::vector<Deed>& deeds);
   void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
-  void write_note(const migration::Note& note, Epoch epoch);
+  void write_note(const migration::Note& note);
   void set_alarm(Time now);
 
   const wire::MigrationSpec spec_;

@@ -59,6 +59,7 @@ struct Hold {
 };
 struct Note {
   std::string_view event;
+  Epoch epoch;  // when it happened; by the next poll a redial may have raised it
   LogFields fields;
 };
 // The last effect, after which no input may be given. The source leaves its lanes for the

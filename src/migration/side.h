@@ -72,7 +72,9 @@ class Side {
   // The message is filled in through the result, which is valid until the next effect.
   Send& send(uint32_t lane, Time now);
   void emit(Effect effect) { effects_.push_back(std::move(effect)); }
-  void note(std::string_view event, LogFields fields = {}) { emit(Note{event, std::move(fields)}); }
+  void note(std::string_view event, LogFields fields = {}) {
+    emit(Note{event, epoch(), std::move(fields)});
+  }
   // False while a test holds the migration here.
   bool passes(HoldPoint point);
   void end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason, Time now);
