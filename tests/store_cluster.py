@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import http.client
 import itertools
 import json
 import os
@@ -12,6 +13,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from programs import BIN, ferry, loopback_addresses, wait_until
 
@@ -101,6 +103,18 @@ class StoreCluster:
     def write(self, name, count=20):
         for _ in range(count):
             wait_until(lambda: self.try_write(name), f"{name} takes a write")
+
+    def churn(self, name, count):
+        """Fills the log with writes that nobody remembers."""
+
+        def write_on_one_connection(share):
+            connection = http.client.HTTPSConnection(self.addresses[name], 2379, context=self.tls)
+            for _ in range(share):
+                connection.request("POST", "/v3/kv/put", json.dumps({"key": encoded("churn")}))
+                connection.getresponse().read()
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(write_on_one_connection, [count // 32] * 32))
 
     def missing_at(self, name) -> set:
         """The confirmed writes that a linearizable read lacks."""

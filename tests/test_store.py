@@ -1,5 +1,7 @@
 """`ferry store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
 
+import os
+import random
 import signal
 import time
 
@@ -86,6 +88,43 @@ def test_one_of_five_rejoins_while_another_is_down(store):
         store.start("s0")
         store.write("s0")
         store.start("s1")
+        store.wait_until_whole()
+    store.check_whole()
+
+
+def test_logs_are_compared_after_they_were_cut_short_by_snapshots(store):
+    store.copy_disk("s2")
+    store.churn("s0", 16000)
+    store.kill("s1")
+    store.start("s1")  # too far behind for the log, so it is sent a snapshot
+    store.wait_until_whole()
+    store.write("s0")
+    store.kill()
+    store.set_disk("s2", "old")
+    store.start()
+    store.check_whole()
+    assert "restarting" not in store.log("s2").read_text()
+
+
+@pytest.mark.parametrize("store", [3, 5], indirect=True)
+def test_restarts_that_overlap_at_random(store):
+    """Members stop in the middle of each other's returns; at most one disk is bad at a time."""
+    draw = random.Random(int(os.environ.get("SEED", 1)))
+    names = list(store.addresses)
+    for name in names:
+        store.copy_disk(name)
+    with store.under_load():
+        for _ in range(2):
+            for _ in range(6):
+                victims = draw.sample(names, draw.randint(1, len(names)))
+                store.kill(*victims)
+                store.start(*victims)
+                time.sleep(draw.uniform(0, 2.5))
+            store.wait_until_whole()
+            victim = draw.choice(names)
+            store.kill(victim)
+            store.set_disk(victim, draw.choice(["old", "empty"]))
+            store.start(victim)
         store.wait_until_whole()
     store.check_whole()
 

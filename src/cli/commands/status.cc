@@ -108,11 +108,16 @@ std::string jobs_under_way(Api& api) {
 Exit show_status(Client& client) {
   const Json status = client.api().get("/v1/status");
   const bool is_led = flag(status, "store_reachable") && cells(status, false).empty();
+  const auto led_cells = cells(status, true);
+  // With no leader at all, zeros would say that the fleet is empty.
+  const auto count = [&](const char* kind) {
+    return is_led || !led_cells.empty() ? census(field(status, kind)) : "unknown";
+  };
   std::string words = details({{"Controllers", controllers(status)},
-                               {"Cells", some_of(cells(status, true))},
-                               {"Hosts", census(field(status, "hosts"))},
-                               {"Guests", census(field(status, "vms"))},
-                               {"Migrations", census(field(status, "migrations"))}});
+                               {"Cells", some_of(led_cells)},
+                               {"Hosts", count("hosts")},
+                               {"Guests", count("vms")},
+                               {"Migrations", count("migrations")}});
   if (!client.wants_json()) {
     if (is_led) words += jobs_under_way(client.api());
     const auto lines = troubles(client.api(), status);

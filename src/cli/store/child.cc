@@ -1,6 +1,5 @@
 #include "cli/store/child.h"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -14,7 +13,7 @@
 
 namespace ferry::cli {
 
-Child::Child(std::vector<std::string> command, Output output) {
+Child::Child(std::vector<std::string> command, int output) {
   std::vector<char*> arguments;
   for (auto& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
@@ -24,7 +23,8 @@ Child::Child(std::vector<std::string> command, Output output) {
   if (pid_ != 0) return;
 
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (output == Output::kDiscarded) ::dup2(::open("/dev/null", O_WRONLY), STDOUT_FILENO);
+  ::dup2(output, STDOUT_FILENO);
+  ::dup2(output, STDERR_FILENO);
   if (::getppid() == parent) ::execv(arguments.front(), arguments.data());
   ::_exit(127);
 }

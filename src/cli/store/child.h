@@ -1,6 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
+#include <unistd.h>
 
 #include <string>
 #include <vector>
@@ -12,9 +12,7 @@ namespace ferry::cli {
 // A running program, which never outlives this object or the thread that made it.
 class Child {
  public:
-  enum class Output { kInherited, kDiscarded };
-
-  explicit Child(std::vector<std::string> command, Output output = Output::kInherited);
+  explicit Child(std::vector<std::string> command, int output = STDERR_FILENO);
   Child(const Child&) = delete;
   ~Child();
 

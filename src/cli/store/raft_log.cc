@@ -61,6 +61,7 @@ class Replay {
     const bool ends_in_snapshot = snapshot_.index() >= last_.index();
     log.set_last_term(ends_in_snapshot ? snapshot_.term() : last_.term());
     log.set_last_index(ends_in_snapshot ? snapshot_.index() : last_.index());
+    log.set_commit(state_.commit());
     std::set voters(snapshot_.members().voters().begin(), snapshot_.members().voters().end());
     for (const auto& [index, change] : changes_) {
       if (index <= snapshot_.index() || index > state_.commit()) continue;

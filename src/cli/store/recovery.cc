@@ -1,7 +1,10 @@
 #include "cli/store/recovery.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
+#include "base/files.h"
 #include "cli/store/child.h"
 #include "cli/store/disk.h"
 #include "cli/store/etcd.h"
@@ -21,10 +24,14 @@ const Server* member_of_majority(const StoreSettings& settings) {
 Result<> etcdctl_snapshot(std::vector<std::string> arguments) {
   const auto program = find_program("etcdctl", "etcd-client");
   if (!program) return fail(program.error());
-  const std::string verb = arguments.front();
   arguments.insert(arguments.begin(), {*program, "snapshot"});
-  if (Child(arguments, Child::Output::kDiscarded).succeeds()) return {};
-  return fail("etcdctl snapshot " + verb + " failed");
+  const Fd output(::memfd_create("etcdctl", MFD_CLOEXEC));
+  if (Child(arguments, output.get()).succeeds()) return {};
+  // It logs every step, and gives its reason last.
+  std::string said = read_file("/proc/self/fd/" + std::to_string(output.get())).value_or("");
+  if (said.ends_with('\n')) said.pop_back();
+  const size_t reason = said.rfind("Error: ");
+  return fail("etcdctl failed: " + said.substr(reason == std::string::npos ? 0 : reason));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ bool may_vote_beside(const Standing& member, const Standing& best) {
 Result<std::set<std::string>> choose_who_restarts(std::vector<Standing> members) {
   // Every member must come to the same order, and keep to it as the chosen ones start.
   std::ranges::sort(members, std::greater{}, [](const Standing& member) {
-    return std::tuple(completeness(member), member.running(), member.name());
+    return std::tuple(completeness(member), member.log().commit(), member.running(), member.name());
   });
   const Standing best = members.front();
   std::erase_if(members, [&](const Standing& member) { return !may_vote_beside(member, best); });
