@@ -43,10 +43,10 @@ FlowStage stage_of(const Inventory& inventory, const Migration& migration) {
   if (!migration.released && !migration.committed() && view.bytes_done() == 0) {
     return FlowStage::kParked;
   }
-  if (view.paused_for_s() >= to_seconds(kLongPause) &&
-      (migration.committed() || view.bytes_done() > 0)) {
-    return FlowStage::kStalled;
-  }
+  // A channel is also "down" for as long as a prepare takes.
+  const bool had_begun =
+      migration.committed() ? view.state() == api::Migration::paused : view.bytes_done() > 0;
+  if (had_begun && view.paused_for_s() >= to_seconds(kLongPause)) return FlowStage::kStalled;
   const double since_s = to_seconds(inventory.now - migration.progress_at);
   const double left = view.bytes_total() - view.bytes_done();
   const bool ending = view.state() == api::Migration::postcopy && since_s < 0.5 &&
@@ -127,7 +127,8 @@ class Survey {
     const Job* job = joins ? proposed : inventory_.job_of(host);
     const Phase::Phase phase = joins ? first_phase(job->request(), host) : record.phase();
     const uint64_t used = std::min(inventory_.used_pages(host), record.memory_pages());
-    const bool written_off = record.declared_dead() && phase >= Phase::LATCHING;
+    const bool written_off =
+        job && phase >= Phase::LATCHING && is_written_off(inventory_, *job, host);
     host_index_[&host] = hosts.size();
     hosts.push_back(&host);
     layout.hosts.push_back(

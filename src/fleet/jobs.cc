@@ -16,7 +16,7 @@ constexpr size_t kShunnedHosts = 3;
 // How long a job whose guests don't fit waits for room; and the same, while a host may yet return.
 constexpr Duration kPatienceForRoom = 5s;
 constexpr Duration kPatienceForHosts = 60s;
-// How long an evacuation waits for a silent host that it has already emptied.
+// How long a job waits for a missing host that has no guest left to move.
 constexpr Duration kPatienceForVerdict = 30s;
 
 bool shows_patch(const Request& request, const Host& host, const std::string& level) {
@@ -40,7 +40,7 @@ bool keeps_only_lost_images(const Inventory& inventory, const Host& host) {
 std::string excuse(const Inventory& inventory, const Job& job, const Host& host) {
   const records::Host& record = host.record;
   if (record.phase() == Phase::FAILED) return "was not patched: " + record.patch_failure();
-  if (record.declared_dead() || (host.proven_off && !is_down(host))) return "is dead";
+  if (is_written_off(inventory, job, host)) return "is dead";
   if (record.quarantined()) return "is quarantined";
   if (keeps_only_lost_images(inventory, host)) return "keeps the image of a lost guest";
   const Duration patience =
@@ -81,6 +81,15 @@ void advance_rolled(Inventory& inventory, const Job& job, Host& host, uint32_t& 
   } else if (safe && !std::exchange(host.patch_asked, true)) {
     inventory.outbox.patches.push_back({host.id(), Incarnation(report.incarnation()), job.id()});
   }
+}
+
+// A store that forgot some hosts can't say whether a rack has more, which are silent just now.
+bool may_lack_hosts(const Inventory& inventory, const Job& job) {
+  const auto is_host = [&](const std::string& name) {
+    return inventory.hosts.contains(HostId(name));
+  };
+  return inventory.store_forgot && !std::ranges::all_of(job.request().hosts(), is_host) &&
+         inventory.now - inventory.reign.start < inventory.settings.amnesia_census_time;
 }
 
 void finish(Inventory& inventory, Job& job, api::Job::State state, const std::string& reason) {
@@ -165,6 +174,12 @@ void join_covering_job(Inventory& inventory, Host& host) {
     host.lift_cordon = false;
     return set_phase(inventory, host, first_phase(job.request(), host));
   }
+}
+
+bool is_written_off(const Inventory& inventory, const Job& job, const Host& host) {
+  if (host.record.declared_dead()) return true;
+  if (!host.proven_off || host.record.phase() == Phase::PATCHING) return false;
+  return job.is(Request::evacuate) || inventory.silence(host) >= kPatienceForVerdict;
 }
 
 bool is_to_be_emptied(const Host& host) { return host.record.phase() <= Phase::LATCHING; }
@@ -287,7 +302,7 @@ void advance(Inventory& inventory, Job& job) {
   for (auto& [id, host] : inventory.hosts) {
     if (host.record.job() != job.record.view().id()) continue;
     hosts.push_back(&host);
-    down += is_down(host) && !host.record.declared_dead();
+    down += is_down(host) && !is_written_off(inventory, job, host);
     patch_failed |= host.record.phase() == Phase::FAILED;
   }
   // A patch that broke one host would break the next.
@@ -313,8 +328,10 @@ void advance(Inventory& inventory, Job& job) {
     return finish(inventory, job, patch_failed ? api::Job::failed : api::Job::cancelled, remarks);
   }
   const std::vector<const Vm*> waiting = waiting_guests(inventory, job);
-  if (waiting.empty() && hosts_finished)
+  if (waiting.empty() && hosts_finished) {
+    if (may_lack_hosts(inventory, job)) return;
     return finish(inventory, job, api::Job::completed, remarks);
+  }
   if (job.is(Request::migrate) && job.failed_moves >= kMigrateAttempts) {
     return finish(inventory, job, api::Job::failed, waiting.front()->last_failure);
   }

@@ -14,6 +14,9 @@ bool covers(const api::JobRequest& request, const Host& host);
 void join_covering_job(Inventory& inventory, Host& host);
 Phase::Phase first_phase(const api::JobRequest& request, const Host& host);
 
+// Whether a job has stopped waiting for a dead host. One being patched is expected to be off.
+bool is_written_off(const Inventory& inventory, const Job& job, const Host& host);
+
 // Whether a job's host has still to be emptied.
 bool is_to_be_emptied(const Host& host);
 

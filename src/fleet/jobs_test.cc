@@ -151,6 +151,18 @@ TEST(Jobs, AForgottenRollPatchesNobodyTwice) {
   for (const auto& [name, host] : rig.hosts.hosts) EXPECT_EQ(host.boots, 1) << name;
 }
 
+TEST(Jobs, AnEvacuationWaitsForHostsThatAnEmptiedStoreHasNotHeardFrom) {
+  Rig rig(2, 2, 2048);
+  populate(rig, "r0", 1);
+  rig.hosts["r0h1"].cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.submit("hosts: 'r0'");
+  rig.run(30s);
+  rig.hosts["r0h1"].cut = false;
+  EXPECT_EQ(rig.finish().vms().moved(), 2u);
+}
+
 TEST(Jobs, ASignalEndsAPatchAndAFailureEndsTheRoll) {
   Rig rig(1, 3, 2048);
   rig.reboots_safe_hosts = false;

@@ -28,6 +28,11 @@ View::State state_from_sides(const Inventory& inventory, const Migration& migrat
   if (!migration.committed()) {
     return source.seen || destination.seen ? View::preparing : migration.view().state();
   }
+  // Most likely they share a switch, and it is down.
+  if (inventory.silence(*source.host) >= inventory.settings.silence_limit &&
+      inventory.silence(*destination.host) >= inventory.settings.silence_limit) {
+    return View::paused;
+  }
   // The destination knows best, unless it has not started the guest or can't be heard.
   const bool started = destination.listed && destination.listed->committed();
   const bool source_heard = source.listed && inventory.reachable(*source.host);

@@ -177,7 +177,12 @@ api::Migration view_of(const Inventory& inventory, const Migration& migration, b
   view.set_destination_rack(migration.destination.host->record.rack());
   if (!migration.ended()) {
     view.set_presumed_lost(presumed_lost_with(inventory, inventory.vms.at(migration.vm())));
-    if (!migration.committed() && !migration.released && migration.ours()) {
+    const Duration unheard = std::min(inventory.silence(*migration.source.host),
+                                      inventory.silence(*migration.destination.host));
+    if (unheard >= inventory.settings.silence_limit) {
+      view.set_reason("neither host can be heard");
+      if (migration.committed()) view.set_paused_for_s(to_seconds(unheard));
+    } else if (!migration.committed() && !migration.released && migration.ours()) {
       view.set_reason("prepared ahead, to go when its links are free");
     }
   }

@@ -105,7 +105,8 @@ void keep_watch(Inventory& inventory) {
        std::vector(inventory.in_flight.begin(), inventory.in_flight.end())) {
     Migration& migration = inventory.migrations.at(id);
     watch_presumption(inventory, inventory.vms.at(migration.vm()));
-    if (!migration.committed()) watch_prepare(inventory, migration);
+    migration.committed() ? update_state(inventory, migration)
+                          : watch_prepare(inventory, migration);
   }
   measure_uplinks(inventory);
   forget_old_records(inventory);

@@ -198,9 +198,11 @@ class Planner {
   // Least first, among hosts that are equally right for the guest. A move inside a rack takes no
   // uplink, and only one switch can freeze it.
   auto cost(const Guest& guest, Index host) const {
+    // With `fill` no link is looked at, so spreading the load must come before all else.
+    const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
     const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
-    const uint32_t rivals = follows_own && !fills(guest.job) ? 0 : host_flows_[host].in;
-    return std::tuple(rivals, rack_of(host) != rack_of(guest.host), exposed_[rack_of(host)],
+    const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
+    return std::tuple(crowd, rack_of(host) != rack_of(guest.host), rivals, exposed_[rack_of(host)],
                       UINT64_MAX - room_.free_pages(host));
   }
 

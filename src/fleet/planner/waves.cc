@@ -175,12 +175,13 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
-  // Least first. Light hosts go first, because they add most to the patched room.
+  // Least first: empty hosts; those whose guests can stay in their rack; those of idle racks; and
+  // light ones, which add most to the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
-    return std::tuple(load_[host] > 0, rack_sending_[rack],
-                      load_[host] > packing_.patched_room(rack),
-                      begun_ < first_wave() ? rack_begun_[rack] : 0, load_[host]);
+    return std::tuple(load_[host] > 0, load_[host] > packing_.patched_room(rack),
+                      rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
+                      load_[host]);
   }
 
   void choose() {
