@@ -9,6 +9,7 @@ forwards a copy of each packet and drops the original. The copy belongs to no so
 sender's TCP learns nothing from a queue or a drop, as with a real switch.
 """
 
+import itertools
 import json
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +39,7 @@ class Network:
     def __init__(self, topology, fleet):
         self._topology = topology
         self._queue_ms = fleet.queue_ms
+        self._queues = itertools.count()
         self.rated_mbit = (  # 0 = no cap
             dict.fromkeys(topology.controllers, 0)
             | dict.fromkeys(topology.hosts, fleet.host_link_mbit)
@@ -85,7 +87,13 @@ class Network:
         limit = int(max(mbit * 125 * self._queue_ms, 3 * FRAME_BYTES))
         burst = min(_burst_bytes(mbit), limit)
         bucket = f"tbf rate {mbit * 1e6:.0f}bit burst {burst} limit {limit}"
-        return [f"qdisc replace dev {end} root handle 1: {bucket}" for end in self._ends(link)]
+        # The queue is new, too: a waiting batch that is too big for the new bucket would block it.
+        queue = f"handle {2 + next(self._queues) % 0xFFF0:x}: bfifo limit {limit}"
+        return [
+            f"qdisc replace dev {end} {part}"
+            for end in self._ends(link)
+            for part in (f"root handle 1: {bucket}", f"parent 1:1 {queue}")
+        ]
 
     def _switches(self):
         lines = [

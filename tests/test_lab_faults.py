@@ -51,6 +51,7 @@ def reaches(bed, near, far):
 
 def mbit_between(bed, near, far, seconds=1):
     sender, receiver = connect(bed, near, far)
+    receiver.settimeout(5)
 
     def flood():
         with contextlib.suppress(OSError):
@@ -75,6 +76,15 @@ def test_links_and_uplinks_are_capped_and_slowed():
         assert mbit_between(bed, "r1h1", "r0h1") > 25
 
     on_testbed(check, host_link_mbit=400, rack_uplink_mbit=100)
+
+
+def test_a_link_that_is_slowed_with_a_full_queue_still_carries_packets():
+    def check(bed):
+        threading.Timer(0.5, bed.fault, ["slow", "r0"], {"mbit": 20}).start()
+        mbit_between(bed, "r0h0", "r1h0")
+        assert mbit_between(bed, "r0h1", "r1h1") > 2
+
+    on_testbed(check, host_link_mbit=1000, rack_uplink_mbit=100, queue_ms=50)
 
 
 def test_a_full_queue_drops_without_telling_the_sender():
