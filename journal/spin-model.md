@@ -10,7 +10,10 @@ good, so that loses no behaviour, and a planted bug that removes the fence is st
 case has 10,053 states in all.
 
 Warm mode is what costs: 3.5 million states for two pages and one fault, against 155,000 for one
-page. So CI checks it with one page and two faults, and with two pages and none.
+page. So CI checks it with one page and two faults, and with two pages and none. `--deep` has
+passed with four faults in post-copy (10 million states), and in warm mode with three faults and one
+page (14 million) and one fault and two pages (7 million). Five faults, and two with two warm pages,
+were stopped unfinished after seven minutes.
 
 **The hole that it found.** The destination's control block dies, and a late order prepares a
 second. The source rightly refused its hello, but said nothing more, and a destination ends only on

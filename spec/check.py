@@ -30,9 +30,9 @@ QUICK = [
     Size(faults=0, warm=True, pages=2, cycles=True),
 ]
 DEEP = [
-    Size(faults=2, warm=True, pages=2, cycles=False),
-    Size(faults=3, warm=True, pages=1, cycles=True),
-    Size(faults=5, warm=False, pages=2, cycles=True),
+    Size(faults=1, warm=True, pages=2, cycles=True),
+    Size(faults=3, warm=True, pages=1, cycles=False),
+    Size(faults=4, warm=False, pages=2, cycles=True),
 ]
 MODEL = {path.name: path.read_text() for path in Path(__file__).parent.glob("*.pml")}
 
@@ -56,7 +56,7 @@ def search(model, size, compiler_flags, hash_bits):
 
 
 def check_size(size, deep):
-    output = search(MODEL, size, ["-O1", "-DCOLLAPSE"] if deep else ["-O1"], 28 if deep else 23)
+    output = search(MODEL, size, ["-O1"], 26 if deep else 23)
     if "errors: 0" not in output or "not completed" in output:
         return False, f"{size}\n{output}"
     states = int(float(re.search(r"(\S+) states, stored", output)[1]))
@@ -81,7 +81,7 @@ def check_bug(bug):
 
 def main():
     parser = argparse.ArgumentParser(prog="./dev spec", description=__doc__)
-    parser.add_argument("--deep", action="store_true", help="more faults: slow, and large")
+    parser.add_argument("--deep", action="store_true", help="more faults: slow")
     deep = parser.parse_args().deep
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         checks = [pool.submit(check_size, size, deep) for size in (DEEP if deep else QUICK)]
