@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/files.h"
 
@@ -18,6 +19,10 @@ Result<Disk> Disk::open(const fs::path& folder) {
   }
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     return fail("a store member is running on " + folder.string() + "; stop it first");
+  }
+  // Files that root left here would stop the service from starting.
+  if (struct stat about; ::fstat(lock.get(), &about) == 0 && about.st_uid != ::geteuid()) {
+    return fail("run this as the owner of " + folder.string() + ", such as with runuser");
   }
   Disk disk(folder, std::move(lock));
   fs::remove_all(disk.scratch_folder());
