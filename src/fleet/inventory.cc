@@ -18,8 +18,8 @@ const Copy* Vm::copy_on(const Host& host, uint64_t generation) const {
   return nullptr;
 }
 
-Inventory::Inventory(Reign reign_, Settings settings_, const std::vector<records::Record>& records)
-    : reign(std::move(reign_)), settings(settings_), now(reign.start) {
+Inventory::Inventory(Reign new_reign, Settings chosen, const std::vector<records::Record>& records)
+    : reign(std::move(new_reign)), settings(chosen), now(reign.start) {
   for (const records::Record& record : records) {
     if (record.has_host()) {
       Host& loaded = host(record.host().name());

@@ -161,7 +161,7 @@ struct Rack {
 
 class Inventory {
  public:
-  Inventory(Reign reign, Settings settings, const std::vector<records::Record>& records);
+  Inventory(Reign new_reign, Settings chosen, const std::vector<records::Record>& records);
 
   const Reign reign;
   Settings settings;

@@ -15,10 +15,11 @@ using fleet::Layout;
 using HostStage = Layout::Host::Stage;
 using FlowStage = Layout::Flow::Stage;
 
-constexpr double kLinkEfficiency = 0.94;
+// docs/planning.md gives the source of each.
+constexpr double kLinkEfficiency = 0.85;
 constexpr double kPrepareSPerGib = 0.5;
-constexpr double kResumeS = 0.5;
-constexpr double kBlockedPercent = 10;
+constexpr double kResumeS = 1;
+constexpr double kBlockedPercent = 25;
 
 constexpr double kStepsInShortestMove = 20;
 constexpr double kLongPauseS = 2;

@@ -115,25 +115,28 @@ class Planner {
 
   // Greatest first: priority; the rack where a switch reboot would freeze fewest; the host with
   // fewest flows, so that none takes every slot; the longest backlog, which bounds the job's time.
-  auto urgency(Index source) const {
+  // Sending now is no reason not to prepare, or the longest backlog would get only every other
+  // turn.
+  auto urgency(Index source, bool parked) const {
+    const int64_t flows = parked ? 0 : host_flows_[source].out;
     return std::tuple(layout_.guests[queues_[source].front()].priority,
-                      -int64_t{exposed_[rack_of(source)]}, -int64_t{host_flows_[source].out},
-                      backlog_[source], kNone - source);
+                      -int64_t{exposed_[rack_of(source)]}, -flows, backlog_[source],
+                      kNone - source);
   }
 
   void start_guests(bool parked) {
     refusals_.clear();
-    std::priority_queue<decltype(urgency(0))> sources;
+    std::priority_queue<decltype(urgency(0, false))> sources;
     for (Index host = 0; host < queues_.size(); ++host) {
-      if (!queues_[host].empty()) sources.push(urgency(host));
+      if (!queues_[host].empty()) sources.push(urgency(host, parked));
     }
     while (!sources.empty()) {
       const auto top = sources.top();
       sources.pop();
       const Index source = kNone - std::get<4>(top);
-      const bool outdated = top != urgency(source);
+      const bool outdated = top != urgency(source, parked);
       if (outdated || (start_one(source, parked) && !queues_[source].empty())) {
-        sources.push(urgency(source));
+        sources.push(urgency(source, parked));
       }
     }
   }

@@ -51,6 +51,12 @@ TEST_F(Planner, StartsWhatTheUplinkServesAndPreparesAsManyMore) {
   EXPECT_EQ(starts().size(), 12u);
 }
 
+TEST_F(Planner, TheLongestBacklogPreparesItsNextWhileItSends) {
+  source(0, {1, 1, 1, 1, 1});
+  for (int i = 0; i < 4; ++i) source(0, {1, 1}), host(1, 10);
+  EXPECT_EQ(layout.guests[starts(/*parked=*/true).at(0).guest].host, 0u);
+}
+
 TEST_F(Planner, PrefersItsOwnRackButPatchedHostsMore) {
   source(0, {1});
   const Index far = host(1, 10);
