@@ -86,7 +86,7 @@ Result<Install> Destination::claim(const wire::Frame& frame, Time now) {
   if (count_pages(*data) * kPageBytes != frame.payload.size()) {
     return fail("a payload of the wrong length");
   }
-  const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, count_pages(*data), now);
+  const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data, now);
   if (!kind) return fail(kind.error());
   Install install = gate_.claim(*kind == wire::Fetch::PROVISIONAL, *data, *zeros, *good);
   install.fetch = answer.fetch();

@@ -5,8 +5,22 @@
 #include "wire/frame.h"
 
 namespace ferry::migration {
+namespace {
 
 using wire::Fetch;
+
+bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
+  return std::ranges::all_of(ranges, [&](const PageRange& range) {
+    uint64_t covered = 0;
+    for (const PageRange& bound : bounds) {
+      const PageRange both{std::max(range.begin, bound.begin), std::min(range.end, bound.end)};
+      if (!both.empty()) covered += both.size();
+    }
+    return covered >= range.size();
+  });
+}
+
+}  // namespace
 
 Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
     : gate_(gate),
@@ -97,19 +111,21 @@ bool Puller::awaits(Fetch::Kind kind) const {
                              [&](const auto& entry) { return entry.second.kind == kind; });
 }
 
-Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, uint64_t data_pages,
+Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageRanges& data,
                                           Time now) {
   const auto found = questions_.find(answer.fetch());
   if (found == questions_.end() || found->second.answered)
     return fail("pages that nobody asked for");
   Question& question = found->second;
   const uint64_t asked_pages = count_pages(question.pages);
+  const uint64_t data_pages = count_pages(data);
   if (question.kind == Fetch::REVIEW) {
     if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
       return fail("a review that goes nowhere");
     }
     reviewed_to_ = answer.reviewed_to();
-  } else if (data_pages > asked_pages || !answer.good().empty()) {
+  } else if (data_pages > asked_pages || !lie_within(data, question.pages) ||
+             !answer.good().empty()) {
     return fail("more than was asked for");
   } else if (question.lane != kUrgentLane) {
     pacer_.on_answered(

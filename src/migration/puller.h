@@ -28,7 +28,8 @@ class Puller {
   std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
 
   // The kind of a fetch that awaits this answer, which it then no longer does.
-  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, uint64_t data_pages, Time now);
+  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data,
+                                          Time now);
 
   struct Unblocked {
     PageRanges pages;
