@@ -34,10 +34,10 @@ void GuestLink::resume() {
   send(command, nullptr);
 }
 
-void GuestLink::start(const std::string& state) {
+void GuestLink::start(const std::string& state, OnAnswer on_answer) {
   wire::GuestCommand command;
   command.mutable_start()->set_state(state);
-  send(command, nullptr);
+  send(command, std::move(on_answer));
 }
 
 void GuestLink::send(const wire::GuestCommand& command, OnAnswer on_answer) {

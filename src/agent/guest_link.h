@@ -21,7 +21,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   void attach(OnAnswer on_answer);
   void stop(OnAnswer on_answer);
   void resume();
-  void start(const std::string& state);
+  void start(const std::string& state, OnAnswer on_answer);
 
  private:
   void send(const wire::GuestCommand& command, OnAnswer on_answer);

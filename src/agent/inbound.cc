@@ -67,8 +67,16 @@ void Inbound::on_frame(LaneId lane, const wire::Frame& frame) {
 
 bool Inbound::command_guest(const migration::Effect& effect) {
   const auto* start = std::get_if<migration::StartGuest>(&effect);
-  if (start != nullptr && link_) link_->start(start->state);
-  return start != nullptr;
+  if (start == nullptr || !link_) return start != nullptr;
+  link_->start(start->state, [self = self()](const wire::GuestStatus& status, const auto&) {
+    if (!status.refusal().empty()) {
+      log_error("start_refused", {{"vm", self->spec().vm().vm()}, {"reason", status.refusal()}});
+    }
+    self->step([&](Time) {
+      status.refusal().empty() ? self->core_.on_guest_started() : self->core_.on_guest_died();
+    });
+  });
+  return true;
 }
 
 void Inbound::carry_out(const migration::Effect& effect) {

@@ -126,7 +126,9 @@ void Destination::on_guest_died() {
 
 void Destination::advance(Time now) {
   advanced_at_ = now;
-  if (phase() == Phase::kStarted && gate_.held().missing() == 0) {
+  // A guest that won't take its state is better kept on the source, if there still is one.
+  if (phase() == Phase::kStarted && gate_.held().missing() == 0 &&
+      (guest_started_ || source_gone_)) {
     record_.phase = Phase::kFinished;
     emit(ReleaseMemory{});
     note("finished",
@@ -141,7 +143,7 @@ void Destination::advance(Time now) {
 
 void Destination::conclude(Time now) {
   if (guest_died_ && phase() == Phase::kStarted) {
-    return end({}, wire::Outcome::DIED, "the guest died with pages missing", now);
+    return end({}, wire::Outcome::DIED, "the guest died before it had all arrived", now);
   }
   if (source_gone_) refuse(*source_gone_);
   if (phase() == Phase::kRefused && source_gone_) record_.phase = Phase::kAborted;
@@ -180,7 +182,7 @@ wire::MigrationReport Destination::report(Time now) const {
   wire::MigrationReport report = Side::report(now);
   if (!committed()) {
     report.set_state(phase() == Phase::kPrepared ? wire::PREPARING : wire::REFUSING);
-  } else if (gate_.held().missing() == 0) {
+  } else if (phase() == Phase::kFinished || phase() == Phase::kCompleted) {
     report.set_state(wire::FINISHING);
   } else if (std::holds_alternative<Agreed>(channel_)) {
     report.set_state(wire::TRANSFERRING);

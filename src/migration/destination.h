@@ -26,6 +26,8 @@ class Destination final : public Side {
   [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
   void on_installed(const Install& install, Time now);
   void on_install_failed(const Install& install, std::string_view reason, Time now);
+  // The answer to StartGuest. Until then the source is not told that it may free its image.
+  void on_guest_started() { guest_started_ = true; }
   void on_fault(PageIndex page, Time now);
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override;
@@ -89,6 +91,7 @@ class Destination final : public Side {
   bool prepared_ = false;
   bool resuming_;
   std::optional<std::string> source_gone_;  // the evidence
+  bool guest_started_ = false;
   bool guest_died_ = false;
   std::minstd_rand jitter_;
   Time advanced_at_;

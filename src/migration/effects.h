@@ -45,6 +45,7 @@ struct Fence {
 };
 struct StopGuest {};  // answered by on_guest_stopped
 struct ResumeGuest {};
+// Answered by on_guest_started, or by on_guest_died if it refuses the state.
 struct StartGuest {
   std::string state;
 };
