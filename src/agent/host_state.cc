@@ -24,7 +24,8 @@ Result<HostState> HostState::open(Runtime& runtime) {
   HostState host(runtime, std::move(lock));
   const auto path = options.run_dir / "host";
   wire::Report& state = host.state_;
-  if (!std::filesystem::exists(path, error)) {
+  const bool rebooted = !std::filesystem::exists(path, error);
+  if (rebooted) {
     state.set_incarnation(random_name());
   } else if (!state.ParseFromString(read_file(path).value_or("")) || state.incarnation() == 0) {
     // A new incarnation would tell the fleet that our guests are dead.
@@ -40,7 +41,8 @@ Result<HostState> HostState::open(Runtime& runtime) {
   state.set_rack_uplink_mbit(options.rack_uplink_mbit);
   const std::string level = read_file(options.patch_level_file).value_or("");
   state.set_patch_level(migration::printable(level.substr(0, level.find('\n'))));
-  if (!runtime.save(path, state)) return fail("can't write " + path.string());
+  // After a mere restart nothing needs recording, so a full disk strands no guest.
+  if (rebooted && !runtime.save(path, state)) return fail("can't write " + path.string());
   return host;
 }
 
