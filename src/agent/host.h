@@ -41,6 +41,8 @@ class Host {
   void remove(const wire::Orders::Delete& order);
   void verify(const wire::Orders::Verify& order);
   void watch(const GuestPtr& guest);
+  void attach(const GuestPtr& guest);
+  void on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool may_pass);
   Result<> on_attached(const GuestPtr& guest, const wire::GuestStatus& status,
                        std::vector<Fd>& fds);
   void on_exit(const GuestPtr& guest);

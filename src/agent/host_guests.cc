@@ -99,32 +99,41 @@ void Host::watch(const GuestPtr& guest) {
   guests_[guest->key()] = guest;
   report_soon();
   runtime_.host.watch(guest->process->fd(), EPOLLIN, [this, guest] { on_exit(guest); });
+  attach(guest);
+}
 
-  // A guest that can't be talked to can't be moved or stopped; but its memory is its owner's, so it
-  // is left running, and the next agent tries again.
-  const auto on_trouble = [this, weak = std::weak_ptr(guest)](const std::string& reason) {
-    runtime_.host.after(1s, [this, weak, reason] {
-      const GuestPtr alive = weak.lock();
-      if (!is_ours(alive)) return;
-      log_error("guest_unreachable", {{"vm", alive->spec.vm()}, {"reason", reason}});
-      alive->attached = false;
-      if (alive->inbound) alive->inbound->refuse(reason);
+void Host::attach(const GuestPtr& guest) {
+  const std::weak_ptr<Guest> weak = guest;
+  if (!guest->link) {
+    Result<Fd> socket = guest->connect();
+    if (!socket) return on_unreachable(weak, socket.error(), true);
+    guest->link = GuestLink::open(runtime_, std::move(*socket), [this, weak](std::string reason) {
+      on_unreachable(weak, std::move(reason), false);
     });
-  };
-  Result<Fd> socket = guest->connect();
-  if (!socket) return on_trouble(socket.error());
-  guest->link = GuestLink::open(runtime_, std::move(*socket), on_trouble);
-  guest->link->attach(
-      [=, this, weak = std::weak_ptr(guest)](const wire::GuestStatus& status, std::vector<Fd> fds) {
-        runtime_.host.post([=, this, fds = std::make_shared<std::vector<Fd>>(std::move(fds))] {
-          if (!is_ours(weak.lock())) return;
-          if (const Result<> attached = on_attached(weak.lock(), status, *fds); !attached) {
-            runtime_.counters.add(Counter::kBadGuestMessages);
-            on_trouble(attached.error());
-          }
-          report_soon();
-        });
-      });
+  }
+  guest->link->attach([this, weak](const wire::GuestStatus& status, std::vector<Fd> fds) {
+    runtime_.host.post([=, this, fds = std::make_shared<std::vector<Fd>>(std::move(fds))] {
+      if (!is_ours(weak.lock())) return;
+      if (const Result<> attached = on_attached(weak.lock(), status, *fds); !attached) {
+        runtime_.counters.add(Counter::kBadGuestMessages);
+        on_unreachable(weak, attached.error(), true);
+      }
+      report_soon();
+    });
+  });
+}
+
+// A guest that can't be talked to can't be moved or stopped; but its memory is its owner's, so it
+// is left running. The wait lets a death be seen for what it is. Thread-safe.
+void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool may_pass) {
+  runtime_.host.after(1s, [this, weak = std::move(weak), reason = std::move(reason), may_pass] {
+    const GuestPtr guest = weak.lock();
+    if (!is_ours(guest)) return;
+    log_error("guest_unreachable", {{"vm", guest->spec.vm()}, {"reason", reason}});
+    guest->attached = false;
+    if (guest->inbound) return guest->inbound->refuse(reason);
+    if (may_pass) attach(guest);  // we may only have been short of descriptors
+  });
 }
 
 Result<> Host::on_attached(const GuestPtr& guest, const wire::GuestStatus& status,
