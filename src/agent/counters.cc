@@ -22,6 +22,7 @@ constexpr std::array<Description, static_cast<size_t>(Counter::kCount)> kCounter
     {"duplicate_pages_dropped", "Pages that arrived again and were not installed."},
     {"bad_frames", "Malformed, corrupt or unexpected frames, each of which cost a channel."},
     {"bad_guest_messages", "Answers from guests that made no sense."},
+    {"damaged_images", "Guests that were ended because they had truncated their images."},
     {"refused_connections", "Connections that did not prove a right to a migration."},
     {"refused_orders", "Orders that were stale, malformed or for another host."},
     {"disk_errors", "Failures to write the run folder or the data folder."},

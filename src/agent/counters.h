@@ -13,6 +13,7 @@ enum class Counter {
   kDuplicatePagesDropped,
   kBadFrames,
   kBadGuestMessages,
+  kDamagedImages,
   kRefusedConnections,
   kRefusedOrders,
   kDiskErrors,

@@ -117,6 +117,7 @@ wire::GuestReport::State Guest::state() const {
 }
 
 std::string Guest::cause_of_death() const {
+  if (vandal) return "the guest truncated its image";
   const std::string output = read_file(folder / "output").value_or("");
   const std::string line = output.substr(0, output.find('\n'));
   return line.empty() ? "the guest's process ended" : migration::printable(line);

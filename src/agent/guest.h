@@ -41,6 +41,7 @@ struct Guest {
   bool attached = false;
   bool verifying = false;
   bool kept = false;
+  bool vandal = false;  // it truncated its image, and has been killed
   std::shared_ptr<Inbound> inbound;
   std::shared_ptr<Outbound> outbound;
 };

@@ -82,6 +82,7 @@ void Host::report_soon() {
 }
 
 void Host::keep_reporting() {
+  end_vandals();
   if (!migrations_.empty() ||
       net::now() - reported_at_ >= kIdleReportInterval - kBusyReportInterval) {
     report_soon();

@@ -45,6 +45,7 @@ class Host {
   void on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool may_pass);
   Result<> on_attached(const GuestPtr& guest, const wire::GuestStatus& status,
                        std::vector<Fd>& fds);
+  void end_vandals();
   void on_exit(const GuestPtr& guest);
   void destroy(const GuestPtr& guest, const wire::Outcome& epitaph);
   void let_go(const GuestPtr& guest);

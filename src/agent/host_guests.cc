@@ -163,6 +163,16 @@ Result<> Host::on_attached(const GuestPtr& guest, const wire::GuestStatus& statu
   return {};
 }
 
+// A guest that is frozen or idle would never notice, and its migration would never end.
+void Host::end_vandals() {
+  for (const auto& [key, guest] : guests_) {
+    if (guest->vandal || !guest->memory || !guest->memory->image().truncated()) continue;
+    guest->vandal = true;
+    runtime_.counters.add(Counter::kDamagedImages);
+    guest->process->kill();
+  }
+}
+
 void Host::on_exit(const GuestPtr& guest) {
   runtime_.host.forget(guest->process->fd());
   guest->process->reap();

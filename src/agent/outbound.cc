@@ -17,7 +17,11 @@ void Outbound::begin() {
   poll();
   runtime_.chores.post([self = self()] {
     self->memory_->survey();
-    self->meet_condition(self->surveyed_);
+    if (!self->memory_->image().damaged()) return self->meet_condition(self->surveyed_);
+    wire::Orders::Verdict abort;
+    abort.set_kind(wire::Orders::Verdict::ABORT);
+    abort.set_reason("the image can't be read");
+    self->on_verdict(abort);
   });
 }
 
@@ -87,6 +91,7 @@ net::Lane::Outgoing Outbound::encode(migration::Send& send, const net::Lane& lan
     frame.payload.push_back(memory_->image().bytes(range));
   }
   frame.owner = memory_;
+  if (!send.payload.empty()) frame.spoilt = &memory_->image().damaged();
   runtime_.counters.add(Counter::kPageBytesSent, migration::count_pages(send.payload) * kPageBytes);
   return frame;
 }

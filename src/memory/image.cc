@@ -80,6 +80,7 @@ Result<> Image::write(const migration::Install& install, std::span<const std::by
       return fail_with_errno("can't make a hole");
     }
   }
+  if (damaged()) return fail("the image is damaged");
   return {};
 }
 
@@ -89,7 +90,12 @@ uint64_t Image::zeros_end(PageIndex page) const {
     if (data < 0 && errno == ENXIO) return pages_;
     if (data > offset_of(page.value)) return std::min(pages_, data / kPageBytes);
   }
-  return page.value + (is_zero(bytes(PageRange::of(page))) ? 1 : 0);
+  return page.value + (is_zero(bytes(PageRange::of(page))) && !damaged() ? 1 : 0);
+}
+
+bool Image::truncated() const {
+  struct stat status{};
+  return ::fstat(fd(), &status) == 0 && status.st_size < offset_of(pages_);
 }
 
 uint64_t Image::estimate_data_pages() const {

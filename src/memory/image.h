@@ -1,5 +1,6 @@
 #pragma once
 
+#include "memory/bus_guard.h"
 #include "memory/shared_file.h"
 #include "migration/gate.h"
 #include "wire/control.pb.h"
@@ -29,14 +30,23 @@ class Image {
   uint64_t zeros_end(PageIndex page) const;
   uint64_t estimate_data_pages() const;
 
+  // Once this is set, what bytes() gave is worthless, and must not be sent.
+  const std::atomic<bool>& damaged() const { return guard_.tripped(); }
+  // The guest has destroyed its own memory.
+  bool truncated() const;
+
  private:
   Image(SharedFile file, const wire::VmSpec& spec)
-      : file_(std::move(file)), pages_(spec.pages()), dense_(spec.huge_pages()) {}
+      : file_(std::move(file)),
+        pages_(spec.pages()),
+        dense_(spec.huge_pages()),
+        guard_(writable_bytes({0, pages_})) {}
   std::span<std::byte> writable_bytes(PageRange range) const;
 
   SharedFile file_;
   uint64_t pages_;
   bool dense_;
+  BusGuard guard_;
 };
 
 }  // namespace ferry::memory

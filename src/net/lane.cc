@@ -146,6 +146,9 @@ void Lane::write_frames() {
       const auto part = rest.first(std::min(rest.size(), kWriteBatchBytes));
       if (const Result<> done = stream_->write(part); !done)
         return break_off({done.error(), false});
+      if (const auto* spoilt = queue_.front().spoilt; spoilt != nullptr && *spoilt) {
+        return break_off({"the payload could not be read", false});
+      }
       rest = rest.subspan(part.size());
       if (rest.empty() && ++next_span_ == queue_.front().payload.size()) {
         queue_.pop_front();

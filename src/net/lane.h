@@ -28,6 +28,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
     std::string head;
     std::vector<std::span<const std::byte>> payload;
     std::shared_ptr<const void> owner;
+    const std::atomic<bool>* spoilt = nullptr;  // if set after a read, the lane breaks instead
   };
 
   Lane(Fd socket, const Credentials& credentials, TlsStream::End end);
