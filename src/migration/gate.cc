@@ -37,6 +37,7 @@ Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& 
     for (const PageRange& run : claim_runs(range, writable)) {
       install.copies.push_back({run, payload_page + (run.begin - range.begin)});
       install.duplicates -= run.size();
+      pages_being_written_ += run.size();
     }
     payload_page += range.size();
   }
@@ -64,6 +65,7 @@ uint64_t Gate::commit(const Install& install) {
 
 void Gate::abandon(const Install& install) {
   for_each_range(install, [this](PageRange range) { claimed_.erase(range); });
+  for (const Install::Copy& copy : install.copies) pages_being_written_ -= copy.pages.size();
   --installs_;
 }
 

@@ -36,6 +36,7 @@ class Gate {
   // The bytes could not be written.
   void abandon(const Install& install);
 
+  uint64_t pages_being_written() const { return pages_being_written_; }
   bool idle() const { return installs_ == 0; }
   const TalliedSet& held() const { return held_; }
   const PageSet& provisional() const { return provisional_; }
@@ -48,6 +49,7 @@ class Gate {
   PageSet provisional_;  // has a warm copy, which the guest can't see
   PageSet claimed_;
   uint32_t installs_ = 0;
+  uint64_t pages_being_written_ = 0;
 };
 
 }  // namespace ferry::migration
