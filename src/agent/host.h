@@ -42,7 +42,7 @@ class Host {
   void verify(const wire::Orders::Verify& order);
   void watch(const GuestPtr& guest);
   void attach(const GuestPtr& guest);
-  void on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool may_pass);
+  void on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool hung_up);
   Result<> on_attached(const GuestPtr& guest, const wire::GuestStatus& status,
                        std::vector<Fd>& fds);
   void end_vandals();

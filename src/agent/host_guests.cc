@@ -106,9 +106,9 @@ void Host::attach(const GuestPtr& guest) {
   const std::weak_ptr<Guest> weak = guest;
   if (!guest->link) {
     Result<Fd> socket = guest->connect();
-    if (!socket) return on_unreachable(weak, socket.error(), true);
+    if (!socket) return on_unreachable(weak, socket.error(), false);
     guest->link = GuestLink::open(runtime_, std::move(*socket), [this, weak](std::string reason) {
-      on_unreachable(weak, std::move(reason), false);
+      on_unreachable(weak, std::move(reason), true);
     });
   }
   guest->link->attach([this, weak](const wire::GuestStatus& status, std::vector<Fd> fds) {
@@ -116,7 +116,7 @@ void Host::attach(const GuestPtr& guest) {
       if (!is_ours(weak.lock())) return;
       if (const Result<> attached = on_attached(weak.lock(), status, *fds); !attached) {
         runtime_.counters.add(Counter::kBadGuestMessages);
-        on_unreachable(weak, attached.error(), true);
+        on_unreachable(weak, attached.error(), false);
       }
       report_soon();
     });
@@ -125,14 +125,16 @@ void Host::attach(const GuestPtr& guest) {
 
 // A guest that can't be talked to can't be moved or stopped; but its memory is its owner's, so it
 // is left running. The wait lets a death be seen for what it is. Thread-safe.
-void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool may_pass) {
-  runtime_.host.after(1s, [this, weak = std::move(weak), reason = std::move(reason), may_pass] {
+void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason, bool hung_up) {
+  runtime_.host.after(1s, [this, weak = std::move(weak), reason = std::move(reason), hung_up] {
     const GuestPtr guest = weak.lock();
     if (!is_ours(guest)) return;
     log_error("guest_unreachable", {{"vm", guest->spec.vm()}, {"reason", reason}});
     guest->attached = false;
     if (guest->inbound) return guest->inbound->refuse(reason);
-    if (may_pass) attach(guest);  // we may only have been short of descriptors
+    if (guest->outbound || guest->kept) return;
+    if (hung_up) guest->link.reset();
+    attach(guest);  // we may only have been short of descriptors
   });
 }
 
