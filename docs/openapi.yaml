@@ -180,6 +180,19 @@ paths:
       responses: &job
         "200": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/history:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The job's course, as far as this controller has seen it since it started
+      responses:
+        "200":
+          description: Up to 600 samples, oldest first; a second apart, or more for a long job
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Sample"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/pause:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: Start no more moves, responses: *job}
@@ -198,6 +211,7 @@ paths:
         - {name: after, in: query, description: "An event's id, or `start`; by default the newest `limit` events", schema: {type: string}}
         - {name: follow, in: query, description: "Stream one event a line, and an empty line each second", schema: {type: boolean}}
         - {name: kind, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/state"
         - {name: job, in: query, schema: {type: string}}
         - {name: migration, in: query, schema: {type: string}}
         - {name: vm, in: query, schema: {type: string}}
@@ -382,7 +396,11 @@ components:
       items:
         type: object
         required: [vm, reason]
-        properties: {vm: {type: string}, host: {type: string}, reason: {type: string}}
+        properties:
+          vm: {type: string}
+          host: {type: string}
+          reason: {type: string}
+          fits_nowhere: {type: boolean, description: "It waits for room, and not merely for its turn"}
     Plan:
       type: object
       required: [fits, moves, unplaced]
@@ -434,6 +452,14 @@ components:
         time_left_s: {type: number}
         stall_s: {type: number, description: Summed over its migrations so far}
         waiting: {$ref: "#/components/schemas/Waiting"}
+    Sample:
+      type: object
+      required: [time, bytes_done, stall_s, paused]
+      properties:
+        time: {type: number}
+        bytes_done: {type: number}
+        stall_s: {type: number}
+        paused: {type: integer, description: The most migrations seen paused since the sample before}
 
     Event:
       type: object
@@ -450,6 +476,7 @@ components:
         job: {type: string}
         migration: {type: string}
         epoch: {type: integer}
+        stale_frames: {type: integer, description: Those that the migration had rejected by then}
         controller: {type: string}
         term: {type: integer}
         user: {type: string, description: "For audit: the token's name"}

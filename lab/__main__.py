@@ -9,6 +9,7 @@ from pathlib import Path
 from lab import sandbox, standing, summary, system
 from lab.check import report
 from lab.errors import LabError
+from lab.front_door import FrontDoor
 from lab.narrator import Narrator
 from lab.plan import Plan
 from lab.records import Records
@@ -55,8 +56,10 @@ def run(options):
     if options.report:
         options.report.write_text("")  # an older verdict must not outlive a run that breaks off
 
+    front_door = FrontDoor()
+
     def run_and_judge():
-        runner = Runner(plan, keep, Narrator())
+        runner = Runner(plan, keep, Narrator(), front_door)
         runner.run()
         return report.make(runner.records)
 

@@ -6,6 +6,7 @@ FOLDER = sandbox.ROOT / "fleet"
 AUTHORITY = FOLDER / "ca.pem"
 TOKENS = FOLDER / "tokens"
 ADMIN_TOKEN = FOLDER / "admin.token"
+READ_ONLY_TOKEN = FOLDER / "read-only.token"
 CLI_CONFIG = FOLDER / "admin.toml"
 
 

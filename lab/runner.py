@@ -5,7 +5,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import director
+from lab import credentials, director
 from lab.chores import Chores
 from lab.deployment import Deployment
 from lab.observer import Observer
@@ -16,10 +16,11 @@ _SETTLE_S = 30
 
 
 class Runner:
-    def __init__(self, plan, keep, narrator):
+    def __init__(self, plan, keep, narrator, front_door):
         scenario = plan.scenario
         self._plan = plan
         self._narrator = narrator
+        self._front_door = front_door
         self._fleet = Deployment(
             scenario.fleet, director.hold_points(scenario.faults), keep, scenario.seed
         )
@@ -50,6 +51,8 @@ class Runner:
             f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers"
         )
         fleet.start()
+        address = self._front_door.open(fleet.topology, credentials.READ_ONLY_TOKEN)
+        self._narrator.say(f"dashboard: {address}")
         self._narrator.say(f"booting {len(plan.guests)} guests")
         fleet.create(plan.guests)
         if any(fault.disk == "old" for fault in plan.scenario.faults):

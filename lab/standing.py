@@ -15,6 +15,7 @@ from lab import credentials, relay, sandbox, scenario, schema, targets
 from lab.chores import Chores
 from lab.deployment import Deployment
 from lab.errors import LabError
+from lab.front_door import FrontDoor
 from lab.narrator import Narrator
 from lab.runbook import Patcher, StoreKeeper
 from lab.topology import API_PORT
@@ -79,7 +80,8 @@ def _live_detached(plan, folder, control):
             os.dup2(stream.fileno(), descriptor)
     try:
         doors = {name: socket.create_server(("127.0.0.1", 0)) for name in plan.topology.controllers}
-        sandbox.run(lambda: Standing(plan, folder, doors).serve(control))
+        front_door = FrontDoor()
+        sandbox.run(lambda: Standing(plan, folder, doors, front_door).serve(control))
     except Exception as error:
         answer = {"error": str(error)}
         control.settimeout(1)
@@ -97,7 +99,7 @@ def _answer_one(control, answer_for):
 
 
 class Standing:
-    def __init__(self, plan, folder, doors):
+    def __init__(self, plan, folder, doors, front_door):
         self._folder = folder
         self._fleet = fleet = Deployment(plan.scenario.fleet, keep=folder)
         self._landed = []
@@ -108,6 +110,7 @@ class Standing:
         for machine in fleet.machines.values():
             machine.remember_disk()
         self._open_doors(doors)
+        self._dashboard = front_door.open(fleet.topology, credentials.ADMIN_TOKEN)
         chores, say = Chores(), Narrator().say
         chores.every(0.5, StoreKeeper(fleet, say).step)
         chores.every(0.5, Patcher(fleet, plan.scenario.job, chores, say).step_if_rolling)
@@ -125,7 +128,7 @@ class Standing:
             outside = f"127.0.0.1:{door.getsockname()[1]}"
             config = config.replace(f"{address}:{API_PORT}", outside)
             self._urls.append(f"https://{outside}")
-        for path in (credentials.AUTHORITY, credentials.ADMIN_TOKEN):
+        for path in (credentials.AUTHORITY, credentials.ADMIN_TOKEN, credentials.READ_ONLY_TOKEN):
             shutil.copy(path, self._folder)
         self._folder.joinpath("admin.toml").write_text(config)
 
@@ -137,6 +140,7 @@ class Standing:
 
     def _describe(self):
         return (
+            f"# dashboard: {self._dashboard}\n"
             f"# API: {' '.join(self._urls)}\n"
             f"# token: {self._folder}/admin.token; logs: {self._folder}/logs\n"
             f"export FERRY_CONFIG={self._folder}/admin.toml"

@@ -122,6 +122,14 @@ bool is_unavailable(const Answer& answer) {
   return answer.has_error() && answer.error().code() == api::Reply::Error::unavailable;
 }
 
+std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {
+  std::vector<api::Job> parts;
+  for (const Answer& answer : answers) {
+    parts.insert(parts.end(), answer.jobs().begin(), answer.jobs().end());
+  }
+  return parts;
+}
+
 bool has_ended(const api::Job& job) {
   return job.state() == api::Job::completed || job.state() == api::Job::cancelled ||
          job.state() == api::Job::failed;

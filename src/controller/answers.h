@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "controller/controller.pb.h"
 #include "fleet/cell.h"
@@ -20,6 +21,7 @@ Answer unavailable(const std::string& why);
 // Whether the cell could not say, so that asking again may help.
 bool is_unavailable(const Answer& answer);
 
+std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 bool has_ended(const api::Job& job);
 
 }  // namespace ferry::controller

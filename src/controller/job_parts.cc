@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "controller/answers.h"
 #include "controller/shares.h"
@@ -88,6 +89,16 @@ std::optional<api::Job> join_job(const std::vector<api::Job>& parts) {
     job.set_time_left_s(std::max(job.time_left_s(), at_this_rate));
   }
   return job;
+}
+
+std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts) {
+  std::map<std::string, std::vector<api::Job>> parts_by_id;
+  for (const api::Job& part : parts) parts_by_id[part.id()].push_back(part);
+  std::vector<api::Job> jobs;
+  for (const auto& [id, own_parts] : parts_by_id) {
+    if (auto job = join_job(own_parts)) jobs.push_back(std::move(*job));
+  }
+  return jobs;
 }
 
 api::Plan join_plans(const std::vector<api::Plan>& parts) {

@@ -22,6 +22,8 @@ std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& wh
 // Nothing if a part is missing and the others have ended: the job was never wholly accepted, or is
 // being forgotten, and must not pass for completed.
 std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
+// The same for the parts of many jobs.
+std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);
 
 api::Plan join_plans(const std::vector<api::Plan>& parts);
 

@@ -7,6 +7,7 @@
 #include "controller/api/router.h"
 #include "controller/fleet_port.h"
 #include "controller/housekeeping.h"
+#include "controller/job_sampler.h"
 #include "controller/system.h"
 #include "controller/turns.h"
 
@@ -97,7 +98,8 @@ net::Monitoring monitoring_of(const Services& services) {
   net::EventLoop api_store_loop;
   Leaders leaders(services, desks, api_loop);
   Turns turns(election, leaders, api_loop);
-  const ApiParts api_parts{services, leaders, api_loop, api_store_loop};
+  JobSampler sampler(leaders, api_loop);
+  const ApiParts api_parts{services, leaders, sampler.history(), api_loop, api_store_loop};
   const Router router(api_parts, tokens, monitoring_of(services));
   const auto api_server = or_exit(net::HttpServer::open(
       api_loop, {options.api_listen, credentials.get(), kApiConnections, kApiBodyBytes},

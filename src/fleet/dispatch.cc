@@ -298,6 +298,7 @@ api::Plan dry_run(Inventory& inventory, const Job& job) {
     api::Waiting& waiting = *plan.add_unplaced();
     waiting.set_vm(survey.guests[unplaced.guest]->id().value);
     waiting.set_host(survey.hosts[unplaced.host]->record.name());
+    waiting.set_fits_nowhere(cannot_fit(unplaced.wait));
     waiting.set_reason(std::string(describe(unplaced.wait)));
   }
   return plan;

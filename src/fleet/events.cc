@@ -39,6 +39,7 @@ void announce(Inventory& inventory, const Migration& migration) {
   event.set_host(view.source());
   event.set_job(view.job());
   event.set_epoch(view.epoch());
+  event.set_stale_frames(view.stale_frames());
 }
 
 void announce(Inventory& inventory, const Job& job) {

@@ -208,6 +208,7 @@ api::Job view_of(const Inventory& inventory, const Job& job, bool in_full) {
     api::Waiting& waiting = *view.add_waiting();
     waiting.set_vm(vm->record.spec().vm());
     waiting.set_host(vm->record.host());
+    waiting.set_fits_nowhere(cannot_fit(vm->wait));
     waiting.set_reason(
         fmt::format("{}{}{}", describe(vm->wait),
                     vm->last_failure.empty() ? "" : "; its last move failed: ", vm->last_failure));

@@ -6,6 +6,7 @@
 
 #include "controller/api/json.h"
 #include "controller/api/tokens.h"
+#include "controller/job_history.h"
 #include "controller/leaders.h"
 #include "net/http.h"
 
@@ -15,6 +16,7 @@ namespace ferry::controller {
 struct ApiParts {
   const Services& services;
   Leaders& leaders;
+  const JobHistory& job_history;
   net::EventLoop& loop;
   net::EventLoop& store_loop;  // for calls that block
 };

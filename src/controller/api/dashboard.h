@@ -8,7 +8,7 @@
 
 namespace ferry::controller {
 
-// The files of web/dist by their paths, such as "/index.html". The build generates this function.
+// The files by their paths, such as "/index.html". web/CMakeLists.txt generates this function.
 const std::map<std::string_view, std::string_view>& dashboard_files();
 
 // They hold no secrets, and need no token.

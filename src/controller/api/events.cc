@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 
 #include "controller/api/handlers.h"
@@ -11,15 +12,17 @@ constexpr Duration kKeepAliveInterval = 1s;
 constexpr size_t kEventsAtOnce = 2000;
 
 EventLog::Filter filter_of(const Call& call) {
-  return [kind = call.parameter("kind"), job = call.parameter("job"), vm = call.parameter("vm"),
-          migration = call.parameter("migration"),
-          host = call.parameter("host")](const api::Event& event) {
-    const auto fits = [](const auto& wanted, const auto& is) {
-      return wanted.empty() || wanted == is;
-    };
-    return fits(kind, event.kind()) && fits(job, event.job()) && fits(vm, event.vm()) &&
-           fits(migration, event.migration()) && fits(host, event.host());
-  };
+  return
+      [states = states_asked_for(call), kind = call.parameter("kind"), job = call.parameter("job"),
+       vm = call.parameter("vm"), migration = call.parameter("migration"),
+       host = call.parameter("host")](const api::Event& event) {
+        const auto fits = [](const auto& wanted, const auto& is) {
+          return wanted.empty() || wanted == is;
+        };
+        return fits(kind, event.kind()) && fits(job, event.job()) && fits(vm, event.vm()) &&
+               fits(migration, event.migration()) && fits(host, event.host()) &&
+               (states.empty() || std::ranges::count(states, event.state()) > 0);
+      };
 }
 
 // A controller that is cut off from the store falls silent, so that its client tries another.

@@ -32,6 +32,7 @@ void submit_job(const CallPtr& call);
 // jobs.cc
 void list_jobs(const CallPtr& call);
 void show_job(const CallPtr& call);
+void show_job_history(const CallPtr& call);
 void pause_job(const CallPtr& call);
 void resume_job(const CallPtr& call);
 void cancel_job(const CallPtr& call);
@@ -41,6 +42,5 @@ void list_events(const CallPtr& call);
 
 // Shared by them.
 std::vector<std::string> states_asked_for(const Call& call);
-std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 
 }  // namespace ferry::controller

@@ -51,29 +51,16 @@ std::string cursor_of(const api::Job& job) {
 
 }  // namespace
 
-std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {
-  std::vector<api::Job> parts;
-  for (const Answer& answer : answers) {
-    parts.insert(parts.end(), answer.jobs().begin(), answer.jobs().end());
-  }
-  return parts;
-}
-
 void list_jobs(const CallPtr& call) {
   Question question;
   question.mutable_jobs();
   call->parts.leaders.ask_all(question, [call](const std::vector<Answer>& answers) {
     if (call->failed(answers)) return;
-    std::map<std::string, std::vector<api::Job>> parts_by_id;
-    for (api::Job& part : job_parts_in(answers)) parts_by_id[part.id()].push_back(std::move(part));
-
     const std::vector<std::string> states = states_asked_for(*call);
     std::map<std::string, api::Job> jobs;
-    for (const auto& [id, parts] : parts_by_id) {
-      const auto job = join_job(parts);
-      if (!job) continue;
-      if (states.empty() || std::ranges::count(states, api::Job::State_Name(job->state())) > 0) {
-        jobs.emplace(cursor_of(*job), *job);
+    for (const api::Job& job : join_jobs(job_parts_in(answers))) {
+      if (states.empty() || std::ranges::count(states, api::Job::State_Name(job.state())) > 0) {
+        jobs.emplace(cursor_of(job), job);
       }
     }
 
@@ -90,6 +77,15 @@ void list_jobs(const CallPtr& call) {
 
 void show_job(const CallPtr& call) {
   find_job(call, [call](const auto&, const api::Job& job) { call->respond(200, to_json(job)); });
+}
+
+void show_job_history(const CallPtr& call) {
+  json::array items;
+  for (const auto& [time, bytes_done, stall_s, paused] : call->parts.job_history.of(call->id)) {
+    items.push_back(
+        {{"time", time}, {"bytes_done", bytes_done}, {"stall_s", stall_s}, {"paused", paused}});
+  }
+  call->respond(200, {{"items", std::move(items)}});
 }
 
 void pause_job(const CallPtr& call) { steer(call, &api::Command::mutable_pause_job); }

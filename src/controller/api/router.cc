@@ -52,13 +52,14 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/jobs", list_jobs, {"limit", "after", "state"}, api::Job::State_descriptor()},
       {"POST", "/v1/jobs", submit_job},
       {"GET", "/v1/jobs/{id}", show_job},
+      {"GET", "/v1/jobs/{id}/history", show_job_history},
       {"POST", "/v1/jobs/{id}/pause", pause_job},
       {"POST", "/v1/jobs/{id}/resume", resume_job},
       {"POST", "/v1/jobs/{id}/cancel", cancel_job},
       {"GET",
        "/v1/events",
        list_events,
-       {"limit", "after", "follow", "kind", "job", "migration", "vm", "host"}},
+       {"limit", "after", "follow", "kind", "state", "job", "migration", "vm", "host"}},
   };
   return table;
 }
@@ -93,7 +94,7 @@ Result<> check_parameters(const Route& route, const Call& call) {
     }
   }
   for (const std::string& state : states_asked_for(call)) {
-    if (route.states->FindValueByName(state) == nullptr) {
+    if (route.states != nullptr && route.states->FindValueByName(state) == nullptr) {
       return fail("'state' must be " + names_of(*route.states));
     }
   }

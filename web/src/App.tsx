@@ -1,0 +1,113 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import { get } from "./api/client";
+import { useAge, usePoll } from "./api/poll";
+import { setToken, takeTokenFromAddress, token } from "./api/token";
+import type { Status } from "./api/types";
+import { blindSpot } from "./model/answers";
+import { duration } from "./model/format";
+import { EventList, GuestList, HostList, JobList, MigrationList } from "./pages/lists";
+import { MigrationPage } from "./pages/MigrationPage";
+import { NewJob } from "./pages/NewJob";
+import { Overview } from "./pages/Overview";
+import { GuestPage, HostPage, RackPage } from "./pages/places";
+import { SignIn } from "./pages/SignIn";
+import { Icon, Problem } from "./parts/basics";
+import { Header } from "./parts/Header";
+import { type Route, useRoute } from "./route";
+
+// A frozen controller, or a cut, gives no error for a long while: only silence.
+const SILENCE_LIMIT_S = 5;
+
+function Page({ route, status, offline }: { route: Route; status: Status; offline: boolean }) {
+  const { page, id, query } = route;
+  switch (page) {
+    case "":
+      return <Overview status={status} offline={offline} />;
+    case "jobs":
+      return id ? <Overview status={status} offline={offline} jobId={id} /> : <JobList />;
+    case "migrations":
+      return id ? <MigrationPage id={id} now={status.time} /> : <MigrationList query={query} />;
+    case "hosts":
+      return id ? <HostPage id={id} /> : <HostList query={query} />;
+    case "guests":
+      return id ? <GuestPage id={id} /> : <GuestList query={query} />;
+    case "racks":
+      return id ? <RackPage id={id} /> : <HostList query={query} />;
+    case "events":
+      return <EventList query={query} />;
+    case "new":
+      return <NewJob admin={status.role === "admin"} />;
+    default:
+      return <Problem>There is no such page.</Problem>;
+  }
+}
+
+function Banner({ tone, title, text }: { tone: "grave" | "warning"; title: string; text: string }) {
+  return (
+    <p class={`banner ${tone}`}>
+      <Icon tone={tone} /> <b role="alert">{title}</b> {text} Migrations under way need no
+      controller, and carry on.
+    </p>
+  );
+}
+
+function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
+  const route = useRoute();
+  const { value: status, at, error } = usePoll("", () => get<Status>("/status"));
+  const age = useAge(at);
+  const offline = !!error || age > SILENCE_LIMIT_S;
+  const blind = status && blindSpot(status);
+  const main = useRef<HTMLElement>(null);
+
+  useEffect(() => {
+    if (error?.status === 401) onSignOut(true);
+  }, [error]);
+  useEffect(() => {
+    scrollTo(0, 0);
+    main.current!.focus({ preventScroll: true });
+  }, [route.page, route.id]);
+
+  const shown = status ? `What you see is ${duration(Math.ceil(age))} old. ` : "";
+  return (
+    <>
+      <Header
+        page={route.page}
+        status={status}
+        offline={offline}
+        onSignOut={() => onSignOut(false)}
+      />
+      {offline && (
+        <Banner
+          tone="grave"
+          title="Lost the controller."
+          text={`${shown}Still trying; any other controller serves this page too.`}
+        />
+      )}
+      {!offline && blind && (
+        <Banner tone="warning" title={blind} text="Part of the fleet is not shown." />
+      )}
+      <main ref={main} tabIndex={-1} class={offline ? "stack stale" : "stack"}>
+        {status && <Page route={route} status={status} offline={offline} />}
+      </main>
+    </>
+  );
+}
+
+export function App() {
+  const [secret, setSecret] = useState(token);
+  const [refused, setRefused] = useState(false);
+  function use(next: string | null, wasRefused = false) {
+    setToken(next);
+    setSecret(next);
+    setRefused(wasRefused);
+  }
+  useEffect(
+    () => addEventListener("hashchange", () => takeTokenFromAddress() && location.reload()),
+    [],
+  );
+  return secret ? (
+    <SignedIn onSignOut={(refused) => use(null, refused)} />
+  ) : (
+    <SignIn refused={refused} onToken={use} />
+  );
+}

@@ -1,0 +1,59 @@
+import { token } from "./token";
+import type { Page } from "./types";
+
+const PATIENCE_MS = 8000;
+
+export class ApiError extends Error {
+  /** `status` is 0 if nothing answered. */
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+
+  /** Whether the request may have taken effect all the same. */
+  get unsure() {
+    return this.status === 0 || this.status >= 500;
+  }
+}
+
+async function request<Answer>(path: string, init: RequestInit): Promise<Answer> {
+  let response: Response, answer;
+  try {
+    response = await fetch(`/v1${path}`, {
+      ...init,
+      headers: { ...init.headers, Authorization: `Bearer ${token()}` },
+      signal: AbortSignal.timeout(PATIENCE_MS),
+      cache: "no-store",
+    });
+    answer = await response.json();
+  } catch {
+    throw new ApiError(0, "the controller does not answer");
+  }
+  if (!response.ok) throw new ApiError(response.status, answer.error);
+  return answer;
+}
+
+export const get = <Answer>(path: string) => request<Answer>(path, {});
+
+export const post = <Answer>(path: string, body = {}, headers = {}) =>
+  request<Answer>(path, {
+    method: "POST",
+    body: JSON.stringify(body),
+    headers: { "Content-Type": "application/json", ...headers },
+  });
+
+export const getItems = async <Item>(path: string) => (await get<Page<Item>>(path)).items;
+
+/** Every page of a list. */
+export async function getAll<Item>(path: string, query: Record<string, string> = {}) {
+  const items: Item[] = [];
+  const parameters = new URLSearchParams({ ...query, limit: "10000" });
+  for (;;) {
+    const page = await get<Page<Item>>(`${path}?${parameters}`);
+    items.push(...page.items);
+    if (!page.next) return items;
+    parameters.set("after", page.next);
+  }
+}

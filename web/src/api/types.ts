@@ -1,0 +1,164 @@
+// The schemas of docs/openapi.yaml, as far as the dashboard reads them.
+
+export interface Page<Item> {
+  items: Item[];
+  next?: string;
+}
+
+export interface Status {
+  controller: string;
+  role: "admin" | "read-only";
+  time: number;
+  store_reachable: boolean;
+  cells: { id: string; available: boolean; leader?: string }[];
+  vms: { total: number } & Partial<Record<Vm["state"], number>>;
+}
+
+export type HostState =
+  | "in_service"
+  | "cordoned"
+  | "draining"
+  | "safe_to_reboot"
+  | "patching"
+  | "unreachable"
+  | "dead"
+  | "quarantined";
+
+export interface Host {
+  id: string;
+  rack: string;
+  cell: string;
+  state: HostState;
+  safe_to_reboot: boolean;
+  patched?: boolean;
+  patch_level?: string;
+  address?: string;
+  memory_mib: number;
+  used_mib: number;
+  vms: number;
+  migrations_in: number;
+  migrations_out: number;
+  reason?: string;
+}
+
+export interface Vm {
+  id: string;
+  host?: string;
+  state:
+    | "creating"
+    | "running"
+    | "migrating"
+    | "unknown"
+    | "presumed_lost"
+    | "lost"
+    | "deleting"
+    | "failed";
+  memory_mib: number;
+  vcpus: number;
+  migration?: string;
+  reason?: string;
+}
+
+export interface Migration {
+  id: string;
+  job?: string;
+  vm: string;
+  memory_mib: number;
+  source: string;
+  source_rack: string;
+  destination: string;
+  destination_rack: string;
+  state:
+    | "queued"
+    | "preparing"
+    | "handover"
+    | "postcopy"
+    | "paused"
+    | "reconciling"
+    | "completed"
+    | "aborted"
+    | "lost";
+  presumed_lost?: boolean;
+  reason?: string;
+  started_at?: number;
+  ended_at?: number;
+  epoch: number;
+  pauses: number;
+  paused_for_s: number;
+  blocked_vcpus: number;
+  stall_s: number;
+  stale_frames: number;
+  bytes_total: number;
+  bytes_done: number;
+  pages_missing: number;
+  page_map?: number[];
+  missing_ranges?: number[];
+  timeline?: FleetEvent[];
+}
+
+export interface JobRequest {
+  kind: "migrate" | "evacuate" | "rolling";
+  vm?: string;
+  destination?: string;
+  hosts?: string[];
+  mode?: "postcopy" | "warm";
+  max_in_flight?: number;
+  max_per_host?: number;
+  max_hosts_down?: number;
+  bandwidth_mbit?: number;
+  patch_level?: string;
+}
+
+export interface Waiting {
+  vm: string;
+  reason: string;
+  fits_nowhere?: boolean;
+}
+
+export interface Plan {
+  fits: boolean;
+  bytes_total: number;
+  moves: { vm: string; source: string; destination: string; memory_mib: number }[];
+  unplaced: Waiting[];
+}
+
+export interface Job {
+  id: string;
+  kind: JobRequest["kind"];
+  state: "running" | "paused" | "cancelling" | "cancelled" | "completed" | "failed";
+  reason?: string;
+  request: JobRequest;
+  created_by?: string;
+  created_at: number;
+  ended_at?: number;
+  vms: Record<"total" | "waiting" | "moving" | "paused" | "moved" | "lost", number>;
+  hosts: { total: number; done: number };
+  bytes_total: number;
+  bytes_done: number;
+  bytes_per_s: number;
+  time_left_s?: number;
+  stall_s: number;
+  waiting?: Waiting[];
+}
+
+export interface Sample {
+  time: number;
+  bytes_done: number;
+  stall_s: number;
+  paused: number;
+}
+
+export interface FleetEvent {
+  id: string;
+  time: number;
+  kind: "leader" | "host" | "vm" | "migration" | "job" | "audit";
+  state?: string;
+  message: string;
+  host?: string;
+  vm?: string;
+  job?: string;
+  migration?: string;
+  epoch?: number;
+  stale_frames?: number;
+  controller?: string;
+}

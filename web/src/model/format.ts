@@ -1,0 +1,62 @@
+import type { Job } from "../api/types";
+
+export const number = (value: number) => value.toLocaleString("en-US");
+
+export const count = (value: number, noun: string) =>
+  `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+/** "a, b, c and 7 more". */
+export function some(names: string[], most = 3) {
+  const rest = names.length - most;
+  return names.slice(0, most).join(", ") + (rest > 0 ? ` and ${number(rest)} more` : "");
+}
+
+export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);
+
+export const words = (state: string) => state.replaceAll("_", " ");
+
+function scaled(value: number, step: number, units: string[]) {
+  let unit = 0;
+  for (; value >= step && unit < units.length - 1; unit++) value /= step;
+  return `${+value.toFixed(value < 100 ? 1 : 0)} ${units[unit]}`;
+}
+
+export const bytes = (value: number) =>
+  scaled(value, 1024, ["B", "KiB", "MiB", "GiB", "TiB", "PiB"]);
+
+export const mebibytes = (value: number) => bytes(value * 2 ** 20);
+
+/** In bits, as links are sold. */
+export const rate = (bytesPerS: number) =>
+  scaled((bytesPerS * 8) / 1e6, 1000, ["Mbit/s", "Gbit/s", "Tbit/s"]);
+
+export function duration(seconds: number) {
+  if (seconds > 0 && seconds < 0.9995) return `${Math.round(seconds * 1000)} ms`;
+  if (seconds < 10) return `${+seconds.toFixed(1)} s`;
+  const whole = Math.round(seconds);
+  if (whole < 60) return `${whole} s`;
+  const minutes = Math.floor(whole / 60);
+  if (minutes < 10) return `${minutes} min ${whole % 60} s`;
+  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** Rounds down, so that 100% means all of it. */
+export const percent = (share: number) => `${Math.floor(share * 100)}%`;
+
+export const share = (done: number, total: number) => (total > 0 ? Math.min(done / total, 1) : 0);
+
+const TIME = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const DAY = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
+
+export const clock = (unixS: number) => TIME.format(unixS * 1000);
+
+/** The time of day, and the day too unless it is today. */
+export function moment(unixS: number) {
+  const day = DAY.format(unixS * 1000);
+  return day === DAY.format() ? clock(unixS) : `${day} ${clock(unixS)}`;
+}
+
+export function jobTitle({ kind, request }: Job) {
+  if (kind === "migrate") return `Move ${request.vm}`;
+  return `${kind === "rolling" ? "Roll through" : "Evacuate"} ${some(request.hosts ?? [])}`;
+}

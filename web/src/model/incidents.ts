@@ -1,0 +1,172 @@
+// Turns the fleet's many symptoms into a few incidents, the gravest first.
+
+import type { Host, Migration, Vm } from "../api/types";
+import { link } from "../route";
+import { count, duration, some } from "./format";
+import { groupBy, most, sum } from "./lists";
+
+export type Tone = "good" | "busy" | "warning" | "grave" | "quiet";
+
+export interface Incident {
+  tone: Tone;
+  title: string;
+  detail: string;
+  advice: string;
+  link: string;
+  /** The migrations that it holds up. */
+  held: Migration[];
+  /** Where on the map it lies, if in one rack. */
+  rack?: string;
+}
+
+// A healed path resumes within 10 s, so a pause well beyond that is a path that is still broken.
+const LONG_PAUSE_S = 30;
+
+export const isPaused = ({ state }: Migration) => state === "paused" || state === "reconciling";
+
+export function findIncidents(hosts: Host[], migrations: Migration[], troubled: Vm[]): Incident[] {
+  const silent = hosts.filter(({ state }) => state === "unreachable");
+  const silentIds = new Set(silent.map(({ id }) => id));
+  // When neither end can be heard, the state on record is only the last one known.
+  const unheard = (m: Migration) =>
+    m.state === "postcopy" && silentIds.has(m.source) && silentIds.has(m.destination);
+  const held = new Set(migrations.filter((m) => isPaused(m) || unheard(m)));
+  const flowing = migrations.filter((m) => m.state === "postcopy" && !held.has(m));
+
+  const outages = [...silences(hosts, silent, held), ...brokenPaths(held, flowing)];
+  outages.sort(
+    (a, b) => +(b.tone === "grave") - +(a.tone === "grave") || b.held.length - a.held.length,
+  );
+  return [...losses(troubled), ...outages, ...hostsToLookAt(hosts)];
+}
+
+function* losses(troubled: Vm[]): Iterable<Incident> {
+  const kinds = {
+    lost: ["lost", "Lost is final. Delete what is kept, and start again from disk."],
+    presumed_lost: [
+      "presumed lost",
+      "Nothing is destroyed. Bring the silent host back, or declare it dead.",
+    ],
+  };
+  for (const [state, [name, advice]] of Object.entries(kinds)) {
+    const vms = troubled.filter((vm) => vm.state === state);
+    if (vms.length === 0) continue;
+    const names = some(vms.map(({ id }) => id));
+    yield {
+      tone: "grave",
+      title: `${count(vms.length, "guest")} ${name}`,
+      detail: vms.length === 1 && vms[0].reason ? `${names}: ${vms[0].reason}` : names,
+      advice,
+      link: link("guests", { state }),
+      held: [],
+    };
+  }
+}
+
+/** One for each rack with silent hosts. Takes the migrations that it explains out of `held`. */
+function* silences(hosts: Host[], silent: Host[], held: Set<Migration>): Iterable<Incident> {
+  const racks = groupBy(hosts, ({ rack }) => rack);
+  for (const [rack, members] of groupBy(silent, ({ rack }) => rack)) {
+    const ids = new Set(members.map(({ id }) => id));
+    const behind = [...held].filter((m) => ids.has(m.source) || ids.has(m.destination));
+    for (const migration of behind) held.delete(migration);
+    const size = racks.get(rack)!.length;
+    const lone = members.length === 1;
+    const whole = !lone && members.length === size;
+    yield {
+      tone: toneOf(behind),
+      title: lone
+        ? `Host ${members[0].id} is silent`
+        : whole
+          ? `Rack ${rack} is silent`
+          : `${members.length} of ${size} hosts in rack ${rack} are silent`,
+      detail: behind.length ? effectOf(behind) : "No migration is held up by it.",
+      advice: `${whole ? `All ${size} hosts are out of reach: check the rack's switch. ` : ""}Silence destroys nothing, and transfers resume by themselves.`,
+      link: link(lone ? `hosts/${members[0].id}` : `racks/${rack}`),
+      held: behind,
+      rack,
+    };
+  }
+}
+
+/** What a migration's pages pass through, the narrowest first. */
+function placesOf(m: Migration) {
+  const uplinks = m.source_rack === m.destination_rack ? [] : [m.source_rack, m.destination_rack];
+  return [
+    `path ${m.source} ${m.destination}`,
+    `host ${m.source}`,
+    `host ${m.destination}`,
+    ...uplinks.map((rack) => `rack ${rack}`),
+  ];
+}
+
+/** Blames the places with the most pauses, until every pause has a place. */
+function* brokenPaths(held: Set<Migration>, flowing: Migration[]): Iterable<Incident> {
+  const crossings = [...held].flatMap((migration) =>
+    placesOf(migration).map((place, width) => ({ place, width, migration })),
+  );
+  // A few transfers that have not yet noticed a cut must not clear the place of it.
+  const flows = groupBy(flowing.flatMap(placesOf), (place) => place);
+  const suspects = [...groupBy(crossings, ({ place }) => place).values()]
+    .filter(
+      (group) => group[0].width === 0 || group.length > (flows.get(group[0].place)?.length ?? 0),
+    )
+    .sort((a, b) => b.length - a.length || a[0].width - b[0].width);
+
+  for (const group of suspects) {
+    const behind = group.map(({ migration }) => migration).filter((m) => held.has(m));
+    // What is left of a wide suspect is better named by its own narrower places.
+    if (behind.length === 0 || (group[0].width > 0 && behind.length < 2)) continue;
+    for (const migration of behind) held.delete(migration);
+    const [kind, name, other] = group[0].place.split(" ");
+    yield {
+      tone: toneOf(behind),
+      title:
+        kind === "path"
+          ? `No traffic from ${name} to ${other}`
+          : kind === "host"
+            ? `Transfers of host ${name} have stopped`
+            : `Transfers over rack ${name}'s uplink have stopped`,
+      detail: effectOf(behind),
+      advice: "The hosts redial by themselves, and resume within 10 s of the path healing.",
+      link: link(
+        behind.length === 1
+          ? `migrations/${behind[0].id}`
+          : `${kind === "rack" ? "racks" : "hosts"}/${name}`,
+      ),
+      held: behind,
+      rack: kind === "rack" ? name : undefined,
+    };
+  }
+}
+
+function* hostsToLookAt(hosts: Host[]): Iterable<Incident> {
+  const kinds = {
+    dead: "Uncordon each once it is mended.",
+    quarantined: "Back after being called dead. Look at each, then uncordon it.",
+  };
+  for (const [state, advice] of Object.entries(kinds)) {
+    const ids = hosts.filter((host) => host.state === state).map(({ id }) => id);
+    if (ids.length === 0) continue;
+    yield {
+      tone: "warning",
+      title: `${count(ids.length, "host")} ${state}`,
+      detail: some(ids),
+      advice,
+      link: ids.length === 1 ? link(`hosts/${ids[0]}`) : link("hosts", { state }),
+      held: [],
+    };
+  }
+}
+
+const longestPause = (held: Migration[]) => most(held, (m) => m.paused_for_s);
+
+const toneOf = (held: Migration[]): Tone =>
+  longestPause(held) >= LONG_PAUSE_S ? "grave" : "warning";
+
+function effectOf(held: Migration[]) {
+  const longest = longestPause(held);
+  const blocked = sum(held, (m) => m.blocked_vcpus);
+  const since = longest > 0 ? ` for ${held.length > 1 ? "up to " : ""}${duration(longest)}` : "";
+  return `${count(held.length, "migration")} paused${since}; ${count(blocked, "vCPU")} blocked.`;
+}

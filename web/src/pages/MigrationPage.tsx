@@ -1,0 +1,158 @@
+import { get } from "../api/client";
+import { usePoll } from "../api/poll";
+import type { FleetEvent, Migration } from "../api/types";
+import {
+  bytes,
+  count,
+  duration,
+  mebibytes,
+  moment,
+  number,
+  percent,
+  sentence,
+  some,
+} from "../model/format";
+import { isPaused } from "../model/incidents";
+import { Facts, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
+import { arrived, stateOf } from "../parts/listings";
+import { Table } from "../parts/Table";
+import { link } from "../route";
+
+const WHOLE = 255;
+const PARTS = 128;
+
+function storyOf(m: Migration) {
+  const { vm, source, destination } = m;
+  const before = `${vm} still runs on ${source}, and nothing is at risk yet.`;
+  return {
+    queued: before,
+    preparing: before,
+    handover: `${vm} has stopped on ${source}, and is about to start on ${destination}.`,
+    postcopy: `${vm} runs on ${destination} and fetches its pages from ${source}. It needs both hosts until the last page arrives.`,
+    paused: `The path between ${source} and ${destination} is broken. A vCPU that touches a missing page waits. Do not reboot either host: they resume by themselves.`,
+    reconciling:
+      "The hosts have found each other again, and are agreeing on which pages are missing.",
+    completed: `Every page reached ${destination}, and ${source} is no longer needed.`,
+    aborted: `The move was given up, and ${vm} stayed on ${source}.`,
+    lost: `${vm} is lost. It will never run on guessed memory.`,
+  }[m.state];
+}
+
+function PageMap({ migration }: { migration: Migration }) {
+  const { page_map = [], missing_ranges = [], state, memory_mib } = migration;
+  const parts = page_map.length > 0 ? page_map : Array<number>(PARTS).fill(0);
+  const ranges = missing_ranges.flatMap((first, index) =>
+    index % 2 ? [] : `${number(first)} to ${number(first + missing_ranges[index + 1] - 1)}`,
+  );
+  return (
+    <Panel
+      title="Pages on the destination"
+      aside={`each square is ${mebibytes(memory_mib / parts.length)}, and fills as its pages arrive`}
+    >
+      <div
+        class={`pages ${toneOfState(state)}`}
+        role="img"
+        aria-label={`${percent(arrived(migration))} of the pages have arrived`}
+      >
+        {parts.map((held) => (
+          <i style={{ "--held": `${state === "completed" ? 100 : (held / WHOLE) * 100}%` }} />
+        ))}
+      </div>
+      {ranges.length > 0 && <p>Pages that never arrived: {some(ranges, 20)}.</p>}
+    </Panel>
+  );
+}
+
+interface Stretch extends FleetEvent {
+  seconds?: number;
+}
+
+function Timeline({ migration, now }: { migration: Migration; now: number }) {
+  const events = (migration.timeline ?? []).filter(({ kind }) => kind === "migration");
+  const stretches = events.map((event, index): Stretch => {
+    const until = events[index + 1]?.time ?? (migration.ended_at ? undefined : now);
+    return { ...event, seconds: until && Math.max(0, until - event.time) };
+  });
+  return (
+    <Panel title="Timeline">
+      <div class="stretches" aria-hidden="true">
+        {stretches.map(({ id, state, epoch, seconds }) =>
+          seconds ? (
+            <span
+              key={id}
+              class={toneOfState(state!)}
+              style={{ flexGrow: seconds * 1000 }}
+              title={`${state}, ${duration(seconds)}`}
+            >
+              {state === "postcopy" ? `epoch ${epoch}` : state}
+            </span>
+          ) : null,
+        )}
+      </div>
+      <Table
+        rows={stretches}
+        keyOf={({ id }) => id}
+        empty="Its events are no longer kept."
+        columns={{
+          Time: ({ time }) => moment(time),
+          State: ({ state }) => <State is={state!} />,
+          For: ({ seconds }) => seconds !== undefined && duration(seconds),
+          Epoch: ({ epoch }) => epoch || "",
+          "Frames rejected": ({ stale_frames }) => stale_frames || "",
+          What: ({ message }) => message,
+        }}
+      />
+    </Panel>
+  );
+}
+
+export function MigrationPage({ id, now }: { id: string; now: number }) {
+  const polled = usePoll(id, () => get<Migration>(`/migrations/${id}`), 400);
+  return (
+    <Loaded from={polled}>
+      {(m) => (
+        <>
+          <Panel
+            title={
+              <>
+                <a href={link(`guests/${m.vm}`)}>{m.vm}</a> from <HostLink id={m.source} /> to{" "}
+                <HostLink id={m.destination} /> <State is={stateOf(m)} />
+              </>
+            }
+            aside={
+              <>
+                <span>migration {m.id}</span>
+                {m.job && <a href={link(`jobs/${m.job}`)}>its job</a>}
+              </>
+            }
+          >
+            <p class="story">
+              {storyOf(m)} {m.reason && `${sentence(m.reason)}.`}
+            </p>
+            <Facts
+              of={{
+                Arrived: (
+                  <>
+                    {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
+                  </>
+                ),
+                "Pages missing": number(m.pages_missing),
+                "Blocked vCPUs": m.ended_at ? "–" : m.blocked_vcpus,
+                Stall: duration(m.stall_s),
+                Pauses: (
+                  <>
+                    {m.pauses} {isPaused(m) && <small>this one {duration(m.paused_for_s)}</small>}
+                  </>
+                ),
+                Epoch: m.epoch,
+                "Rejected as stale": count(m.stale_frames, "frame"),
+              }}
+            />
+          </Panel>
+          <PageMap migration={m} />
+          <Timeline migration={m} now={now} />
+        </>
+      )}
+    </Loaded>
+  );
+}

@@ -1,0 +1,164 @@
+import { useState } from "preact/hooks";
+import { type ApiError, post } from "../api/client";
+import type { Job, JobRequest, Plan } from "../api/types";
+import { bytes, count, mebibytes, sentence } from "../model/format";
+import { Icon, Panel, Problem } from "../parts/basics";
+import { WaitingTable } from "../parts/listings";
+import { Table } from "../parts/Table";
+import { link } from "../route";
+
+interface DryRun {
+  request: JobRequest;
+  plan: Plan;
+  /** Pressing Start again after a time-out must not make a second job. */
+  key: string;
+}
+
+function requestOf(form: HTMLFormElement) {
+  const request: Record<string, unknown> = {};
+  for (const field of form.querySelectorAll<HTMLInputElement>("[name]")) {
+    const value = field.value.trim();
+    if (!value) continue;
+    if (field.name === "hosts") request.hosts = value.split(/[\s,]+/).filter(Boolean);
+    else request[field.name] = field.type === "number" ? Number(value) : value;
+  }
+  return request as unknown as JobRequest;
+}
+
+function Field(props: { label: string; name: string; hint: string; required?: boolean }) {
+  const { label, name, hint, required } = props;
+  const numeric = /^(max|bandwidth)_/.test(name);
+  return (
+    <label>
+      {label}
+      <input
+        name={name}
+        placeholder={hint}
+        required={required}
+        {...(numeric && { type: "number", min: 1 })}
+      />
+    </label>
+  );
+}
+
+function PlanView({ plan }: { plan: Plan }) {
+  const { fits, moves, unplaced, bytes_total } = plan;
+  return (
+    <>
+      <p class="story" role="status">
+        <Icon tone={fits ? "good" : "grave"} />{" "}
+        {fits ? "Everything fits" : `No place for ${count(unplaced.length, "guest")}`}:{" "}
+        {count(moves.length, "move")}, up to {bytes(bytes_total)}.
+      </p>
+      {unplaced.length > 0 && <WaitingTable waiting={unplaced} />}
+      <Table
+        rows={moves}
+        keyOf={({ vm, source }) => `${vm} ${source}`}
+        first={15}
+        empty="No guest would move."
+        columns={{
+          Guest: (move) => move.vm,
+          From: (move) => move.source,
+          To: (move) => move.destination,
+          Memory: (move) => mebibytes(move.memory_mib),
+        }}
+      />
+    </>
+  );
+}
+
+export function NewJob({ admin }: { admin: boolean }) {
+  const [kind, setKind] = useState("evacuate");
+  const [edits, setEdits] = useState(0);
+  const [tried, setTried] = useState<DryRun & { edits: number }>();
+  const [problem, setProblem] = useState("");
+  // Only the request that was tried can be started, so any edit calls for a new dry run.
+  const dryRun = tried?.edits === edits ? tried : undefined;
+
+  async function tryIt(event: SubmitEvent) {
+    event.preventDefault();
+    const request = requestOf(event.target as HTMLFormElement);
+    setProblem("");
+    setTried(undefined);
+    try {
+      const plan = await post<Plan>("/jobs", { ...request, dry_run: true });
+      setTried({ request, plan, edits, key: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+    } catch (error) {
+      setProblem(`${sentence((error as ApiError).message)}.`);
+    }
+  }
+
+  async function start({ request, key }: DryRun) {
+    try {
+      const job = await post<Job>("/jobs", request, { "Idempotency-Key": key });
+      location.hash = link(`jobs/${job.id}`);
+    } catch (error) {
+      const { message, unsure } = error as ApiError;
+      setProblem(
+        `${sentence(message)}.${unsure ? " It may have started; pressing again is safe." : ""}`,
+      );
+    }
+  }
+
+  return (
+    <div class="columns form-first">
+      <Panel title="New job">
+        <form class="stack" onSubmit={tryIt} onInput={() => setEdits(edits + 1)}>
+          <label>
+            What to do
+            <select name="kind" onInput={(event) => setKind(event.currentTarget.value)}>
+              <option value="evacuate">Evacuate hosts</option>
+              <option value="rolling">Empty and patch hosts, wave after wave</option>
+              <option value="migrate">Move one guest</option>
+            </select>
+          </label>
+          {kind === "migrate" && <Field label="Guest" name="vm" hint="its name" required />}
+          {kind === "migrate" && (
+            <Field label="Destination" name="destination" hint="the planner's choice" />
+          )}
+          {kind !== "migrate" && (
+            <Field label="Hosts or racks" name="hosts" hint="r0, r1h3, or all" required />
+          )}
+          {kind === "rolling" && (
+            <Field label="Patch level" name="patch_level" hint="any reboot counts" />
+          )}
+          {kind === "rolling" && (
+            <Field label="Most hosts down" name="max_hosts_down" hint="the default" />
+          )}
+          {kind !== "migrate" && (
+            <Field label="Most in flight" name="max_in_flight" hint="what the links can serve" />
+          )}
+          <Field label="Mbit/s for each migration" name="bandwidth_mbit" hint="no cap" />
+          <label>
+            Mode
+            <select name="mode">
+              <option value="postcopy">Post-copy</option>
+              <option value="warm">Warm: one pass of copying first</option>
+            </select>
+          </label>
+          <button class={dryRun ? "" : "primary"}>Dry run</button>
+        </form>
+      </Panel>
+      <Panel
+        title="Plan"
+        aside={
+          dryRun &&
+          (admin ? (
+            <button class={dryRun.plan.fits ? "primary" : "danger"} onClick={() => start(dryRun)}>
+              {dryRun.plan.fits ? "Start" : "Start all the same"}
+            </button>
+          ) : (
+            "Starting it takes an admin token."
+          ))
+        }
+      >
+        {problem && <Problem>{problem}</Problem>}
+        {dryRun ? (
+          <PlanView plan={dryRun.plan} />
+        ) : (
+          <p class="empty">A dry run shows what would move where, and changes nothing.</p>
+        )}
+      </Panel>
+    </div>
+  );
+}

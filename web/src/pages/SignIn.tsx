@@ -1,0 +1,38 @@
+import { Panel, Problem } from "../parts/basics";
+
+export function SignIn({
+  refused,
+  onToken,
+}: {
+  refused: boolean;
+  onToken: (secret: string) => void;
+}) {
+  function submit(event: SubmitEvent) {
+    event.preventDefault();
+    onToken(String(new FormData(event.target as HTMLFormElement).get("token")).trim());
+  }
+  return (
+    <main class="sign-in">
+      <Panel
+        title={
+          <>
+            <img src="/icon.svg" alt="" /> Ferry
+          </>
+        }
+      >
+        <form class="stack" onSubmit={submit}>
+          {refused && <Problem>The controller does not know that token.</Problem>}
+          <label>
+            Token
+            <input name="token" type="password" required ref={(input) => input?.focus()} />
+          </label>
+          <small>
+            A read-only token shows everything. An admin token also starts and steers jobs. Only
+            this tab keeps it.
+          </small>
+          <button class="primary">Sign in</button>
+        </form>
+      </Panel>
+    </main>
+  );
+}

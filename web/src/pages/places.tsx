@@ -1,0 +1,119 @@
+// One rack, one host or one guest.
+
+import { get, getAll, getItems } from "../api/client";
+import { usePoll } from "../api/poll";
+import type { FleetEvent, Host, Migration, Vm } from "../api/types";
+import { mebibytes, sentence } from "../model/format";
+import { Facts, HostLink, Loaded, Panel, State } from "../parts/basics";
+import { HostLegend, HostTiles } from "../parts/FleetMap";
+import { EventTable, GuestTable, MigrationTable } from "../parts/listings";
+import { link } from "../route";
+
+export function RackPage({ id }: { id: string }) {
+  const hosts = usePoll(id, () => getAll<Host>("/hosts", { rack: id, partial: "true" }));
+  const moving = usePoll("", () =>
+    getAll<Migration>("/migrations", { active: "true", partial: "true" }),
+  );
+  const touches = (m: Migration) => m.source_rack === id || m.destination_rack === id;
+  return (
+    <>
+      <Panel title={`Rack ${id}`} aside={<HostLegend hosts={hosts.value ?? []} />}>
+        <Loaded from={hosts}>
+          {(hosts) => (hosts.length ? <HostTiles hosts={hosts} /> : <p class="empty">No hosts.</p>)}
+        </Loaded>
+      </Panel>
+      <Panel title="In flight, from it or to it">
+        <Loaded from={moving}>
+          {(all) => <MigrationTable migrations={all.filter(touches)} />}
+        </Loaded>
+      </Panel>
+    </>
+  );
+}
+
+function Past({ of }: { of: { host: string } | { vm: string } }) {
+  const query = `${new URLSearchParams(of)}`;
+  const migrations = usePoll(query, () =>
+    getAll<Migration>("/migrations", { ...of, partial: "true" }),
+  );
+  const events = usePoll(query, () => getItems<FleetEvent>(`/events?${query}`));
+  return (
+    <>
+      <Panel title="Migrations">
+        <Loaded from={migrations}>{(all) => <MigrationTable migrations={all} first={15} />}</Loaded>
+      </Panel>
+      <Panel title="Events">
+        <Loaded from={events}>{(all) => <EventTable events={all} />}</Loaded>
+      </Panel>
+    </>
+  );
+}
+
+export function HostPage({ id }: { id: string }) {
+  const host = usePoll(id, () => get<Host>(`/hosts/${id}`));
+  const vms = usePoll(id, () => getAll<Vm>("/vms", { host: id, partial: "true" }));
+  return (
+    <Loaded from={host}>
+      {(host) => (
+        <>
+          <Panel
+            title={
+              <>
+                Host {id} <State is={host.state} />
+              </>
+            }
+            aside={host.address}
+          >
+            {host.reason && <p class="story">{sentence(host.reason)}.</p>}
+            <Facts
+              of={{
+                Rack: <a href={link(`racks/${host.rack}`)}>{host.rack}</a>,
+                Cell: host.cell,
+                "Memory used": (
+                  <>
+                    {mebibytes(host.used_mib)} <small>of {mebibytes(host.memory_mib)}</small>
+                  </>
+                ),
+                "Safe to reboot": host.safe_to_reboot ? "yes" : "no",
+                "Patch level": host.patch_level ?? "–",
+              }}
+            />
+          </Panel>
+          <Panel title="Guests">
+            <Loaded from={vms}>{(all) => <GuestTable vms={all} />}</Loaded>
+          </Panel>
+          <Past of={{ host: id }} />
+        </>
+      )}
+    </Loaded>
+  );
+}
+
+export function GuestPage({ id }: { id: string }) {
+  const vm = usePoll(id, () => get<Vm>(`/vms/${id}`));
+  return (
+    <Loaded from={vm}>
+      {(vm) => (
+        <>
+          <Panel
+            title={
+              <>
+                Guest {id} <State is={vm.state} />
+              </>
+            }
+          >
+            {vm.reason && <p class="story">{sentence(vm.reason)}.</p>}
+            <Facts
+              of={{
+                Host: <HostLink id={vm.host} />,
+                Memory: mebibytes(vm.memory_mib),
+                vCPUs: vm.vcpus,
+              }}
+            />
+          </Panel>
+          <Past of={{ vm: id }} />
+        </>
+      )}
+    </Loaded>
+  );
+}

@@ -1,0 +1,117 @@
+import { useRef, useState } from "preact/hooks";
+import { type ApiError, post } from "../api/client";
+import type { Job } from "../api/types";
+import { hasEnded, progressOf } from "../model/answers";
+import {
+  bytes,
+  duration,
+  jobTitle,
+  moment,
+  number,
+  percent,
+  rate,
+  sentence,
+} from "../model/format";
+import { link } from "../route";
+import { Facts, Panel, Problem, State } from "./basics";
+import { JobCharts } from "./JobCharts";
+
+function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => void }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  async function steer(verb: string) {
+    onProblem("");
+    try {
+      await post(`/jobs/${job.id}/${verb}`);
+    } catch (caught) {
+      const { message, unsure } = caught as ApiError;
+      onProblem(
+        `${sentence(message)}. ${unsure ? `It is safe to ${verb} again.` : "Nothing changed."}`,
+      );
+    }
+  }
+  const verb = job.state === "paused" ? "resume" : "pause";
+  return (
+    <>
+      <button onClick={() => steer(verb)}>{sentence(verb)}</button>
+      <button onClick={() => dialog.current!.showModal()}>Cancel…</button>
+      <dialog ref={dialog} aria-label="Cancel this job?">
+        <form method="dialog" class="stack">
+          <h2>Cancel “{jobTitle(job)}”?</h2>
+          <p>Moves past their handover will finish. Other guests stay where they are.</p>
+          <div class="buttons">
+            <button autofocus>Keep it running</button>
+            <button class="danger" onClick={() => steer("cancel")}>
+              Cancel the job
+            </button>
+          </div>
+        </form>
+      </dialog>
+    </>
+  );
+}
+
+function Guests({ vms }: Job) {
+  const { moved, moving, paused, waiting, lost } = vms;
+  const parts = Object.entries({ moved, moving: moving - paused, paused, lost, waiting });
+  return (
+    <>
+      <div class="shares" aria-hidden="true">
+        {parts.map(
+          ([name, size]) => size > 0 && <i key={name} class={name} style={{ flexGrow: size }} />,
+        )}
+      </div>
+      <ul class="legend">
+        {parts.map(([name, size]) => (
+          <li key={name}>
+            <i class={name} /> <b>{number(size)}</b> {name}
+          </li>
+        ))}
+      </ul>
+    </>
+  );
+}
+
+export function JobPanel({ job, admin }: { job: Job; admin: boolean }) {
+  const [problem, setProblem] = useState("");
+  const steerable = admin && (job.state === "running" || job.state === "paused");
+  const touched = job.vms.moved + job.vms.moving + job.vms.lost;
+  return (
+    <Panel
+      title={
+        <>
+          <a href={link(`jobs/${job.id}`)}>{jobTitle(job)}</a> <State is={job.state} />
+        </>
+      }
+      aside={
+        <>
+          <span>
+            started {moment(job.created_at)} {job.created_by && `by ${job.created_by}`}
+          </span>
+          {steerable && <Controls job={job} onProblem={setProblem} />}
+        </>
+      }
+    >
+      {problem && <Problem>{problem}</Problem>}
+      <Facts
+        of={{
+          Progress: percent(progressOf(job)),
+          Copied: (
+            <>
+              {bytes(job.bytes_done)} <small>of {bytes(job.bytes_total)}</small>
+            </>
+          ),
+          "Hosts done": (
+            <>
+              {number(job.hosts.done)} <small>of {number(job.hosts.total)}</small>
+            </>
+          ),
+          Throughput: hasEnded(job) ? "–" : rate(job.bytes_per_s),
+          "Time left": job.time_left_s ? duration(Math.ceil(job.time_left_s)) : "–",
+          "Stall per guest": touched ? duration(job.stall_s / touched) : "–",
+        }}
+      />
+      <Guests {...job} />
+      <JobCharts job={job} />
+    </Panel>
+  );
+}

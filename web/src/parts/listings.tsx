@@ -1,0 +1,122 @@
+import type { FleetEvent, Migration, Vm, Waiting } from "../api/types";
+import {
+  duration,
+  mebibytes,
+  moment,
+  number,
+  percent,
+  sentence,
+  share,
+  some,
+} from "../model/format";
+import { isPaused } from "../model/incidents";
+import { byName, groupBy } from "../model/lists";
+import { link } from "../route";
+import { Bar, HostLink, State, toneOfState } from "./basics";
+import { Table } from "./Table";
+
+export const arrived = (m: Migration) =>
+  m.state === "completed" ? 1 : share(m.bytes_done, m.bytes_total);
+
+export const stateOf = (m: Migration) => (m.presumed_lost ? "presumed_lost" : m.state);
+
+const urgency = (m: Migration) =>
+  [
+    m.state === "lost",
+    m.presumed_lost,
+    isPaused(m),
+    m.state === "postcopy",
+    !m.ended_at,
+    true,
+  ].findIndex(Boolean);
+
+export function MigrationTable({ migrations, first }: { migrations: Migration[]; first?: number }) {
+  const rows = migrations.toSorted(
+    (a, b) =>
+      urgency(a) - urgency(b) || (b.ended_at ?? 0) - (a.ended_at ?? 0) || byName(a.vm, b.vm),
+  );
+  return (
+    <Table
+      rows={rows}
+      keyOf={({ id }) => id}
+      first={first}
+      empty="No migrations."
+      columns={{
+        Guest: (m) => <a href={link(`migrations/${m.id}`)}>{m.vm}</a>,
+        State: (m) => (
+          <>
+            <State is={stateOf(m)} />{" "}
+            {isPaused(m) && m.paused_for_s > 0 && duration(m.paused_for_s)}
+          </>
+        ),
+        From: (m) => m.source,
+        To: (m) => m.destination,
+        Arrived: (m) => (
+          <>
+            <Bar share={arrived(m)} tone={toneOfState(m.state)} /> {percent(arrived(m))}
+          </>
+        ),
+        Memory: (m) => mebibytes(m.memory_mib),
+        "Blocked vCPUs": (m) => (m.ended_at ? "" : m.blocked_vcpus),
+        Stall: (m) => duration(m.stall_s),
+        Epoch: (m) => m.epoch || "",
+      }}
+    />
+  );
+}
+
+export const GuestTable = ({ vms }: { vms: Vm[] }) => (
+  <Table
+    rows={vms.toSorted((a, b) => byName(a.id, b.id))}
+    keyOf={({ id }) => id}
+    empty="No guests."
+    columns={{
+      Guest: (vm) => <a href={link(`guests/${vm.id}`)}>{vm.id}</a>,
+      State: (vm) => <State is={vm.state} />,
+      Host: (vm) => <HostLink id={vm.host} />,
+      Memory: (vm) => mebibytes(vm.memory_mib),
+      Migration: ({ migration: id }) => id && <a href={link(`migrations/${id}`)}>{id}</a>,
+      Why: (vm) => vm.reason,
+    }}
+  />
+);
+
+export const WaitingTable = ({ waiting }: { waiting: Waiting[] }) => (
+  <Table
+    rows={[...groupBy(waiting, ({ reason }) => reason)].sort((a, b) => b[1].length - a[1].length)}
+    keyOf={([reason]) => reason}
+    first={5}
+    empty="No guest waits."
+    columns={{
+      Guests: ([, guests]) => number(guests.length),
+      Why: ([reason]) => sentence(reason),
+      Which: ([, guests]) =>
+        some(
+          guests.map(({ vm }) => vm),
+          2,
+        ),
+    }}
+  />
+);
+
+function subjectOf({ migration, host, job }: FleetEvent) {
+  if (migration) return `migrations/${migration}`;
+  return host ? `hosts/${host}` : job && `jobs/${job}`;
+}
+
+export const EventTable = ({ events }: { events: FleetEvent[] }) => (
+  <Table
+    rows={events.toReversed()}
+    keyOf={({ id }) => id}
+    empty="Nothing has happened."
+    columns={{
+      Time: (event) => moment(event.time),
+      Kind: (event) => event.kind,
+      State: ({ state }) => state && <State is={state} />,
+      What: (event) => {
+        const subject = subjectOf(event);
+        return subject ? <a href={link(subject)}>{event.message}</a> : event.message;
+      },
+    }}
+  />
+);

@@ -1,0 +1,11 @@
+import { execFile } from "node:child_process";
+import { resolve } from "node:path";
+import { promisify } from "node:util";
+
+export const ROOT = resolve(__dirname, "../..");
+
+/** Runs a command of docs/lab.md on this test's own lab, and returns what it printed. */
+export async function lab(...words: string[]) {
+  const command = ["-m", "lab", ...words, "--name", `browser${process.pid}`];
+  return (await promisify(execFile)("/usr/bin/python3", command, { cwd: ROOT })).stdout;
+}

@@ -1,0 +1,186 @@
+// One night in a real browser, on a real fleet. Each step begins where the last one ended, and
+// leaves a picture in build/screenshots.
+
+import { readFileSync } from "node:fs";
+import { dirname } from "node:path";
+import { type Browser, chromium, type Page } from "playwright-core";
+import { afterAll, afterEach, beforeAll, describe, expect, test } from "vitest";
+import { lab, ROOT } from "./lab";
+
+const PATIENCE_MS = 90_000;
+
+let browser: Browser;
+let page: Page;
+let origin: string;
+let readOnlyToken: string;
+const complaints: string[] = [];
+
+async function openTab(address: string) {
+  const tab = await browser.newPage({
+    viewport: { width: 1440, height: 1000 },
+    colorScheme: "dark",
+  });
+  tab.setDefaultTimeout(PATIENCE_MS);
+  tab.on("pageerror", (error) => complaints.push(error.message));
+  tab.on("console", (line) => /Security Policy/.test(line.text()) && complaints.push(line.text()));
+  tab.on(
+    "request",
+    (request) => request.url().startsWith(origin) || complaints.push(request.url()),
+  );
+  await tab.goto(address);
+  return tab;
+}
+
+const picture = (name: string, tab = page) =>
+  tab.screenshot({ path: `${ROOT}/build/screenshots/${name}.png`, fullPage: true });
+
+const says = (question: string, answer: RegExp) =>
+  page.getByRole("region", { name: question }).getByText(answer).waitFor();
+
+const press = (name: string) => page.getByRole("button", { name, exact: true }).press("Enter");
+
+const fact = (name: string, value: RegExp) =>
+  page.locator(".facts div", { hasText: name }).locator("dd", { hasText: value }).waitFor();
+
+async function dryRun(hosts: string) {
+  await page.getByLabel("Hosts or racks").fill(hosts);
+  await page.keyboard.press("Enter");
+}
+
+beforeAll(async () => {
+  const told = await lab("up", `${ROOT}/web/test/fleet.json`);
+  const address = told.match(/dashboard: (\S+)/)![1];
+  origin = new URL(address).origin;
+  readOnlyToken = readFileSync(
+    `${dirname(told.match(/FERRY_CONFIG=(\S+)/)![1])}/read-only.token`,
+    "utf8",
+  );
+  browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+  page = await openTab(address);
+}, 2 * PATIENCE_MS);
+
+afterEach(async ({ task }) => {
+  if (task.result?.state === "fail") await picture(`failed, ${task.name}`);
+  expect(complaints.splice(0)).toEqual([]);
+});
+
+afterAll(async () => {
+  await browser?.close();
+  await lab("down");
+}, PATIENCE_MS);
+
+describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
+  test("signs in by the printed address, and takes the token out of it", async () => {
+    await says("Is anything lost?", /6 guests accounted for/);
+    expect(page.url()).toBe(`${origin}/#/`);
+  });
+
+  test("starts, by keyboard, only a job that has had its dry run", async () => {
+    await page.keyboard.press("7");
+    await dryRun("all");
+    await page.getByText("No place for 6 guests").waitFor();
+    await page.getByLabel("Hosts or racks").fill("r");
+    await page.getByRole("button", { name: "Start" }).waitFor({ state: "detached" });
+    await dryRun("r0");
+    await page.getByText("Everything fits: 6 moves").waitFor();
+    await picture("dry-run");
+    await press("Start");
+    await says("Will it finish?", /Yes, in about/);
+    await fact("Progress", /^[1-9]\d%/);
+  });
+
+  test("shows the pauses behind a cut as one incident", async () => {
+    await lab("fault", "cut", "r0");
+    await says("What is paused?", /Rack r0 is silent/);
+    await says("Will it finish?", /Held up/);
+    await says("Is anything lost?", /None known lost/);
+    await page
+      .locator(".incidents")
+      .getByText(/3 migrations paused for up to [5-9]/)
+      .waitFor();
+    expect(await page.locator(".incidents li").count()).toBe(1);
+    await page.getByRole("img", { name: /Throughput.*3 hosts silent/ }).waitFor();
+    await picture("cut");
+  });
+
+  test("follows one migration through its pause, into a new epoch", async () => {
+    await page.getByRole("row", { name: "paused" }).first().getByRole("link").press("Enter");
+    await fact("Blocked vCPUs", /^2$/);
+    await lab("fault", "heal");
+    await page
+      .locator(".stretches")
+      .getByText(/epoch ([2-9]|\d\d)/)
+      .waitFor();
+    await fact("Arrived", /^[6-9]\d%/);
+    await picture("migration");
+  });
+
+  test("shares a link with someone who may only look", async () => {
+    const other = await openTab(page.url());
+    for (const token of ["not a token that is known", readOnlyToken]) {
+      await other.getByLabel("Token").fill(token);
+      await other.keyboard.press("Enter");
+      await other.getByText(token === readOnlyToken ? "Timeline" : "does not know").waitFor();
+    }
+    await other.emulateMedia({ colorScheme: "light" });
+    await other.keyboard.press("1");
+    await other.getByRole("img", { name: /Throughput.*3 hosts silent/ }).waitFor();
+    expect(await other.getByRole("button", { name: "Pause" }).count()).toBe(0);
+    await picture("light", other);
+    await other.setViewportSize({ width: 400, height: 800 });
+    await other.waitForFunction(() => document.documentElement.scrollWidth === innerWidth);
+    await picture("phone", other);
+    await other.close();
+  });
+
+  test("pauses the job, and claims nothing while its controllers are frozen", async () => {
+    await page.keyboard.press("1");
+    await press("Pause");
+    await says("Will it finish?", /Not until it is resumed/);
+    await lab("fault", "pause", "all_controllers");
+    await page.getByRole("alert").getByText("Lost the controller").waitFor();
+    await says("Is anything lost?", /Not known/);
+    await picture("offline");
+    await lab("fault", "heal");
+    await says("Will it finish?", /Not until it is resumed/);
+  });
+
+  test("marks a change of leader, and sees the job to its end", async () => {
+    await press("Resume");
+    await says("Will it finish?", /Yes, in about|Under way/);
+    await lab("fault", "crash", "leader", "--for-s", "5");
+    await says("Will it finish?", /6 of 6 guests moved/);
+    await page.getByRole("img", { name: /Throughput.*(leads|leaders)/ }).waitFor();
+    await page.getByRole("link", { name: "3 safe to reboot" }).waitFor();
+    await picture("finished");
+  });
+
+  test("puts a loss first, with its missing pages", async () => {
+    await page.keyboard.press("7");
+    await dryRun("r1");
+    await press("Start");
+    await page
+      .getByRole("row", { name: /postcopy.* [1-9]\d%/ })
+      .first()
+      .waitFor();
+    await press("Cancel…");
+    await press("Cancel the job");
+    await says("Will it finish?", /Being cancelled/);
+    await lab("fault", "power_off", "source");
+    await says("Is anything lost?", /guests? lost/);
+    await picture("lost");
+    await page.locator(".incidents").getByRole("link").first().press("Enter");
+    await page.locator('td a[href^="#/migrations/"]').first().press("Enter");
+    await page.getByText("Pages that never arrived").waitFor();
+    await picture("lost-migration");
+  });
+
+  test("finds a host by name, and lists who asked for what", async () => {
+    await page.keyboard.press("/");
+    await page.keyboard.type("r0h1\n");
+    await fact("Safe to reboot", /yes/);
+    await picture("host");
+    await page.goto(`${origin}/#/events?kind=audit`);
+    await page.getByRole("row", { name: /accepted.*cancel/ }).waitFor();
+  });
+});
