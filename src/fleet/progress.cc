@@ -51,6 +51,19 @@ View::State state_from_sides(const Inventory& inventory, const Migration& migrat
   }
 }
 
+// Only the destination knows it, and its word may come after the source's has ended the migration.
+void note_stall(Inventory& inventory, Migration& migration, double stall_s) {
+  const double more_s = stall_s - migration.view().stall_s();
+  if (more_s <= 0) return;
+  migration.record.mutable_view()->set_stall_s(stall_s);
+  if (!migration.ended()) return;
+  inventory.save(migration);
+  if (Job* job = find(inventory.jobs, JobId(migration.spec().job()))) {
+    job->record.mutable_view()->set_stall_s(job->record.view().stall_s() + more_s);
+    inventory.save(*job);
+  }
+}
+
 }  // namespace
 
 void note_figures(Inventory& inventory, Migration& migration, const wire::MigrationReport& report) {
@@ -58,6 +71,7 @@ void note_figures(Inventory& inventory, Migration& migration, const wire::Migrat
   view.set_epoch(std::max<uint32_t>(view.epoch(), report.epoch()));
   view.set_pauses(std::max(view.pauses(), report.pauses()));
   view.set_stale_frames(std::max<uint32_t>(view.stale_frames(), report.stale_frames()));
+  note_stall(inventory, migration, static_cast<double>(report.stall_us()) / 1e6);
   if (migration.ended()) return;
 
   const bool from_destination = report.role() == wire::DESTINATION;
@@ -71,7 +85,6 @@ void note_figures(Inventory& inventory, Migration& migration, const wire::Migrat
   view.set_bytes_done(to_bytes(report.data_pages_arrived()));
   view.set_pages_missing(report.pages_missing());
   view.set_blocked_vcpus(report.blocked_vcpus());
-  view.set_stall_s(std::max(view.stall_s(), static_cast<double>(report.stall_us()) / 1e6));
   view.clear_page_map();
   for (const char held : report.page_map()) view.add_page_map(static_cast<uint8_t>(held));
 }

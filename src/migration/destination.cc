@@ -191,7 +191,8 @@ wire::MigrationReport Destination::report(Time now) const {
   }
   report.set_pages_missing(gate_.held().missing());
   report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
-  report.set_stall_us(record_.stall_ns / 1000 / spec().vm().vcpus());
+  const uint64_t stall_ns = record_.stall_ns + puller_.waiting(now).count();
+  report.set_stall_us(stall_ns / 1000 / spec().vm().vcpus());
   report.set_page_map(sketch(committed() ? gate_.held().pages() : gate_.provisional()));
   return report;
 }

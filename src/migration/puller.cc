@@ -196,6 +196,12 @@ uint32_t Puller::blocked_vcpus() const {
   return vcpus;
 }
 
+Duration Puller::waiting(Time now) const {
+  Duration waited{};
+  for (const auto& [page, wait] : waits_) waited += (now - wait.since) * wait.vcpus;
+  return waited;
+}
+
 uint64_t Puller::pages_in_flight(uint32_t lane) const {
   uint64_t pages = 0;
   for (const auto& [id, question] : questions_) {

@@ -45,6 +45,8 @@ class Puller {
 
   bool warm_pass_done() const;
   uint32_t blocked_vcpus() const;
+  // The waits that are not over yet, summed over vCPUs.
+  Duration waiting(Time now) const;
   uint64_t pages_in_flight(uint32_t lane) const;
   const Pacer& pacer() const { return pacer_; }
 
