@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import select
 import ssl
 import threading
 import time
@@ -74,7 +75,9 @@ class Api:
         # A connection is kept for each process, and put back only after a whole answer.
         idle = vars(self._local).setdefault("connections", {})
         owner = controller.process
-        connection = idle.pop(owner, None) or self._connect(controller)
+        connection = idle.pop(owner, None)
+        if connection is None or _was_hung_up(connection):
+            connection = self._connect(controller)
         headers = headers | {"Authorization": f"Bearer {self._token}"}
         if body is not None:
             headers["Content-Type"] = "application/json"
@@ -91,3 +94,12 @@ class Api:
         connection.connect()
         connection.sock.settimeout(_ANSWER_TIMEOUT_S)
         return connection
+
+
+def _was_hung_up(connection):
+    """A controller closes a connection that has been idle for long."""
+    if connection.sock is None:
+        return True
+    poll = select.poll()
+    poll.register(connection.sock, select.POLLIN)
+    return bool(poll.poll(0))
