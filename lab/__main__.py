@@ -8,6 +8,7 @@ from pathlib import Path
 
 from lab import sandbox, standing, summary, system
 from lab.check import report
+from lab.draw import page
 from lab.errors import LabError
 from lab.front_door import FrontDoor
 from lab.narrator import Narrator
@@ -70,6 +71,12 @@ def check(options):
     return _conclude(report.make(Records(options.folder)), options.report)
 
 
+def draw(options):
+    path = options.page or options.folder / "report.html"
+    path.write_text(page.html(Records(options.folder)), "utf-8")
+    print(path)
+
+
 def up(options):
     print(standing.up(_runnable_plan(options.scenario), options.name))
 
@@ -106,6 +113,10 @@ def _parser():
         each.add_argument("--seed", type=int, help="instead of the scenario's")
         each.add_argument("--mode", choices=("postcopy", "warm"), help="instead of the job's")
         each.add_argument("--keep", type=Path, metavar="DIR", help="leave logs and records here")
+
+    drawing = command("draw", draw, "draw the records that `run --keep` left, as one HTML page")
+    drawing.add_argument("folder", type=Path)
+    drawing.add_argument("page", type=Path, nargs="?", help="by default report.html in the folder")
 
     starting = command("up", up, "start a scenario's fleet and guests, and leave them running")
     starting.add_argument("scenario", type=Path, nargs="?", default=DEMO)

@@ -37,6 +37,13 @@ class History:
         self.migrations_of = _by_vm(self.migrations, lambda migration: migration.vm)
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
 
+        self.elections = [
+            line
+            for controller in self.plan.topology.controllers
+            for line in records.read_log(controller)
+            if line.get("event") == "leader"
+        ]
+
         ends = {line["id"]: line for line in records.read("fault_ends")}
         self.faults = [
             LandedFault(line, ends.get(line["id"]), self.plan.topology)

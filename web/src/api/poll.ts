@@ -1,8 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
 import type { ApiError } from "./client";
 
-// A large fleet's answers are dear, so a tab spends at most a fifth of its time waiting for one.
-const REST_FACTOR = 4;
+// A long list is dear to the controllers, so it is asked for less often.
+const REST_MS_FOR_EACH_ITEM = 0.3;
 const LONGEST_REST_MS = 10_000;
 
 export interface Polled<Value> {
@@ -26,12 +26,11 @@ export function usePoll<Value>(
     async function step() {
       let restMs = Math.min(everyMs, 1000);
       if (!document.hidden) {
-        const began = performance.now();
         try {
           const value = await load();
-          const at = performance.now();
-          if (wanted) setPolled({ key, value, at });
-          restMs = Math.max(everyMs, Math.min(REST_FACTOR * (at - began), LONGEST_REST_MS));
+          if (wanted) setPolled({ key, value, at: performance.now() });
+          const items = Array.isArray(value) ? value.length : 0;
+          restMs = Math.max(everyMs, Math.min(items * REST_MS_FOR_EACH_ITEM, LONGEST_REST_MS));
         } catch (error) {
           if (wanted)
             setPolled((last) => ({ ...(last.key === key && last), key, error: error as ApiError }));

@@ -65,18 +65,21 @@ function PageMap({ migration }: { migration: Migration }) {
 
 interface Stretch extends FleetEvent {
   seconds?: number;
+  rejected: number;
 }
 
 function Timeline({ migration, now }: { migration: Migration; now: number }) {
   const events = (migration.timeline ?? []).filter(({ kind }) => kind === "migration");
   const stretches = events.map((event, index): Stretch => {
     const until = events[index + 1]?.time ?? (migration.ended_at ? undefined : now);
-    return { ...event, seconds: until && Math.max(0, until - event.time) };
+    const rejected =
+      ((events[index + 1] ?? migration).stale_frames ?? 0) - (event.stale_frames ?? 0);
+    return { ...event, rejected, seconds: until && Math.max(0, until - event.time) };
   });
   return (
     <Panel title="Timeline">
       <div class="stretches" aria-hidden="true">
-        {stretches.map(({ id, state, epoch, seconds }) =>
+        {stretches.map(({ id, state, epoch, seconds, rejected }) =>
           seconds ? (
             <span
               key={id}
@@ -84,7 +87,10 @@ function Timeline({ migration, now }: { migration: Migration; now: number }) {
               style={{ flexGrow: seconds * 1000 }}
               title={`${state}, ${duration(seconds)}`}
             >
-              {state === "postcopy" ? `epoch ${epoch}` : state}
+              <b>
+                {state === "postcopy" ? `epoch ${epoch}` : state}
+                {rejected > 0 && ` · ${count(rejected, "stale frame")}`}
+              </b>
             </span>
           ) : null,
         )}
@@ -98,8 +104,8 @@ function Timeline({ migration, now }: { migration: Migration; now: number }) {
           State: ({ state }) => <State is={state!} />,
           For: ({ seconds }) => seconds !== undefined && duration(seconds),
           Epoch: ({ epoch }) => epoch || "",
-          "Frames rejected": ({ stale_frames }) => stale_frames || "",
-          What: ({ message }) => message,
+          "Frames rejected": ({ rejected }) => rejected > 0 && number(rejected),
+          Why: ({ message }) => message.split("; ").slice(1).join("; "),
         }}
       />
     </Panel>

@@ -1,7 +1,7 @@
 import { useEffect, useMemo } from "preact/hooks";
-import { get, getAll } from "../api/client";
+import { get, getAll, getItems } from "../api/client";
 import { usePoll } from "../api/poll";
-import type { Host, Job, Migration, Status, Vm } from "../api/types";
+import type { FleetEvent, Host, Job, Migration, Status, Vm } from "../api/types";
 import {
   type Answer,
   blindSpot,
@@ -11,7 +11,7 @@ import {
   whatIsPaused,
   willItFinish,
 } from "../model/answers";
-import { count, jobTitle, sentence } from "../model/format";
+import { count, jobTitle, moment, sentence } from "../model/format";
 import { findIncidents, type Incident } from "../model/incidents";
 import { groupBy } from "../model/lists";
 import { Icon, Loaded, Panel } from "../parts/basics";
@@ -59,6 +59,21 @@ function Incidents({ incidents }: { incidents: Incident[] }) {
         </details>
       )}
     </>
+  );
+}
+
+function Lately() {
+  const events = usePoll("", () => getItems<FleetEvent>("/events?limit=5"));
+  return (
+    <Panel title="Lately" aside={<a href={link("events")}>All events</a>}>
+      <ul class="lately">
+        {events.value?.toReversed().map(({ id, time, message }) => (
+          <li key={id} title={message}>
+            <small>{moment(time)}</small> {message}
+          </li>
+        ))}
+      </ul>
+    </Panel>
   );
 }
 
@@ -167,6 +182,7 @@ export function Overview({
               <WaitingTable waiting={waiting} />
             </Panel>
           )}
+          {incidents.length < 2 && <Lately />}
         </div>
       </div>
       <Panel title="Fleet" aside={<HostLegend hosts={hosts.value ?? []} />}>

@@ -20,6 +20,8 @@ interface Props {
   colour: string;
   /** The axis reaches at least this far, so that noise does not look like a peak. */
   least: number;
+  /** Whether each value holds for all the time that leads up to it. */
+  stepped?: boolean;
 }
 
 const HEIGHT = 150;
@@ -64,7 +66,7 @@ function drawMarks(plot: uPlot, marks: Mark[]) {
 }
 
 export function Chart(props: Props) {
-  const { title, points, marks, format, colour, least } = props;
+  const { title, points, marks, format, colour, least, stepped } = props;
   const box = useRef<HTMLDivElement>(null);
   const plot = useRef<uPlot>();
   const latest = useRef(props);
@@ -92,7 +94,7 @@ export function Chart(props: Props) {
         {
           ...axis,
           size: 76,
-          space: 32,
+          space: 24,
           grid: { stroke: () => themed("line"), width: 1 },
           values: (_, values) => values.map(format),
         },
@@ -103,6 +105,7 @@ export function Chart(props: Props) {
           stroke: () => themed(colour),
           fill: () => `${themed(colour)}22`,
           width: 2,
+          ...(stepped && { paths: uPlot.paths.stepped!({ align: -1 }) }),
           points: { show: false },
         },
       ],

@@ -15,6 +15,7 @@ export function JobCharts({ job }: { job: Job }) {
     return <p class="empty charts">This controller has seen too little of the job to draw it.</p>;
   }
   const marks = marksOf((events.value ?? []).filter(({ time }) => time >= job.created_at));
+  // Each rate is the mean since the sample before, and is drawn over all of that time.
   const throughput = samples.map(({ time, bytes_done, paused }, index) => {
     const before = samples[index - 1];
     const value = before ? (bytes_done - before.bytes_done) / (time - before.time) : 0;
@@ -29,6 +30,7 @@ export function JobCharts({ job }: { job: Job }) {
     <div class={history.error ? "charts stale" : "charts"}>
       <Chart
         title="Throughput"
+        stepped
         points={throughput}
         marks={marks}
         format={rate}

@@ -83,7 +83,9 @@ export const GuestTable = ({ vms }: { vms: Vm[] }) => (
 
 export const WaitingTable = ({ waiting }: { waiting: Waiting[] }) => (
   <Table
-    rows={[...groupBy(waiting, ({ reason }) => reason)].sort((a, b) => b[1].length - a[1].length)}
+    rows={[...groupBy(waiting, ({ reason }) => reason.split(";")[0])].sort(
+      (a, b) => b[1].length - a[1].length,
+    )}
     keyOf={([reason]) => reason}
     first={5}
     empty="No guest waits."
