@@ -89,6 +89,13 @@ std::string counted(double count, const std::string& noun) {
   return fmt::format("{:.0f} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string some_of(const std::vector<std::string>& names) {
+  constexpr size_t kMostNamed = 5;
+  const size_t shown = std::min(names.size(), kMostNamed);
+  const auto named = fmt::format("{}", fmt::join(names.begin(), names.begin() + shown, ", "));
+  return shown == names.size() ? named : fmt::format("{} and {} more", named, names.size() - shown);
+}
+
 std::string bar(double fraction, int width) {
   const int filled = static_cast<int>(std::clamp(fraction, 0.0, 1.0) * width);
   return "[" + std::string(filled, '#') + std::string(width - filled, '-') + "]";

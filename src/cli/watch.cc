@@ -62,8 +62,8 @@ void show_progress(LiveView& view, Api& api, const Json& job) {
 
 std::string summary(const Json& job) {
   const double took = number(job, "ended_at") - number(job, "created_at");
-  return fmt::format("Job {} {} after {}: {} moved ({}), {} of stall.\n",
-                     text(job, "id"), text(job, "state"), duration_text(took),
+  return fmt::format("Job {} {} after {}: {} moved ({}), {} of stall.\n", text(job, "id"),
+                     text(job, "state"), duration_text(took),
                      counted(number(field(job, "vms"), "moved"), "guest"),
                      bytes_text(number(job, "bytes_done")), duration_text(number(job, "stall_s")));
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/units.h"
 #include "cli/format.h"
@@ -46,15 +47,10 @@ bool has_ended(const Json& job) {
 }
 
 std::string job_target(const Json& job) {
-  constexpr size_t kMostNamed = 4;
   const Json& request = field(job, "request");
-  const auto& hosts = items(request, "hosts");
-  std::string target = text(job, "kind") + " " + text(request, "vm");
-  for (size_t index = 0; index < std::min(hosts.size(), kMostNamed); ++index) {
-    target += (index > 0 ? "," : "") + std::string(hosts[index].as_string());
-  }
-  if (hosts.size() > kMostNamed) target += fmt::format(" and {} more", hosts.size() - kMostNamed);
-  return target;
+  std::vector<std::string> hosts;
+  for (const auto& host : items(request, "hosts")) hosts.emplace_back(host.as_string());
+  return text(job, "kind") + " " + text(request, "vm") + some_of(hosts);
 }
 
 std::string job_progress(const Json& job) {
@@ -74,6 +70,14 @@ std::string job_progress(const Json& job) {
     }
   }
   return fmt::format("{}", fmt::join(parts, "  "));
+}
+
+std::string guests_by_reason(const std::string& heading, const boost::json::array& guests) {
+  std::map<std::string, std::vector<std::string>> by_reason;
+  for (const auto& guest : guests) by_reason[text(guest, "reason")].push_back(text(guest, "vm"));
+  std::vector<Row> rows{{heading, "BECAUSE"}};
+  for (const auto& [reason, names] : by_reason) rows.push_back({some_of(names), reason});
+  return guests.empty() ? "" : table(rows);
 }
 
 std::string event_line(const Json& event) {

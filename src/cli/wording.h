@@ -16,8 +16,11 @@ std::string route(const Json& migration);            // "r0h0 -> r1h2"
 std::string migration_state(const Json& migration);  // "paused for 12 s"
 
 bool has_ended(const Json& job);
-std::string job_target(const Json& job);    // "evacuate r0,r1"
+std::string job_target(const Json& job);    // "evacuate r0, r1"
 std::string job_progress(const Json& job);  // "42%  5/12 guests  310 MiB/s  18 s left  1 paused"
+
+// A table with one row for all the guests that share a reason, and "" if there are none.
+std::string guests_by_reason(const std::string& heading, const boost::json::array& guests);
 
 std::string event_line(const Json& event);
 

@@ -19,10 +19,7 @@ Row job_row(const Json& job) {
 }
 
 std::string job_details(const Json& job) {
-  std::vector<Row> waiting{{"WAITING", "ON", "BECAUSE"}};
-  for (const auto& guest : items(job, "waiting")) {
-    waiting.push_back({text(guest, "vm"), text(guest, "host"), text(guest, "reason")});
-  }
+  const std::string waiting = guests_by_reason("WAITING", items(job, "waiting"));
   return details({
              {"Job", text(job, "id")},
              {"Request", job_target(job)},
@@ -36,7 +33,7 @@ std::string job_details(const Json& job) {
              {"Started", time_text(number(job, "created_at"))},
              {"Ended", time_text(number(job, "ended_at"))},
          }) +
-         (waiting.size() > 1 ? "\n" + table(waiting) : "");
+         (waiting.empty() ? "" : "\n" + waiting);
 }
 
 }  // namespace

@@ -6,13 +6,7 @@
 namespace ferry::cli {
 namespace {
 
-constexpr size_t kMostNamed = 5;
-
-std::string some_of(const std::vector<std::string>& names) {
-  const size_t shown = std::min(names.size(), kMostNamed);
-  const auto named = fmt::format("{}", fmt::join(names.begin(), names.begin() + shown, ", "));
-  return shown == names.size() ? named : fmt::format("{} and {} more", named, names.size() - shown);
-}
+constexpr size_t kMostRacksNamed = 5;
 
 // "12: 10 in_service, 2 draining"
 std::string census(const Json& counts) {
@@ -44,7 +38,7 @@ std::vector<std::string> cells(const Json& status, bool available) {
 // Many pauses behind one switch are one problem, so they are told by the rack most involved.
 std::vector<std::string> pauses_by_rack(boost::json::array paused) {
   std::vector<std::string> lines;
-  while (!paused.empty() && lines.size() < kMostNamed) {
+  while (!paused.empty() && lines.size() < kMostRacksNamed) {
     std::map<std::string, std::vector<std::string>> guests_by_rack;
     for (const auto& move : paused) {
       for (const auto& rack : std::set{text(move, "source_rack"), text(move, "destination_rack")}) {

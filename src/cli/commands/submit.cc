@@ -21,17 +21,14 @@ Exit show_plan(Client& client, const Json& plan) {
     moves.push_back(
         {text(move, "vm"), text(move, "source"), text(move, "destination"), memory_text(move)});
   }
-  std::vector<Row> unplaced{{"DOES NOT FIT", "ON", "BECAUSE"}};
-  for (const auto& guest : items(plan, "unplaced")) {
-    unplaced.push_back({text(guest, "vm"), text(guest, "host"), text(guest, "reason")});
-  }
-  std::string words;
-  for (const auto& rows : {moves, unplaced}) words += rows.size() > 1 ? table(rows) + "\n" : "";
+  const auto& unplaced = items(plan, "unplaced");
+  std::string words = moves.size() > 1 ? table(moves) + "\n" : "";
+  if (!unplaced.empty()) words += guests_by_reason("DOES NOT FIT", unplaced) + "\n";
   client.print(plan, fmt::format("{}{}, {} in all. Nothing was started.\n", words,
                                  counted(moves.size() - 1, "move"),
                                  bytes_text(number(plan, "bytes_total"))));
   if (flag(plan, "fits")) return Exit::kOk;
-  return complain(Exit::kFailed, "there is no place for " + counted(unplaced.size() - 1, "guest"));
+  return complain(Exit::kFailed, "there is no place for " + counted(unplaced.size(), "guest"));
 }
 
 Json start_job(Api& api, const Submission& submission) {
