@@ -9,6 +9,8 @@ import pytest
 from programs import ferry, wait_until
 from store_cluster import StoreCluster
 
+pytestmark = pytest.mark.parallel
+
 
 @pytest.fixture
 def store(tmp_path, request):
