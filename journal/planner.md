@@ -78,3 +78,7 @@ its split. Moves, stall and split are for each guest; "frozen" is guests for eac
   its commit, so the next was let go beside it and both took 5.1 s instead of 2.8. A pause now needs the state too.
 - In `drain-rack`, the host with most to send got only every other turn, because hosts with no move were
   preferred when preparing as well as when starting. It then ran alone for the last 6 s, on half of the uplink.
+  With that mended the job took 77.8 s instead of 83.6 (single runs; the machine was also less busy).
+- With no hints, 8 hosts of 500 Mbit/s behind an uplink of 2,000 settled on 5 moves at a time, one more than
+  it serves, and took 1.15 times the links' bound.
+- A controller that was itself overloaded took thousands of hosts for flapping, and started nothing on them.

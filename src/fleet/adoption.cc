@@ -223,7 +223,7 @@ void note_outage(const Inventory& inventory, Host& host) {
   host.outage_ended_at = inventory.now;
   host.unsteady_until = inventory.now + (again   ? settings.flap_memory
                                          : brief ? settings.flap_memory / 2
-                                                 : settings.flap_memory / 5);
+                                                 : settings.flap_memory / 10);
 }
 
 void note_identity(Inventory& inventory, Host& host, const wire::Report& report) {

@@ -64,7 +64,8 @@ bool Inventory::reachable(const Host& host) const {
 
 bool Inventory::steady(const Host& host) const {
   return reachable(host) && host.connected && host.as_of >= host.believe_from &&
-         silence(host) < settings.quiet_limit && now >= host.unsteady_until;
+         silence(host) < settings.quiet_limit &&
+         (host.heard_at >= host.unsteady_until || hard_of_hearing);
 }
 
 namespace {

@@ -40,7 +40,7 @@ struct Host {
   bool connected = false;
   Time heard_at;
   Time outage_ended_at = Time::min();
-  Time unsteady_until;
+  Time unsteady_until;      // it must be heard after this: it may be down again unnoticed
   bool proven_off = false;  // by the probe, in this term
   Time next_probe_at;
 
@@ -180,7 +180,8 @@ class Inventory {
   bool ready = false;
   bool census_done = false;  // every host has been heard in this term, or is proven dead
   bool store_forgot = false;
-  bool changed = true;  // since the planner last ran
+  bool hard_of_hearing = false;  // most hosts have had gaps lately, so the fault is likely ours
+  bool changed = true;           // since the planner last ran
 
   // What Cell::poll has yet to hand out.
   uint64_t batch = 1;           // the number of the writes being gathered

@@ -116,6 +116,28 @@ TEST(Jobs, ASilentRackDoesNotHoldUpTheOthers) {
   EXPECT_TRUE(rig.host("r1h0").safe_to_reboot() && rig.host("r1h1").safe_to_reboot());
 }
 
+// Two seconds down and one up, for half a minute.
+void flap(Rig& rig, const std::string& prefix) {
+  const Time start = rig.now;
+  rig.after_step = [&rig, prefix, start] {
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.cut = name.starts_with(prefix) && (rig.now - start) % 3s < 2s;
+    }
+  };
+  rig.run(2500ms);
+  rig.submit("hosts: 'r0h0'");
+  rig.run(30s);
+}
+
+TEST(Jobs, NothingStartsOnAFlappingHostUnlessAllSeemToFlap) {
+  for (const std::string prefix : {"r0h0", "r"}) {
+    Rig rig(2, 2, 2048);
+    populate(rig, "r0h0", 1);
+    flap(rig, prefix);
+    EXPECT_EQ(rig.cell->migrations().empty(), prefix == "r0h0");
+  }
+}
+
 TEST(Jobs, ARollPatchesEachHostOnceAndMovesMostGuestsOnce) {
   Rig rig(4, 4, 3072);
   populate(rig, "r", 3);

@@ -32,6 +32,18 @@ void watch_host(Inventory& inventory, Host& host) {
   }
 }
 
+void check_own_hearing(Inventory& inventory) {
+  const Settings& settings = inventory.settings;
+  int with_gaps_less_without = 0;
+  for (const auto& [id, host] : inventory.hosts) {
+    if (!host.heard() || inventory.silence(host) > 2 * settings.flap_memory) continue;
+    const bool gap = inventory.silence(host) >= settings.quiet_limit ||
+                     host.outage_ended_at > inventory.now - settings.flap_memory;
+    with_gaps_less_without += gap ? 1 : -1;
+  }
+  inventory.hard_of_hearing = with_gaps_less_without > 0;
+}
+
 void take_census(Inventory& inventory) {
   if (inventory.census_done && inventory.ready) return;
   const Settings& settings = inventory.settings;
@@ -68,7 +80,8 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
     return abort_migration(inventory, migration, "its warm pass was cut for too long");
   }
   for (const Host* host : {migration.destination.host, source.host}) {
-    if (inventory.silence(*host) >= inventory.settings.silence_limit) {
+    if (inventory.silence(*host) >= inventory.settings.silence_limit &&
+        !inventory.hard_of_hearing) {
       return abort_migration(inventory, migration, host->record.name() + " went silent");
     }
   }
@@ -100,6 +113,7 @@ void forget_old_records(Inventory& inventory) {
 
 void keep_watch(Inventory& inventory) {
   take_census(inventory);
+  check_own_hearing(inventory);
   for (auto& [id, host] : inventory.hosts) watch_host(inventory, host);
   for (const MigrationId& id :
        std::vector(inventory.in_flight.begin(), inventory.in_flight.end())) {

@@ -1,0 +1,25 @@
+"""`ferry plan`, on the example files and on what a running fleet lists."""
+
+import json
+
+from operator_desk import answer, create, on_fleet
+from programs import ROOT, ferry
+
+
+def test_a_window_that_is_too_short_names_the_spares_needed():
+    done = ferry("plan", ROOT / "deploy/inventories/small.json", code=1)
+    assert "1 spare host" in done.stdout
+
+
+def test_a_misspelt_key_is_refused(tmp_path):
+    (tmp_path / "inventory.json").write_text('{"host_link_mbits": 1000}')
+    assert "host_link_mbits" in ferry("plan", tmp_path / "inventory.json", code=2).stderr
+
+
+@on_fleet()
+def test_a_running_fleets_own_lists_are_an_inventory(_):
+    create("db", "r0h0")
+    inventory = {"hosts": answer("hosts"), "vms": answer("vms"), "host_link_mbit": 1000}
+    done = ferry("plan", "/dev/stdin", "-o", "json", input=json.dumps(inventory))
+    forecast = json.loads(done.stdout)
+    assert forecast["fits"] and forecast["guests"] == 1 and forecast["moves_per_guest"]["max"] == 1
