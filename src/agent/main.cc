@@ -57,9 +57,11 @@ sigset_t prepare_process() {
 
   std::optional<net::ControllerLink> controller;
   if (!options.controllers.empty()) {
-    controller.emplace(control_loop, *credentials, options.controllers, [&](wire::Orders orders) {
+    const auto on_orders = [&](wire::Orders orders) {
       runtime.host.post([&host, orders = std::move(orders)] { host->on_leaders_orders(orders); });
-    });
+    };
+    controller.emplace(control_loop, *credentials, options.controllers, on_orders,
+                       std::bind_front(&Runtime::refuse_connection, &runtime));
   }
   run_and_wait(runtime.host, [&] {
     host.emplace(runtime, or_exit(HostState::open(runtime)), switchboard, [&](wire::Report report) {

@@ -24,11 +24,12 @@ constexpr Duration kRefusedPause = 400ms;
 class ControllerLink::State {
  public:
   State(EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
-        OnOrders on_orders)
+        OnOrders on_orders, OnImpostor on_impostor)
       : loop_(loop),
         credentials_(credentials),
         controllers_(std::move(controllers)),
         on_orders_(std::move(on_orders)),
+        on_impostor_(std::move(on_impostor)),
         next_controller_(std::random_device{}()),
         redial_(loop) {
     FERRY_CHECK(!controllers_.empty());
@@ -79,10 +80,11 @@ class ControllerLink::State {
     if (attempt_ || (guide_ && leader_address_.empty())) return;
     const std::string& address =
         guide_ ? leader_address_ : controllers_[next_controller_++ % controllers_.size()];
-    auto channel = Channel::dial(loop_, credentials_, address,
-                                 {.on_open = std::bind_front(&State::on_open, this),
-                                  .on_frame = std::bind_front(&State::on_frame, this),
-                                  .on_close = [this](auto& closed, auto&) { on_close(closed); }});
+    auto channel = Channel::dial(
+        loop_, credentials_, address,
+        {.on_open = std::bind_front(&State::on_open, this),
+         .on_frame = std::bind_front(&State::on_frame, this),
+         .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); }});
     if (!channel) return dial_after(kRedialPause);
     attempt_ = *channel;
     attempt_opened_ = false;
@@ -94,8 +96,9 @@ class ControllerLink::State {
 
   void on_open(const ChannelPtr& channel, const Identity& peer) {
     attempt_opened_ = true;
-    if (peer.kind != "controller") return channel->close("not a controller");
-    channel->send(hello_.SerializeAsString());
+    if (peer.kind == "controller") return channel->send(hello_.SerializeAsString());
+    on_impostor_("not a controller's certificate");
+    channel->close("not a controller");
   }
 
   void on_frame(const ChannelPtr& channel, std::string_view frame) {
@@ -123,7 +126,8 @@ class ControllerLink::State {
     dial();
   }
 
-  void on_close(const ChannelPtr& channel) {
+  void on_close(const ChannelPtr& channel, const std::string& reason) {
+    if (reason.find("certificate verify failed") != std::string::npos) on_impostor_(reason);
     if (channel == attempt_) {
       attempt_ = nullptr;
       dial_after(attempt_opened_ ? kRefusedPause : kRedialPause);
@@ -138,6 +142,7 @@ class ControllerLink::State {
   const Credentials& credentials_;
   const std::vector<std::string> controllers_;
   const OnOrders on_orders_;
+  const OnImpostor on_impostor_;
   const std::shared_ptr<bool> stopped_ = std::make_shared<bool>(false);
 
   std::mutex mutex_;
@@ -155,9 +160,10 @@ class ControllerLink::State {
 };
 
 ControllerLink::ControllerLink(EventLoop& loop, const Credentials& credentials,
-                               std::vector<std::string> controllers, OnOrders on_orders)
+                               std::vector<std::string> controllers, OnOrders on_orders,
+                               OnImpostor on_impostor)
     : state_(std::make_unique<State>(loop, credentials, std::move(controllers),
-                                     std::move(on_orders))) {}
+                                     std::move(on_orders), std::move(on_impostor))) {}
 
 ControllerLink::~ControllerLink() { state_->stop(); }
 

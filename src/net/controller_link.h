@@ -21,10 +21,13 @@ class ControllerLink {
   // Runs on the loop's thread, and never after the destructor has returned. Judging the term,
   // the sequence and the incarnation is the caller's business.
   using OnOrders = std::function<void(wire::Orders)>;
+  // Likewise: something that is not one of our controllers answered.
+  using OnImpostor = std::function<void(const std::string& reason)>;
 
   // `controllers` holds at least one "IP:PORT". The loop and the credentials outlive the link.
-  ControllerLink(EventLoop& loop, const Credentials& credentials,
-                 std::vector<std::string> controllers, OnOrders on_orders);
+  ControllerLink(
+      EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
+      OnOrders on_orders, OnImpostor on_impostor = [](const std::string&) {});
   ~ControllerLink();
 
   // Replaces any report still unsent. The newest is sent again to each new leader.
