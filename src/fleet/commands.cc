@@ -56,6 +56,9 @@ std::optional<Reply> check_migrate(const Inventory& inventory, const Request& re
     return refuse(Error::conflict, "{} is {}", request.vm(),
                   api::Vm::State_Name(state_of(inventory, *vm)));
   }
+  if (vm->record.generation() == 0) {
+    return refuse(Error::unavailable, "{} has yet to answer its host", request.vm());
+  }
   for (const auto& [id, job] : inventory.jobs) {
     if (job.active() && job.request().vm() == request.vm()) {
       return refuse(Error::conflict, "job {} is already moving {}", id.value, request.vm());
