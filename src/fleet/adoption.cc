@@ -71,19 +71,43 @@ class Adoption {
     inventory_.place(vm, host_, host_.record.incarnation(), started ? guest.generation() : 0);
   }
 
-  // A guest that we have watched run elsewhere, and have not moved, is not the one on this host.
-  bool is_namesake(const Vm& vm) const {
-    const Copy* own = vm.copy_on(inventory_.host(vm.record.host()), vm.record.generation());
-    return vm.tracked && vm.migrations.empty() && own && own->host != &host_ &&
-           own->state == Guest::RUNNING;
+  // A claim to a generation is not believed while another host shows that generation, or an earlier
+  // one, and has not been moving the guest here. It is about a namesake, or it is a lie; and it
+  // could get an image freed that a split guest still needs.
+  bool is_contradicted(const std::string& name, uint64_t generation) {
+    const Vm* vm = find(inventory_.vms, VmId(name));
+    if (vm == nullptr || !vm->tracked || generation < vm->record.generation()) return false;
+    const Copy* own = vm->copy_on(inventory_.host(vm->record.host()), vm->record.generation());
+    if (own == nullptr || own->host == &host_) return false;
+    const bool leaving = own->state == Guest::FROZEN && !vm->migrations.empty();
+    if (own->state != Guest::RUNNING && own->state != Guest::SPLIT && !leaving) return false;
+    for (const MigrationId& id : vm->migrations) {
+      const Migration& migration = inventory_.migrations.at(id);
+      if (migration.destination.host == &host_ && (migration.ours() || migration.source.seen)) {
+        return false;
+      }
+    }
+    if (!std::exchange(host_.contradicted, true)) {
+      const std::string story = host_.record.name() + " claims " + name + ", which is elsewhere";
+      inventory_.announce("audit", "refused", story).set_host(host_.record.name());
+    }
+    return true;
+  }
+
+  bool is_contradicted(const wire::MigrationSpec& spec, wire::Role role, bool started) {
+    if (role == wire::SOURCE) return is_contradicted(spec.vm().vm(), spec.generation());
+    // A destination that was merely prepared claims only that the source had every page.
+    const Vm* vm = find(inventory_.vms, VmId(spec.vm().vm()));
+    if (!started && vm && spec.generation() <= vm->whole_generation) return false;
+    return is_contradicted(spec.vm().vm(), spec.generation() + (started ? 1 : 0));
   }
 
   void absorb(const Guest& guest) {
     Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
     if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING)
       return;
-    if (is_namesake(*vm)) return;
     const uint64_t generation = guest.generation();
+    if (is_contradicted(guest.spec().vm(), generation)) return;
     const bool runs = guest.state() == Guest::RUNNING || guest.state() == Guest::SPLIT;
     if (runs && !vm->tracked && generation < vm->record.generation() && vm->migrations.empty() &&
         host_.as_of >= vm->placed_at) {
@@ -123,6 +147,7 @@ class Adoption {
 
   void absorb(const wire::MigrationReport& report) {
     if (!is_sound(report.spec(), report.role(), host_)) return;
+    if (is_contradicted(report.spec(), report.role(), report.committed())) return;
     Migration& migration = adopt(report.spec());
     Migration::Side* side = own_side(migration, report.role());
     if (side == nullptr) return;
@@ -156,6 +181,8 @@ class Adoption {
   void absorb_end(const Outcome& outcome, const Vm* known_vm) {
     const wire::MigrationSpec& spec = outcome.migration();
     if (!is_sound(spec, outcome.role(), host_)) return;
+    const bool never_started = outcome.result() == Outcome::ABORTED;
+    if (is_contradicted(spec, outcome.role(), !never_started)) return;
     // An old disk repeats outcomes from long ago, perhaps of a guest that has since been deleted.
     const bool outdated = known_vm ? known_vm->tracked && known_vm->migrations.empty() &&
                                          spec.generation() != known_vm->record.generation()

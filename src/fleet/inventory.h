@@ -43,6 +43,7 @@ struct Host {
   Time unsteady_until;      // it must be heard after this: it may be down again unnoticed
   bool proven_off = false;  // by the probe, in this term
   Time next_probe_at;
+  bool contradicted = false;  // it has claimed another's guest in this term
 
   Stamp sent = 0;
   Time sent_at;

@@ -123,6 +123,28 @@ TEST_F(Verdicts, ALaterMoveProvesToACutSourceThatItsOwnCompleted) {
   EXPECT_TRUE(source.images.empty());
 }
 
+TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
+  move_until(Guest::SPLIT);
+  wire::Report lie = rig.hosts.report(rig.hosts["r0h2"]);
+  Guest& claim = *lie.add_guests();
+  claim.mutable_spec()->set_vm("vm");
+  claim.set_generation(9);
+  claim.set_state(Guest::RUNNING);
+  rig.cell->handle_report(lie, rig.now);
+  EXPECT_NE(rig.vm("vm").host(), "r0h2");
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::migrating);
+}
+
+// The job would take the guest's first real generation for the move that it was to make.
+TEST_F(Verdicts, AGuestOfUnknownGenerationIsNotYetGivenAJob) {
+  wire::Report report = rig.hosts.report(rig.hosts["r0h2"]);
+  Guest& found = *report.add_guests();
+  found.mutable_spec()->set_vm("found");
+  found.set_state(Guest::BOOTING);
+  rig.cell->handle_report(report, rig.now);
+  EXPECT_EQ(rig.submit("kind: migrate vm: 'found'").error().code(), api::Reply::Error::unavailable);
+}
+
 TEST_F(Verdicts, AnOldStoreNeitherLosesNorCopiesAGuestThatMovedToASilentHost) {
   Store old = rig.store;
   old.at("vm/vm").mutable_vm()->set_life(records::Vm::CREATING);
