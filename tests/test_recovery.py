@@ -1,6 +1,7 @@
 """What a resume costs, what it keeps, and what a guest sees of its memory meanwhile."""
 
 import os
+import resource
 import time
 from pathlib import Path
 
@@ -88,6 +89,23 @@ def test_a_fault_that_a_dead_agent_had_read_is_served_by_the_next():
     bed.heal(cut)
     move.vm.runs_on(bed.b)  # while bulk transfer is still held
     bed.release()
+    move.completes()
+
+
+@sandboxed
+def test_a_page_that_finds_no_memory_stays_missing_and_is_asked_for_again():
+    """A sparse image takes its memory as pages come. A limit on files' sizes denies it that."""
+    bed = Agents(hold=["postcopy"])
+    move = bed.move(bed.boot(64, huge_pages=False, pattern="uniform", accesses_per_s=50))
+    bed.reach("postcopy")
+    limit = lambda size: resource.prlimit(bed.b.process.pid, resource.RLIMIT_FSIZE, (size, -1))
+    limit(8 << 20)
+    bed.release()
+    assert "out of memory" in move.wait("paused", role="destination")["reason"]
+    move.vm.blocks_on(bed.b)
+    healed = time.time()
+    limit(-1)
+    move.resumes(healed)
     move.completes()
 
 
