@@ -206,9 +206,9 @@ class Agents(Testbed):
         if start:
             self.start_agents()
 
-    def boot(self, mib=1024, on=None, pages=None, vcpus=2, huge_pages=True, **workload):
+    def boot(self, mib=1024, on=None, name=None, pages=None, vcpus=2, huge_pages=True, **workload):
         number = next(self.numbers)
-        spec = {"vm": f"vm{number}", "pages": pages or mib * PAGES_IN_MIB, "vcpus": vcpus}
+        spec = {"vm": name or f"vm{number}", "pages": pages or mib * PAGES_IN_MIB, "vcpus": vcpus}
         vm = Vm(spec | {"huge_pages": huge_pages}, BUSY | {"seed": number} | workload, on or self.a)
         vm.host.ask({"create": [{"spec": vm.spec, "workload": json.dumps(vm.workload)}]})
         until(lambda: vm.state(vm.host) != "BOOTING", f"{vm.name} to boot")

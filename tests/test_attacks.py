@@ -10,6 +10,7 @@ import socket
 import time
 from pathlib import Path
 
+import hostile_guest
 import pytest
 from agents import Agents, Move, Vm, both_modes, counter, sandboxed, until
 from peers import Frame, Stream, Wiretap, connect, foreign_keys, host_keys
@@ -193,6 +194,21 @@ def test_a_scribbled_control_block_is_not_adopted_and_costs_no_other_guest():
     for vandal in vandals:
         assert vandal.state(bed.a) == "BOOTING"
         vandal.runs_on(bed.a)
+
+
+@pytest.mark.parametrize("trick", hostile_guest.TRICKS)
+@sandboxed
+def test_a_guest_that_lies_on_its_socket_is_given_nothing(trick):
+    bed = Agents(hold=["half"], link_mbit=0, start=False)
+    os.environ["HONEST_GUEST"] = system.program("ferry-guest")
+    bed.b.flags["guest-program"] = hostile_guest.__file__
+    bed.start_agents()
+    with undisturbed_migration(bed):
+        move = Move(bed, bed.boot(1, name=trick), bed.b).begin(wait=True)
+        until(lambda: counter(bed.b, "bad_guest_messages") or move.lines("prepared"), "its answer")
+        move.repeat_order()
+        move.aborts("refused")
+        assert counter(bed.b, "bad_guest_messages")
 
 
 @sandboxed

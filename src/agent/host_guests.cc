@@ -151,7 +151,10 @@ Result<> Host::on_attached(const GuestPtr& guest, const wire::GuestStatus& statu
   }
   const memory::ControlBlock& block = memory->control_block();
   const bool incoming = block.inbound().phase != migration::DestinationPhase::kNone;
-  if (incoming && fds.size() <= kUserfault) return fail("the guest has no userfaultfd");
+  if (incoming &&
+      (fds.size() <= kUserfault || !memory::Userfault::is_genuine(fds[kUserfault].get()))) {
+    return fail("the guest has no userfaultfd");
+  }
 
   guest->memory = memory;
   guest->attached = true;

@@ -23,6 +23,9 @@ Result<ControlBlock> ControlBlock::create(uint64_t pages) {
 }
 
 Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
+  if (!describe(read_only_fd).starts_with("/memfd:ferry-control")) {
+    return fail("the guest handed over another file as its control block");
+  }
   Result<Fd> fd = reopen(read_only_fd, O_RDWR);
   if (!fd) return fail(fd.error());
   Result<SharedFile> file = SharedFile::map(std::move(*fd), offset_of_set(kPageSets, pages));

@@ -7,6 +7,11 @@
 #include "base/check.h"
 
 namespace ferry::memory {
+namespace {
+
+std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+
+}  // namespace
 
 Result<SharedFile> SharedFile::create(const char* name, uint64_t bytes) {
   Fd fd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
@@ -45,9 +50,14 @@ std::span<uint64_t> SharedFile::words(uint64_t offset_bytes, uint64_t count) con
 void SharedFile::Unmap::operator()(std::byte* data) const { ::munmap(data, bytes); }
 
 Result<Fd> reopen(int fd, int flags) {
-  Fd opened(::open(("/proc/self/fd/" + std::to_string(fd)).c_str(), flags | O_CLOEXEC));
+  Fd opened(::open(path_of(fd).c_str(), flags | O_CLOEXEC));
   if (!opened) return fail_with_errno("can't reopen a shared file");
   return opened;
+}
+
+std::string describe(int fd) {
+  std::error_code gives_nothing;
+  return std::filesystem::read_symlink(path_of(fd), gives_nothing);
 }
 
 }  // namespace ferry::memory

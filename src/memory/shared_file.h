@@ -39,5 +39,7 @@ class SharedFile {
 
 // The same file, opened afresh with other flags.
 Result<Fd> reopen(int fd, int flags);
+// The kernel's name for what a descriptor is, by which a guest can't pass one thing off as another.
+std::string describe(int fd);
 
 }  // namespace ferry::memory

@@ -1,5 +1,6 @@
 #include "memory/userfault.h"
 
+#include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
@@ -7,8 +8,13 @@
 #include <cerrno>
 
 #include "base/units.h"
+#include "memory/shared_file.h"
 
 namespace ferry::memory {
+
+bool Userfault::is_genuine(int fd) {
+  return describe(fd) == "anon_inode:[userfaultfd]" && (::fcntl(fd, F_GETFL) & O_NONBLOCK) != 0;
+}
 
 std::vector<PageIndex> Userfault::read_faults() const {
   std::array<uffd_msg, 32> messages{};

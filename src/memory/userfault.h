@@ -14,6 +14,9 @@ class Userfault {
   Userfault(Fd fd, uint64_t image_address, uint64_t pages)
       : fd_(std::move(fd)), image_address_(image_address), pages_(pages) {}
 
+  // Anything else could keep a reader waiting for ever.
+  static bool is_genuine(int fd);
+
   int fd() const { return fd_.get(); }
 
   // Some of the faults that wait to be read.
