@@ -209,3 +209,18 @@ def test_no_userfaultfd_on_the_destination():
         thread.submit(bed.b.start).result()
     bed.start_agents()
     bed.move(bed.boot(64)).aborts("userfaultfd")
+
+
+@sandboxed
+def test_a_host_is_not_safe_to_reboot_while_it_holds_pages():
+    bed, move = midway(mib=64, hold=["finish"])
+    assert not bed.a.ask({"service": "DRAINING"})["safe_to_reboot"]
+    bed.heal(bed.fault("crash", bed.a.name, disk="empty"))
+    assert not bed.a.ask({"service": "DRAINING"})["safe_to_reboot"]
+    bed.release("half")
+    bed.reach("finish")
+    assert not bed.a.ask()["safe_to_reboot"]
+    bed.release()
+    move.completes()
+    assert bed.a.ask()["safe_to_reboot"]
+    bed.move(move.vm, bed.a).aborts("cordoned")

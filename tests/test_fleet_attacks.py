@@ -133,24 +133,53 @@ def test_a_valid_host_claims_a_guest_that_is_not_assigned_to_it(lie):
     fleet.carries_on()
 
 
+class FalseController(Agents):
+    """Whoever listens on `c` is asked for orders by `a`, which runs `vm`."""
+
+    def __init__(self):
+        super().__init__(link_mbit=0, start=False)
+        with system.inside(self.c.name):
+            self._listener = socket.create_server((self.c.place.address, CONTROL_PORT))
+        self.a.flags["controllers"] = f"{self.c.place.address}:{CONTROL_PORT}"
+        self.start_agents()
+        self.vm = self.boot(1)
+        self.told = []
+        self.removal = {"remove": [{"vm": self.vm.name, "generation": 1}]}
+
+    def order(self, keys, heard, **orders):
+        """Gives the orders on each new connection, until `heard()`."""
+        orders = {"incarnation": int(self.a.ask()["incarnation"])} | orders
+
+        def attempt():
+            with contextlib.suppress(OSError):
+                stream = Stream(self._listener.accept()[0], keys, server=True)
+                stream.send(framed("ToAgent", leader={"here": True}))
+                stream.send(framed("ToAgent", orders=orders))
+                self.told += read_frames(stream, "ToController")  # it hangs up on our silence
+            return heard()
+
+        until(attempt, "the agent to hear the orders")
+
+
 @sandboxed
 def test_a_host_that_poses_as_a_controller_gives_no_orders():
-    bed = Agents(link_mbit=0, start=False)
-    with system.inside(bed.c.name):
-        listener = socket.create_server((bed.c.place.address, CONTROL_PORT))
-    bed.a.flags["controllers"] = f"{bed.c.place.address}:{CONTROL_PORT}"
-    bed.start_agents()
-    vm = bed.boot(1)
-    remove = {"term": 9, "incarnation": int(bed.a.ask()["incarnation"])}
-    remove["remove"] = [{"vm": vm.name, "generation": 1}]
-    for keys in (host_keys(bed.c), foreign_keys(bed.c)):
-        with contextlib.suppress(OSError):
-            stream = Stream(listener.accept()[0], keys, server=True)
-            stream.send(framed("ToAgent", leader={"here": True}) + framed("ToAgent", orders=remove))
-            assert not any(frame.ByteSize() for frame in read_frames(stream, "ToController"))
-    until(lambda: counter(bed.a, "refused_connections") >= 2, "the count")
+    bed = FalseController()
+    for count, keys in enumerate([host_keys(bed.c), foreign_keys(bed.c)], 1):
+        refused = lambda: counter(bed.a, "refused_connections") >= count
+        bed.order(keys, refused, term=9, **bed.removal)
     assert bed.a.ask()["highest_term"] == "0"
-    vm.verify()
+    assert not any(frame.ByteSize() for frame in bed.told)
+    bed.vm.verify()
+
+
+@sandboxed
+def test_an_old_leaders_orders_are_refused():
+    bed = FalseController()
+    keys = credentials.tls_dir("controllers", "c0")
+    bed.order(keys, lambda: bed.a.ask()["highest_term"] == "5", term=5)
+    bed.heal(bed.fault("crash", bed.a.name, disk="empty"))
+    bed.order(keys, lambda: counter(bed.a, "refused_orders"), term=4, **bed.removal)
+    bed.vm.verify()
 
 
 @sandboxed
