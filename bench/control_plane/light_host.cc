@@ -70,11 +70,20 @@ void LightHost::obey(const wire::Orders& orders) {
   }
 }
 
+// An order may be repeated after its migration has ended.
+bool LightHost::is_fresh(const wire::MigrationSpec& spec) const {
+  if (migrations_.contains(spec.id()) || outcomes_.contains(spec.id())) return false;
+  const auto guest = guests_.find(spec.vm().vm());
+  if (spec.source() != state_.host()) return guest == guests_.end();
+  return guest != guests_.end() && guest->second.generation() == spec.generation() &&
+         guest->second.state() == wire::GuestReport::RUNNING;
+}
+
 void LightHost::migrate(const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
   const bool is_source = spec.source() == state_.host();
   LightHost& source = *cell_.hosts.at(spec.source());
-  if (!order.ticket().empty() && !migrations_.contains(spec.id())) {
+  if (!order.ticket().empty() && is_fresh(spec)) {
     wire::MigrationReport& report = migrations_[spec.id()].report;
     *report.mutable_spec() = spec;
     report.set_role(is_source ? wire::SOURCE : wire::DESTINATION);

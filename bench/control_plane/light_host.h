@@ -41,6 +41,7 @@ class LightHost {
   void boot();
   void reboot();
   void obey(const wire::Orders& orders);
+  bool is_fresh(const wire::MigrationSpec& spec) const;
   void migrate(const wire::Orders::Migrate& order);
   void hand_over(const std::string& id);
   void advance(Migration& inbound);

@@ -1,0 +1,272 @@
+"""Loads real controllers and a real store with light hosts, and times what docs/scale.md lists."""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+
+from control_plane import ControlPlane
+from programs import wait_until
+
+GUESTS_FOR_EACH_HOST = 40_000 / 6_000
+READERS = 4
+READ_INTERVAL_S = 0.02
+
+
+def stopwatch(action) -> float:
+    start = time.monotonic()
+    action()
+    return round(time.monotonic() - start, 3)
+
+
+def cpu_seconds(pid) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_mib(pid) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+def percentiles(seconds) -> dict:
+    cuts = statistics.quantiles(seconds, n=100, method="inclusive")
+    figures = {"p50_ms": cuts[49], "p99_ms": cuts[98], "max_ms": max(seconds)}
+    return {"count": len(seconds)} | {key: round(s * 1000, 1) for key, s in figures.items()}
+
+
+class Bench:
+    def __init__(self, options, folder):
+        self.options = options
+        self.cells = [f"c{index:02}" for index in range(options.cells)]
+        self.hosts_in_cell = options.hosts // options.cells
+        self.hosts = [f"{cell}h{n}" for cell in self.cells for n in range(self.hosts_in_cell)]
+        self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
+        self.in_flight = options.in_flight or len(self.hosts) // 3
+        self.plane = ControlPlane(folder, self.hosts, flags=["--max-in-flight", self.in_flight])
+        self.api = self.plane.client(timeout_s=60)
+        self.truth = {}  # what each cell of light hosts last said of itself
+        self.peak_mib = 0
+        self.roll = {"kind": "rolling", "hosts": ["all"], "patch_level": "1+", "fill": True}
+
+    def start_hosts(self):
+        def listen(cell):
+            for line in self.plane.processes[cell].stdout:
+                self.truth[cell] = json.loads(line)
+
+        for index, cell in enumerate(self.cells):
+            self.plane.spawn(
+                *(cell, "ferry-light-hosts", "--cell", cell, "--hosts", self.hosts_in_cell),
+                *("--guests", len(range(index, self.guests, len(self.cells)))),
+                *("--certificates", self.plane.folder / "hosts"),
+                *("--controllers", self.plane.fleet_ports, "--transfer-s", self.options.transfer_s),
+                stdout=subprocess.PIPE,
+            )
+            threading.Thread(target=listen, args=[cell], daemon=True).start()
+
+    def true_total(self, key) -> int:
+        return sum(cell[key] for cell in list(self.truth.values()))
+
+    def wait_until_known(self, api, above_terms=None):
+        """Until leaders have heard from every host that is up, and so of every migration."""
+
+        def known():
+            status = api.get("/v1/status")
+            terms = {cell["id"]: cell.get("term", 0) for cell in status["cells"]}
+            return (
+                all(cell["available"] for cell in status["cells"])
+                and all(terms.get(cell, 0) > term for cell, term in (above_terms or {}).items())
+                and status["hosts"]["total"] == len(self.hosts)
+                and status["vms"]["total"] == self.guests
+                and "unknown" not in status["vms"]
+                and "unreachable" not in status["hosts"]
+            )
+
+        wait_until(known, "the controllers know the whole fleet", 60)
+
+    def cost_during(self, action) -> dict:
+        """Cores in use, summed over the replicas."""
+        members = [process.pid for process in self.plane.store.processes.values()]
+        groups = {
+            "controller_cores": [self.plane.processes[name].pid for name in self.plane.addresses],
+            "store_cores": [
+                int(child)
+                for pid in members
+                for children in Path(f"/proc/{pid}/task").glob("*/children")
+                for child in children.read_text().split()
+            ],
+        }
+        before = {key: sum(map(cpu_seconds, pids)) for key, pids in groups.items()}
+        took = stopwatch(action)
+        return {
+            key: round((sum(map(cpu_seconds, pids)) - before[key]) / took, 2)
+            for key, pids in groups.items()
+        } | {"controller_peak_mib": self.note_memory(), "machine_load": round(os.getloadavg()[0])}
+
+    def note_memory(self) -> int:
+        alive = [self.plane.processes.get(name) for name in self.plane.addresses]
+        self.peak_mib = max(self.peak_mib, *(peak_mib(each.pid) for each in alive if each))
+        return self.peak_mib
+
+    def dry_run(self) -> dict:
+        def ask():
+            body.append(self.api.open("POST", "/v1/jobs", self.roll | {"dry_run": True}).read())
+
+        body = []
+        seconds = [stopwatch(ask) for _ in range(3)]
+        plan = json.loads(body[-1])
+        return {"seconds": seconds, "fits": plan["fits"], "moves": len(plan["moves"])}
+
+    def read_until(self, deadline, controller, job, times, failures):
+        api = self.plane.client(controller, "read-only")
+        while time.monotonic() < deadline:
+            host = random.choice(self.hosts)
+            kind, path = random.choice(
+                [
+                    ("status", "/v1/status"),
+                    ("job", f"/v1/jobs/{job['id']}"),
+                    ("host", f"/v1/hosts/{host}"),
+                    ("vm", f"/v1/vms/{random.choice(self.cells)}vm{random.randrange(1000)}"),
+                    ("500 hosts", f"/v1/hosts?after={host}"),
+                    ("500 vms", f"/v1/vms?after={random.choice(self.cells)}"),
+                    ("500 migrations", "/v1/migrations?active=true"),
+                    ("500 events", "/v1/events"),
+                ]
+            )
+            start = time.monotonic()
+            response = api.open("GET", path)
+            response.read()
+            times.setdefault(kind, []).append(time.monotonic() - start)
+            if response.status != 200:
+                failures.append(path)
+            time.sleep(READ_INTERVAL_S)
+
+    def under_load(self, job) -> dict:
+        times, failures, in_flight = {}, [], []
+        deadline = time.monotonic() + self.options.window_s
+        controllers = list(self.plane.addresses)
+
+        def watch():
+            readers = [
+                threading.Thread(
+                    target=self.read_until,
+                    args=[deadline, controllers[index % len(controllers)], job, times, failures],
+                )
+                for index in range(READERS)
+            ]
+            for reader in readers:
+                reader.start()
+            while any(reader.is_alive() for reader in readers):
+                in_flight.append(self.true_total("in_flight"))
+                time.sleep(0.1)
+
+        start, finished = time.monotonic(), self.true_total("finished")
+        cost = self.cost_during(watch)
+        rate = (self.true_total("finished") - finished) / (time.monotonic() - start)
+        return cost | {
+            "finished_per_s": round(rate),
+            "past_handover": {"mean": round(statistics.mean(in_flight)), "max": max(in_flight)},
+            "reads": percentiles(sum(times.values(), [])) | {"failed": len(failures)},
+            "reads_by_kind": {kind: percentiles(each) for kind, each in sorted(times.items())},
+        }
+
+    def kill_a_leader(self) -> dict:
+        cells = self.plane.leaders()
+        victim = cells[self.cells[0]]["leader"]
+        terms = {name: cell["term"] for name, cell in cells.items() if cell["leader"] == victim}
+        api = self.plane.client(next(name for name in self.plane.addresses if name != victim))
+        moves = api.items("/v1/migrations", "limit=10000&active=true")
+        orphans = {move["id"] for move in moves if move["cell"] in terms}
+        self.note_memory()
+        self.plane.kill(victim)
+        seconds = stopwatch(lambda: self.wait_until_known(api, terms))
+        found = {move["id"] for cell in terms for move in api.items("/v1/migrations", f"limit=10000&cell={cell}")}
+        self.plane.start_controllers(victim)
+        return {
+            "seconds": seconds,
+            "cells": len(terms),
+            "migrations": len(orphans),
+            "not_adopted": len(orphans - found),
+        }
+
+    def empty_the_store(self) -> dict:
+        self.note_memory()
+        self.plane.kill(*self.plane.addresses)
+        self.plane.store.kill()
+        shutil.rmtree(self.plane.folder / "disks")
+        self.plane.store.start()
+        self.plane.start_controllers()
+        return {"seconds": stopwatch(lambda: self.wait_until_known(self.api))}
+
+    def finish_the_roll(self) -> dict:
+        job = self.api.insist("POST", "/v1/jobs", self.roll)
+        path = f"/v1/jobs/{job['id']}"
+        wait_until(lambda: "ended_at" in self.api.get(path), "the roll ends", 600)
+        levels = [host["patch_level"] for host in self.api.items("/v1/hosts")]
+        return {
+            "state": self.api.get(path)["state"],
+            "hosts_patched_once": levels.count("1+"),
+            "vms": self.api.get("/v1/status")["vms"],
+            "moves": self.true_total("finished"),
+        }
+
+    def run(self):
+        """Yields the report's keys and values as they are measured."""
+        yield "fleet", {
+            "hosts": len(self.hosts),
+            "cells": len(self.cells),
+            "guests": self.guests,
+            "max_in_flight": self.in_flight,
+            "transfer_s": self.options.transfer_s,
+            "machine_cores": os.cpu_count(),
+        }
+        with self.plane:
+            self.start_hosts()
+            self.wait_until_known(self.api)
+            time.sleep(self.options.window_s / 2)  # for leaders to spread, and records to be written
+            yield "idle", self.cost_during(lambda: time.sleep(5))
+            yield "dry_run", self.dry_run()
+            job = self.api.insist("POST", "/v1/jobs", self.roll)
+            time.sleep(2 * self.options.transfer_s)
+            yield "busy", self.under_load(job)
+            yield "failover", self.kill_a_leader()
+            yield "empty_store", self.empty_the_store()
+            if self.options.finish:
+                yield "finish", self.finish_the_roll()
+            yield "controller_peak_mib", self.note_memory()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hosts", type=int, default=6000)
+    parser.add_argument("--cells", type=int, default=12)
+    parser.add_argument("--in-flight", type=int, help="by default one for every three hosts")
+    parser.add_argument("--transfer-s", type=float, default=3, help="a migration's mean length")
+    parser.add_argument("--window-s", type=float, default=15, help="how long load is measured")
+    parser.add_argument("--finish", action="store_true", help="then patch the rest of the fleet")
+    parser.add_argument("--report", type=Path)
+    options = parser.parse_args()
+
+    folder = Path(tempfile.mkdtemp(prefix="ferry-bench-"))
+    print(f"logs are in {folder} until the run succeeds", file=sys.stderr)
+    report = {}
+    for key, value in Bench(options, folder).run():
+        report[key] = value
+        print(key, json.dumps(value), flush=True)
+        if options.report:
+            options.report.write_text(json.dumps(report, indent=1) + "\n")
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
