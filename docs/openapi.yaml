@@ -176,7 +176,10 @@ paths:
   /v1/jobs/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: One job, with the reason for each guest that waits
+      summary: One job, with the guests that wait, by name, and the reason for each
+      parameters:
+        - {name: limit, in: query, description: "How many of those to list; by default all", schema: {type: integer, minimum: 1, maximum: 10000}}
+        - $ref: "#/components/parameters/after"
       responses: &job
         "200": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -452,6 +455,7 @@ components:
         time_left_s: {type: number}
         stall_s: {type: number, description: Summed over its migrations so far}
         waiting: {$ref: "#/components/schemas/Waiting"}
+        next: {type: string, description: Present if more guests wait; pass it as `after`}
     Sample:
       type: object
       required: [time, bytes_done, stall_s, paused]

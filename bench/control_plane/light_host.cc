@@ -32,7 +32,8 @@ void LightHost::boot() {
   tick_timer_.after(net::jittered(kTick), [this] { tick_timer_.every(kTick, [this] { tick(); }); });
 }
 
-void LightHost::reboot() {
+void LightHost::patch() {
+  if (!state_.safe_to_reboot()) return;
   link_ = nullptr;
   outcomes_.clear();
   draining_ = false;
@@ -165,7 +166,6 @@ void LightHost::end(const std::string& id, wire::Outcome::Result result) {
 }
 
 void LightHost::tick() {
-  if (state_.safe_to_reboot() && !report_due_) return reboot();
   if (!migrations_.empty() || ++ticks_since_report_ >= kIdleTicks) report_soon();
   for (auto next = migrations_.begin(); next != migrations_.end();) {
     Migration& migration = next++->second;

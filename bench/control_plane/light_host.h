@@ -25,10 +25,12 @@ struct LightCell {
 
 // A host as its controller sees it. It has an agent's link, and reports as often and as much, but
 // its guests are only entries in a table, and a migration is a timer shared with the other end.
-// Once it is safe to reboot, it does so.
 class LightHost {
  public:
   LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credentials, wire::Report start);
+
+  // Reboots into the next patch level, if that is safe.
+  void patch();
 
  private:
   struct Migration {
@@ -39,7 +41,6 @@ class LightHost {
   };
 
   void boot();
-  void reboot();
   void obey(const wire::Orders& orders);
   bool is_fresh(const wire::MigrationSpec& spec) const;
   void migrate(const wire::Orders::Migrate& order);

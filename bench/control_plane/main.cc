@@ -1,12 +1,11 @@
 // One cell of light hosts. Ten times a second it prints what really goes on in it, as a line of
-// JSON.
+// JSON. It patches each host that is named on its standard input.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <array>
 #include <iostream>
 #include <list>
-#include <thread>
 
 #include "light_host.h"
 
@@ -62,14 +61,17 @@ wire::Report first_report(const Options& options, uint64_t index) {
     }
     loop.run_and_wait([&] { hosts.emplace_back(cell, std::move(*credentials), report); });
   }
-  while (true) {
-    loop.run_and_wait([&] {
+  std::cin.tie(nullptr);
+  net::Timer printer(loop);
+  loop.post([&] {
+    printer.every(100ms, [&] {
       std::cout << fmt::format(R"({{"finished": {}, "in_flight": {}}})", cell.migrations_finished,
                                cell.migrations_in_flight)
                 << std::endl;
     });
-    std::this_thread::sleep_for(100ms);
-  }
+  });
+  for (std::string name; std::cin >> name;) loop.post([&cell, name] { cell.hosts.at(name)->patch(); });
+  std::_Exit(0);
 }
 
 }  // namespace

@@ -53,7 +53,9 @@ class Bench:
         self.hosts = [f"{cell}h{n}" for cell in self.cells for n in range(self.hosts_in_cell)]
         self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
         self.in_flight = options.in_flight or len(self.hosts) // 3
-        self.plane = ControlPlane(folder, self.hosts, flags=["--max-in-flight", self.in_flight])
+        patch = f'echo >>"{folder}/$FERRY_CELL.pipe"'
+        flags = ["--max-in-flight", self.in_flight, "--patch-command", patch]
+        self.plane = ControlPlane(folder, self.hosts, flags=flags)
         self.api = self.plane.client(timeout_s=60)
         self.truth = {}  # what each cell of light hosts last said of itself
         self.peak_mib = 0
@@ -65,11 +67,14 @@ class Bench:
                 self.truth[cell] = json.loads(line)
 
         for index, cell in enumerate(self.cells):
+            pipe = self.plane.folder / f"{cell}.pipe"
+            os.mkfifo(pipe)
             self.plane.spawn(
                 *(cell, "ferry-light-hosts", "--cell", cell, "--hosts", self.hosts_in_cell),
                 *("--guests", len(range(index, self.guests, len(self.cells)))),
                 *("--certificates", self.plane.folder / "hosts"),
                 *("--controllers", self.plane.fleet_ports, "--transfer-s", self.options.transfer_s),
+                stdin=os.open(pipe, os.O_RDWR),
                 stdout=subprocess.PIPE,
             )
             threading.Thread(target=listen, args=[cell], daemon=True).start()
@@ -134,7 +139,7 @@ class Bench:
             kind, path = random.choice(
                 [
                     ("status", "/v1/status"),
-                    ("job", f"/v1/jobs/{job['id']}"),
+                    ("job", f"/v1/jobs/{job['id']}?limit=500"),
                     ("host", f"/v1/hosts/{host}"),
                     ("vm", f"/v1/vms/{random.choice(self.cells)}vm{random.randrange(1000)}"),
                     ("500 hosts", f"/v1/hosts?after={host}"),

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "controller/job_parts.h"
+
 namespace ferry::controller {
 namespace {
 
@@ -95,6 +97,9 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
   }
+  for (api::Job& job : *answer.mutable_jobs()) {
+    page_waiting(job, question.waiting().after(), question.waiting().limit());
+  }
   if (!stands_alone && !cell.ready()) {
     return unavailable("the new leader of cell " + question.cell() + " is waiting for its hosts");
   }
@@ -105,7 +110,10 @@ Answer to_answer(api::Reply reply) {
   Answer answer;
   if (reply.has_error()) answer.mutable_error()->Swap(reply.mutable_error());
   if (reply.has_plan()) answer.mutable_plan()->Swap(reply.mutable_plan());
-  if (reply.has_job()) answer.add_jobs()->Swap(reply.mutable_job());
+  if (reply.has_job()) {
+    answer.add_jobs()->Swap(reply.mutable_job());
+    answer.mutable_jobs(0)->clear_waiting();
+  }
   if (reply.has_vm()) answer.add_vms()->Swap(reply.mutable_vm());
   if (reply.has_host()) answer.add_hosts()->Swap(reply.mutable_host());
   return answer;

@@ -101,6 +101,19 @@ std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts) {
   return jobs;
 }
 
+bool page_waiting(api::Job& job, const std::string& after, size_t limit) {
+  auto& waiting = *job.mutable_waiting();
+  const auto first = waiting.pointer_begin();
+  const auto last = std::partition(first, waiting.pointer_end(),
+                                   [&](const api::Waiting* guest) { return guest->vm() > after; });
+  const int kept = std::min<size_t>(last - first, limit);
+  const bool more = first + kept != last;
+  std::partial_sort(first, first + kept, last,
+                    [](const api::Waiting* a, const api::Waiting* b) { return a->vm() < b->vm(); });
+  waiting.DeleteSubrange(kept, waiting.size() - kept);
+  return more;
+}
+
 api::Plan join_plans(const std::vector<api::Plan>& parts) {
   api::Plan plan;
   plan.set_fits(std::ranges::all_of(parts, &api::Plan::fits));

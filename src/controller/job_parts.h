@@ -25,6 +25,10 @@ std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
 // The same for the parts of many jobs.
 std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);
 
+// Keeps the first `limit` waiting guests whose names come after `after`, in order. Says whether
+// there were more.
+bool page_waiting(api::Job& job, const std::string& after, size_t limit);
+
 api::Plan join_plans(const std::vector<api::Plan>& parts);
 
 }  // namespace ferry::controller

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kWatchInterval = 100ms;
 // With nothing changed the planner still runs, this many times less often, to see flows ending.
 constexpr int kIdlePlanFactor = 3;
+// A plan costs time in proportion to the hosts and guests, so a large cell plans less often.
+constexpr int64_t kSizeForEachInterval = 200;
 // A longer gap between inputs means that we were frozen ourselves.
 constexpr Duration kOwnStall = 1s;
 
@@ -101,7 +103,7 @@ struct Cell::Parts {
       keep_watch(inventory);
     }
     const auto size = static_cast<int64_t>(inventory.hosts.size() + inventory.vms.size());
-    const Duration interval = inventory.settings.plan_interval * (1 + size / 1000) *
+    const Duration interval = inventory.settings.plan_interval * (1 + size / kSizeForEachInterval) *
                               (inventory.changed ? 1 : kIdlePlanFactor);
     if (inventory.ready && now - planned_at >= interval) {
       planned_at = now;

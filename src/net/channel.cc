@@ -89,14 +89,19 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void start() {
     if (closed()) return;
     timer_.every(kBeatInterval, [this] { beat(); });
-    shake_hands();
+    shake_hands_later();
+  }
+
+  // Or a flood of handshakes would silence the open channels, and so feed itself.
+  void shake_hands_later() {
+    loop_.post_chore([self = shared_from_this()] { self->shake_hands(); });
   }
 
   void shake_hands() {
     if (closed()) return;
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_.get());
-    if (result != 1) return retry(result, &TlsChannel::shake_hands);
+    if (result != 1) return retry(result, &TlsChannel::shake_hands_later);
     const auto peer = peer_identity(ssl_.get());
     if (!peer) return finish("the peer's certificate names nobody");
     open_ = true;

@@ -9,6 +9,7 @@
 #include <future>
 #include <random>
 #include <thread>
+#include <vector>
 
 namespace ferry::net {
 
@@ -17,7 +18,15 @@ namespace asio = boost::asio;
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+  std::vector<Task> chores;
   std::thread thread;
+
+  void do_chore() {
+    const Task chore = std::move(chores.back());
+    chores.pop_back();
+    if (!chores.empty()) asio::post(context, [this] { do_chore(); });
+    chore();
+  }
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
@@ -46,6 +55,11 @@ void EventLoop::run_and_wait(const Task& task) {
     done->set_value();
   });
   waiting.wait();
+}
+
+void EventLoop::post_chore(Task task) {
+  if (state_->chores.empty()) post([this] { state_->do_chore(); });
+  state_->chores.push_back(std::move(task));
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

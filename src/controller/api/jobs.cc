@@ -11,9 +11,15 @@ namespace {
 
 using OnParts = std::function<void(const std::vector<Answer>&, const api::Job& whole)>;
 
+size_t waiting_wanted(const Call& call) {
+  return call.parameter("limit").empty() ? UINT32_MAX : call.limit();
+}
+
 void find_job(const CallPtr& call, OnParts on_parts) {
   Question question;
   question.set_job(call->id);
+  question.mutable_waiting()->set_after(call->parameter("after"));
+  question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
   call->parts.leaders.ask_all(question, [=](const std::vector<Answer>& answers) {
     const std::vector<api::Job> parts = job_parts_in(answers);
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
@@ -76,7 +82,12 @@ void list_jobs(const CallPtr& call) {
 }
 
 void show_job(const CallPtr& call) {
-  find_job(call, [call](const auto&, const api::Job& job) { call->respond(200, to_json(job)); });
+  find_job(call, [call](const auto&, api::Job job) {
+    const bool more = page_waiting(job, call->parameter("after"), waiting_wanted(*call));
+    json::object body = to_json(job);
+    if (more) body["next"] = job.waiting().rbegin()->vm();
+    call->respond(200, body);
+  });
 }
 
 void show_job_history(const CallPtr& call) {

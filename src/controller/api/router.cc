@@ -51,7 +51,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/migrations/{id}", show_migration},
       {"GET", "/v1/jobs", list_jobs, {"limit", "after", "state"}, api::Job::State_descriptor()},
       {"POST", "/v1/jobs", submit_job},
-      {"GET", "/v1/jobs/{id}", show_job},
+      {"GET", "/v1/jobs/{id}", show_job, {"limit", "after"}},
       {"GET", "/v1/jobs/{id}/history", show_job_history},
       {"POST", "/v1/jobs/{id}/pause", pause_job},
       {"POST", "/v1/jobs/{id}/resume", resume_job},
