@@ -114,7 +114,9 @@ class ControlPlane:
     def spawn(self, name, program, *arguments, **options):
         with self.log(name).open("a") as log:
             command = [BIN / program, *map(str, arguments)]
-            self.processes[name] = subprocess.Popen(command, stderr=log, start_new_session=True, **options)
+            self.processes[name] = subprocess.Popen(
+                command, stderr=log, start_new_session=True, **options
+            )
 
     def log(self, name):
         return self.folder / f"{name}.log"

@@ -70,7 +70,8 @@ wire::Report first_report(const Options& options, uint64_t index) {
                 << std::endl;
     });
   });
-  for (std::string name; std::cin >> name;) loop.post([&cell, name] { cell.hosts.at(name)->patch(); });
+  for (std::string name; std::cin >> name;)
+    loop.post([&cell, name] { cell.hosts.at(name)->patch(); });
   std::_Exit(0);
 }
 

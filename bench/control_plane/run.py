@@ -195,7 +195,11 @@ class Bench:
         self.note_memory()
         self.plane.kill(victim)
         seconds = stopwatch(lambda: self.wait_until_known(api, terms))
-        found = {move["id"] for cell in terms for move in api.items("/v1/migrations", f"limit=10000&cell={cell}")}
+        found = {
+            move["id"]
+            for cell in terms
+            for move in api.items("/v1/migrations", f"limit=10000&cell={cell}")
+        }
         self.plane.start_controllers(victim)
         return {
             "seconds": seconds,
@@ -238,7 +242,9 @@ class Bench:
         with self.plane:
             self.start_hosts()
             self.wait_until_known(self.api)
-            time.sleep(self.options.window_s / 2)  # for leaders to spread, and records to be written
+            time.sleep(
+                self.options.window_s / 2
+            )  # for leaders to spread, and records to be written
             yield "idle", self.cost_during(lambda: time.sleep(5))
             yield "dry_run", self.dry_run()
             job = self.api.insist("POST", "/v1/jobs", self.roll)
