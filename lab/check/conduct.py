@@ -31,6 +31,13 @@ def _job(history):
             yield "the store forgot the job, though a majority of its disks were intact"
 
 
+def _keeps_a_lost_guest(history, host):
+    """Such a host must not be rebooted, but the job must have emptied it and must name it."""
+    held = {vm for vm, copies in history.copies.items() for c in copies if c["host"] == host}
+    named = f"{host} keeps" in history.job[-1]["job"].get("reason", "")
+    return held and held <= set(history.reported_lost) and named
+
+
 def _hosts(history):
     plan, job = history.plan, history.plan.scenario.job
     patches = history.read("patches")
@@ -47,7 +54,8 @@ def _hosts(history):
             host for fault in history.faults if fault.do == "power_off" for host in fault.machines
         }
         for host in sorted(set(plan.job_hosts) - dead - {patch["host"] for patch in patches}):
-            yield f"the job ended without {host} having been patched"
+            if not _keeps_a_lost_guest(history, host):
+                yield f"the job ended without {host} having been patched"
     for vm in plan.to_move:
         left = [m.first("finished") for m in history.migrations_of[vm]]
         if vm not in history.reported_lost and not any(time <= history.job_end for time in left):
