@@ -44,6 +44,11 @@ Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& 
   for (const PageRange& range : zeros) {
     for (const PageRange& run : claim_runs(range, writable)) install.zeros.push_back(run);
   }
+  for (const Install::Copy& copy : install.copies) {
+    install.first_arrivals += copy.pages.size() - provisional_.count(copy.pages);
+  }
+  // A warm copy that is being overwritten is one no longer, lest a review pass it after a crash.
+  for_each_range(install, [this](PageRange range) { provisional_.erase(range); });
   for (const PageRange& range : good) {
     for (const PageRange& run : claim_runs(range, copied)) install.good.push_back(run);
   }
@@ -52,15 +57,11 @@ Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& 
 }
 
 uint64_t Gate::commit(const Install& install) {
-  uint64_t arrived = 0;
-  for (const Install::Copy& copy : install.copies) {
-    arrived += copy.pages.size() - provisional_.count(copy.pages);
-  }
   for_each_range(install, [&](PageRange range) {
     install.provisional ? provisional_.insert(range) : held_.insert(range);
   });
   abandon(install);
-  return arrived;
+  return install.first_arrivals;
 }
 
 void Gate::abandon(const Install& install) {

@@ -19,6 +19,7 @@ struct Install {
   PageRanges zeros;
   PageRanges good;  // warm copies that become held as they are
   uint64_t duplicates = 0;
+  uint64_t first_arrivals = 0;  // copies of pages that had no warm copy
 };
 
 // Promise 2: the only way for bytes into an incoming image. A page is claimed, then written (by any
