@@ -80,8 +80,8 @@ BUGS = [
     ),
     Bug(
         "a second control block is turned away without a farewell",
-        "(source.phase == KEPT && !is_stranger(n))",
-        "source.phase == KEPT || is_stranger(n)",
+        "keeps_silent(n) !source_host_answers",
+        "keeps_silent(n) !source_host_answers || is_stranger(n)",
         "both_sides_end",
     ),
     Bug(

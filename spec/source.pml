@@ -73,8 +73,8 @@ inline copy_warm(p) {
 
 /* A hello that would be turned away without a word stays put, and stands for endless redials. */
 #define is_stranger(n) (source.receiver != 0 && source.receiver != receiver_of[n])
-#define keeps_silent(n) (!source_host_answers || (source.phase == KEPT && !is_stranger(n)))
-#define pick_hello(n) holds(hellos, Hello, n) && !keeps_silent(n) -> kind = Hello; page = n
+#define keeps_silent(n) !source_host_answers
+#define pick_hello(n) holds(hellos, Hello, n) && !(keeps_silent(n)) -> kind = Hello; page = n
 
 inline source_takes_a_hello() {
   if
@@ -87,6 +87,10 @@ inline source_takes_a_hello() {
   :: pick_hello(7)
   fi;
   receive(hellos);
+  if
+  :: kind == Hello && source.phase == KEPT && !is_stranger(c) -> source.phase = COMMITTED
+  :: else
+  fi;
   if
   :: kind == Hello && (!source_is_active || is_stranger(c)) ->
      send(to_destination, c, Farewell, 0, 0)

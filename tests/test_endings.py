@@ -104,6 +104,21 @@ def test_a_source_never_takes_back_a_guest_whose_destination_has_no_record(point
 
 
 @both_modes
+@sandboxed
+def test_a_destination_that_was_called_dead_by_mistake_gets_its_pages(mode):
+    bed = Agents(hold=["postcopy"])
+    move = bed.move(bed.boot(64), mode=mode)
+    bed.reach("postcopy")
+    cut = bed.fault("cut", bed.b.name)
+    move.tell(bed.a, "DESTINATION_DEAD")
+    assert move.outcome(bed.a)["result"] == "LOST"
+    bed.a.ask({"acknowledged_outcomes": [move.id]})
+    bed.release()
+    move.resumes(bed.heal(cut))
+    move.completes()
+
+
+@both_modes
 @pytest.mark.parametrize("side", ["source", "destination"])
 @sandboxed
 def test_an_abort_before_the_commit(mode, side):

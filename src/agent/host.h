@@ -57,6 +57,8 @@ class Host {
   void offer(const wire::Orders::Migrate& order);
   void prepare(const wire::Orders::Migrate& order);
   void begin_outbound(const GuestPtr& guest);
+  void keep(const GuestPtr& guest);
+  void reopen(const GuestPtr& guest);
   std::shared_ptr<Inbound> begin_inbound(std::shared_ptr<const memory::ControlBlock> block,
                                          std::shared_ptr<memory::GuestMemory> memory);
   Migration::Listener listener();

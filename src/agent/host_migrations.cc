@@ -35,6 +35,10 @@ void Host::offer(const wire::Orders::Migrate& order) {
     if (guest->state() != wire::GuestReport::RUNNING || guest->outbound || guest->verifying) {
       return fail("the guest is not at rest");
     }
+    // Its destination may have warm copies from before, of which the new record would know nothing.
+    if (guest->memory->control_block().outbound().spec().id() == spec.id()) {
+      return fail("it has ended here before");
+    }
     if (guest->spec.SerializeAsString() != spec.vm().SerializeAsString()) {
       return fail("the order describes another guest");
     }
@@ -66,6 +70,24 @@ void Host::begin_outbound(const GuestPtr& guest) {
   switchboard_.add(guest->outbound);
   guest->outbound->begin();
   report_soon();
+}
+
+void Host::keep(const GuestPtr& guest) {
+  guest->kept = true;
+  switchboard_.keep_image_for(guest->memory->control_block().outbound().receiver,
+                              [this, weak = std::weak_ptr(guest)] {
+                                runtime_.host.post([this, weak] { reopen(weak.lock()); });
+                              });
+}
+
+// Its destination was called dead by mistake. Both halves are there, so the move can go on.
+void Host::reopen(const GuestPtr& guest) {
+  if (!is_ours(guest) || !std::exchange(guest->kept, false)) return;
+  migration::SourceRecord& record = guest->memory->control_block().outbound();
+  migration::Source::reopen(record);
+  begin_outbound(guest);
+  switchboard_.drop_image_for(record.receiver);
+  log_info("reopened", guest->outbound->log_fields());
 }
 
 void Host::prepare(const wire::Orders::Migrate& order) {
@@ -128,8 +150,7 @@ void Host::on_end(const wire::Outcome& outcome) {
     if (is_source == completed) {
       destroy(guest, outcome);
     } else if (outcome.result() == wire::Outcome::LOST) {
-      guest->kept = true;
-      switchboard_.keep_image_for(block.outbound().receiver);
+      keep(guest);
     } else {
       // The guest runs here. With the outcome saved, the block need not tell of it again.
       if (is_source) block.outbound().phase = migration::SourcePhase::kNone;

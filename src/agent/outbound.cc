@@ -51,7 +51,7 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
                      const wire::Hello& hello) {
   bool stale = false;
   bool second_block = false;
-  step([&](Time now) {
+  const bool live = step([&](Time now) {
     const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
     if (!id) {
       runtime_.refuse_connection(id.error());
@@ -62,6 +62,10 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
       stale = true;
     }
   });
+  // The end of a bulk lane must not overtake the farewell, or it would count as a pause.
+  if (!live && hello.lane() != migration::kUrgentLane) {
+    runtime_.drain.take(reactor_for(hello.lane()), lane, [](Epoch) {});
+  }
   if (stale) drain_fenced(reactor_for(hello.lane()), lane);
   if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
 }

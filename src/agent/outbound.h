@@ -18,7 +18,7 @@ class Outbound final : public Migration {
   // Looks the image over, which the handover waits for.
   void begin();
   void allow_handover();
-  // On the lane's present reactor. If the migration ends meanwhile, the lane just closes.
+  // On the lane's present reactor. If the migration ends meanwhile, the lane gets no answer.
   void take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
 
  private:

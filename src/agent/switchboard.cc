@@ -32,14 +32,14 @@ void Switchboard::allow_farewell(const VmId& vm) {
   withheld_.extract(vm);
 }
 
-void Switchboard::keep_image_for(uint64_t receiver) {
+void Switchboard::keep_image_for(uint64_t receiver, std::function<void()> on_hello) {
   const std::lock_guard lock(mutex_);
-  kept_for_.insert(receiver);
+  kept_for_[receiver] = std::move(on_hello);
 }
 
 void Switchboard::drop_image_for(uint64_t receiver) {
   const std::lock_guard lock(mutex_);
-  kept_for_.extract(receiver);
+  kept_for_.erase(receiver);
 }
 
 void Switchboard::on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame) {
@@ -54,8 +54,9 @@ void Switchboard::on_first_frame(const std::shared_ptr<net::Lane>& lane, const w
   std::unique_lock lock(mutex_);
   const auto found = migrations_.find(MigrationId(hello.migration()));
   const std::shared_ptr<Outbound> migration = found == migrations_.end() ? nullptr : found->second;
-  const bool withheld =
-      withheld_.contains(VmId(hello.vm())) || kept_for_.contains(hello.receiver());
+  const auto kept = kept_for_.find(hello.receiver());
+  if (kept != kept_for_.end()) kept->second();
+  const bool withheld = withheld_.contains(VmId(hello.vm())) || kept != kept_for_.end();
   lock.unlock();
 
   if (migration) return migration->take_lane(lane, frame.epoch, hello);

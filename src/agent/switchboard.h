@@ -20,7 +20,8 @@ class Switchboard {
   // have yet to hear from, or to the control block that a kept image was committed to.
   void withhold_farewell(const VmId& vm);
   void allow_farewell(const VmId& vm);
-  void keep_image_for(uint64_t receiver);
+  // `on_hello` is called, from any thread, whenever that control block dials.
+  void keep_image_for(uint64_t receiver, std::function<void()> on_hello);
   void drop_image_for(uint64_t receiver);
 
  private:
@@ -31,7 +32,7 @@ class Switchboard {
   std::mutex mutex_;
   std::map<MigrationId, std::shared_ptr<Outbound>> migrations_;
   std::multiset<VmId> withheld_;
-  std::multiset<uint64_t> kept_for_;
+  std::map<uint64_t, std::function<void()>> kept_for_;
 };
 
 }  // namespace ferry::agent

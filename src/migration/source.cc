@@ -16,6 +16,11 @@ void Source::offer(SourceRecord& record, const wire::Orders::Migrate& order) {
   record.phase = Phase::kOffered;
 }
 
+void Source::reopen(SourceRecord& record) {
+  FERRY_CHECK(record.phase == Phase::kKept);
+  record.phase = Phase::kCommitted;
+}
+
 wire::LaneMessage Source::farewell(std::string_view reason) {
   wire::LaneMessage message;
   message.mutable_farewell()->set_reason(std::string(reason));

@@ -15,6 +15,8 @@ class Source final : public Side {
 
   // Makes a new record. The set of copied pages must be empty by now.
   static void offer(SourceRecord& record, const wire::Orders::Migrate& order);
+  // The control block that a kept image was committed to has spoken, so it was not dead after all.
+  static void reopen(SourceRecord& record);
   // What an agent answers to a hello for a migration that it is sure not to have.
   static wire::LaneMessage farewell(std::string_view reason);
 
