@@ -194,6 +194,12 @@ void Inventory::retire(Migration& migration) {
   save(migration);
 }
 
+void Inventory::erase(Migration& migration) {
+  retire(migration);
+  history.pop_back();
+  migrations.erase(migration.id());
+}
+
 void Inventory::save(const Host& host) {
   unsaved_hosts.insert(host.id());
   review_orders(host);

@@ -216,6 +216,7 @@ class Inventory {
   void erase(Vm& vm);
   Migration& add_migration(const wire::MigrationSpec& spec);
   void retire(Migration& migration);
+  void erase(Migration& migration);  // one that has not ended
 
   void save(const Host& host);
   void save(const Vm& vm);

@@ -76,6 +76,9 @@ void advance_rolled(Inventory& inventory, const Job& job, Host& host, uint32_t& 
       ++down;
       set_phase(inventory, host, safe ? Phase::PATCHING : Phase::LATCHING);
     }
+  } else if (report.guests_size() > 0) {
+    // The record is old: the host has been in service since.
+    set_phase(inventory, host, Phase::EMPTYING);
   } else if (safe && phase == Phase::LATCHING) {
     set_phase(inventory, host, Phase::PATCHING);
   } else if (safe && !std::exchange(host.patch_asked, true)) {

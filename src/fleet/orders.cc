@@ -115,8 +115,11 @@ void issue_orders(Inventory& inventory) {
     if (!host.connected || host.claimed == Incarnation()) continue;
     Orders orders = orders_for(inventory, host);
     std::string content = orders.SerializeAsString();
-    const bool unfinished = host.as_of < host.sent || orders.verdicts_size() > 0 ||
-                            orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0;
+    // An echo is not enough: an agent that has just restarted drops what it is told about a guest
+    // that has yet to answer it.
+    const bool unfinished = host.as_of < host.sent || orders.migrate_size() > 0 ||
+                            orders.verdicts_size() > 0 || orders.remove_size() > 0 ||
+                            orders.acknowledged_outcomes_size() > 0;
     const bool repeat = unfinished && inventory.now - host.sent_at >= kResendAfter;
     if (content == host.last_orders && !host.must_echo && !repeat) continue;
 

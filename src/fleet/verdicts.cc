@@ -64,8 +64,11 @@ void review(Inventory& inventory, Migration& migration, Vm& vm) {
   if (here && vm.whole_generation >= next) {
     end_migration(inventory, migration, View::completed, "");
   } else if (latest > next) {  // it has moved on, which it could do only with all of its pages
-    const bool by_another = migration.source.ended || source_gave_up(migration, vm);
-    end_migration(inventory, migration, by_another ? View::aborted : View::completed,
+    const auto& word =
+        migration.destination.listed ? migration.destination.listed : migration.source.listed;
+    // An old store or disk tells of it, and nobody is left who knows how it ended.
+    if (!word) return inventory.erase(migration);
+    end_migration(inventory, migration, word->committed() ? View::completed : View::aborted,
                   "the guest has since moved on");
   } else if (latest == next && !here) {
     end_migration(inventory, migration, View::aborted, "another migration moved the guest");
@@ -108,14 +111,17 @@ bool is_beyond_hope(Inventory& inventory, const Vm& vm) {
 void lose(Inventory& inventory, Vm& vm) {
   const Host& host = inventory.host(vm.record.host());
   const std::string reason = vm.death.empty() ? why_gone(host, vm.record.incarnation()) : vm.death;
-  if (vm.record.life() == Life::CREATING) return set_life(inventory, vm, Life::FAILED, reason);
+  // An old record may call a guest new that has long been running.
+  if (vm.record.life() == Life::CREATING && vm.migrations.empty()) {
+    return set_life(inventory, vm, Life::FAILED, reason);
+  }
 
   count_loss(inventory, vm);
   for (const MigrationId& id : std::set(vm.migrations)) {
     vm.record.set_lost_in(id.value);
     end_migration(inventory, inventory.migrations.at(id), View::lost, reason);
   }
-  set_life(inventory, vm, Life::LOST, reason);
+  if (vm.record.life() != Life::DELETING) set_life(inventory, vm, Life::LOST, reason);
 }
 
 void review_verification(Inventory& inventory, Vm& vm) {
@@ -152,14 +158,16 @@ void review(Inventory& inventory, const VmId& id) {
   if (vm == nullptr) return;
   for (const MigrationId& unfinished : std::set(vm->migrations)) {
     Migration& migration = inventory.migrations.at(unfinished);
-    review(inventory, migration, *vm);
     for (const Migration::Side* side : {&migration.source, &migration.destination}) {
       inventory.review_orders(*side->host);
     }
+    review(inventory, migration, *vm);
   }
   review_verification(inventory, *vm);
 
   if (vm->record.life() == Life::DELETING) {
+    // We may have heard of a migration only after the deletion was asked for.
+    if (!vm->migrations.empty() && is_beyond_hope(inventory, *vm)) lose(inventory, *vm);
     if (vm->copies.empty() && vm->migrations.empty() && host_has_answered(inventory, *vm)) {
       inventory.announce("vm", "deleted", id.value + ": deleted").set_vm(id.value);
       return inventory.erase(*vm);
@@ -169,7 +177,7 @@ void review(Inventory& inventory, const VmId& id) {
     set_life(inventory, *vm, Life::ALIVE, "a change of leader interrupted its deletion");
   }
   const Life::Life life = vm->record.life();
-  const bool settled = life == Life::FAILED || (life == Life::LOST && vm->migrations.empty());
+  const bool settled = (life == Life::FAILED || life == Life::LOST) && vm->migrations.empty();
   if (!settled && is_beyond_hope(inventory, *vm)) lose(inventory, *vm);
 }
 

@@ -19,7 +19,11 @@ void watch_host(Inventory& inventory, Host& host) {
   const Settings& settings = inventory.settings;
   const Duration silence = inventory.silence(host);
   if (host.heard() || silence >= settings.silence_limit) announce_if_changed(inventory, host);
-  if (host.dead()) return;
+  if (host.dead()) {
+    // It sends no report that would have its guests looked at again, when a move of theirs ends.
+    for (const VmId& id : std::set(host.vms)) review(inventory, id);
+    return;
+  }
 
   if (settings.power_probe && silence >= settings.quiet_limit &&
       inventory.now >= host.next_probe_at) {

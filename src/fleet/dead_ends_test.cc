@@ -1,0 +1,104 @@
+// Ways in which the simulator once got a job or a guest stuck (journal/bugs-found.md).
+#include <gtest/gtest.h>
+
+#include "fleet/testing/rig.h"
+
+namespace ferry::fleet::testing {
+namespace {
+
+using Guest = wire::GuestReport;
+
+class DeadEnds : public ::testing::Test {
+ protected:
+  DeadEnds() { rig.create("vm", "r0h0", 1024); }
+
+  void move_to(const std::string& host, const std::string& job) {
+    rig.submit("kind: migrate vm: 'vm' destination: '" + host + "'", job);
+  }
+  // Leaves the guest split, with the store's word on its life as given, and then kills both halves.
+  void lose_under_a_new_leader(records::Vm::Life life) {
+    move_to("r0h1", "job");
+    rig.await("vm", Guest::SPLIT);
+    rig.depose();
+    rig.store.at("vm/vm").mutable_vm()->set_life(life);
+    for (ModelHosts::Host* host : {&source, &destination}) {
+      rig.hosts.power_off(*host);
+      rig.hosts.power_on(*host);
+    }
+    rig.elect();
+  }
+
+  Rig rig{1, 3, 2048, {.power_probe = true}};
+  ModelHosts::Host& source = rig.hosts["r0h0"];
+  ModelHosts::Host& destination = rig.hosts["r0h1"];
+};
+
+TEST_F(DeadEnds, ASourceThatForgetsThatItMayHandOverIsToldAgain) {
+  destination.cut = true;
+  rig.run(200ms);
+  move_to("r0h1", "job");
+  ASSERT_TRUE(rig.run_until([&] { return source.images.at("vm").allowed; }));
+  rig.run(500ms);
+  source.images.at("vm").allowed = false;
+  EXPECT_TRUE(rig.run_until([&] { return source.images.at("vm").allowed; }, 1s));
+}
+
+TEST_F(DeadEnds, AMoveEndsWithAGuestThatTheStoreCallsNew) {
+  lose_under_a_new_leader(records::Vm::CREATING);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
+}
+
+TEST_F(DeadEnds, AMoveEndsWithAGuestThatIsBeingDeleted) {
+  lose_under_a_new_leader(records::Vm::DELETING);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_TRUE(rig.cell->vms().empty());
+}
+
+TEST_F(DeadEnds, AHostThatTheStoreCallsEmptyIsEmptiedAgain) {
+  rig.submit("kind: rolling hosts: 'r0h0'");
+  rig.depose();
+  rig.store.at("host/r0h0").mutable_host()->set_phase(records::Host::LATCHING);
+  std::erase_if(rig.store, [](const auto& entry) { return entry.second.has_migration(); });
+  rig.elect();
+  rig.run(1s);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST_F(DeadEnds, AGuestOnADeadHostIsLostOnceItsParkedMoveIsGivenUp) {
+  rig.create("other", "r0h0", 512);
+  rig.hosts.pages_per_step = 1;
+  rig.submit("hosts: 'r0h0'");
+  const auto prepared = [&] { return destination.images.size() + rig.hosts["r0h2"].images.size(); };
+  ASSERT_TRUE(rig.run_until([&] { return prepared() == 2; }));
+  rig.hosts.power_off(source);
+  destination.cut = rig.hosts["r0h2"].cut = true;
+  rig.run(10s);
+  for (auto& [name, host] : rig.hosts.hosts) host.images.clear();
+  destination.cut = rig.hosts["r0h2"].cut = false;
+  EXPECT_EQ(rig.finish().vms().lost(), 2u);
+}
+
+TEST_F(DeadEnds, AnOldRecordOfAnAbortedMoveIsNotCalledCompleted) {
+  destination.refuses = true;
+  move_to("r0h1", "refused");
+  rig.await("vm", Guest::INCOMING);
+  const Store old = rig.store;
+  rig.finish("refused");
+  move_to("r0h2", "there");
+  rig.finish("there");
+  rig.run(1s);
+  move_to("r0h0", "back");
+  rig.finish("back");
+  rig.run(2s);
+
+  rig.store = old;
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.vm("vm").generation(), 3u);
+  EXPECT_TRUE(rig.cell->migrations({.states = {"completed"}}).empty());
+  EXPECT_TRUE(rig.cell->migrations({.active = true}).empty());
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing
