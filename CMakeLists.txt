@@ -32,3 +32,4 @@ add_subdirectory(src/cli)
 add_subdirectory(src/guest)
 
 add_subdirectory(bench/control_plane)
+add_subdirectory(sim)

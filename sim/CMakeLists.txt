@@ -1,0 +1,7 @@
+add_executable(ferry-sim)
+ferry_configure(ferry-sim PRIVATE
+  agent.cc agent_guests.cc agent_migrations.cc controller.cc guest.cc inbound.cc machine.cc main.cc
+  migration.cc nemesis.cc network.cc operator.cc outbound.cc referee.cc scheduler.cc stage.cc
+  world.cc
+  LINKS ferry_migration ferry_fleet)
+target_include_directories(ferry-sim PRIVATE ${PROJECT_SOURCE_DIR})

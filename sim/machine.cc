@@ -1,0 +1,117 @@
+#include "sim/machine.h"
+
+#include "sim/agent.h"
+#include "sim/world.h"
+
+namespace ferry::sim {
+
+Machine::Machine(World& world, Node node, uint64_t memory_pages)
+    : node(node),
+      name(fmt::format("h{}", node)),
+      memory_pages(memory_pages),
+      process(world.scheduler),
+      world_(world) {}
+
+Machine::~Machine() = default;
+
+void Machine::power_on() {
+  if (std::exchange(powered, true)) return;
+  world_.network.set_power(node, true);
+  ++boots;
+  state.Clear();
+  state.set_host(name);
+  state.set_rack(fmt::format("r{}", node / 2));
+  state.set_address(name);
+  state.set_memory_pages(memory_pages);
+  state.set_incarnation(world_.random.word() | 1);
+  state.set_patch_level(patch_level);
+  start_agent();
+}
+
+void Machine::power_off() {
+  if (!std::exchange(powered, false)) return;
+  world_.trace("{} loses power", name);
+  world_.network.set_power(node, false);
+  kill_agent();
+  for (const auto& [key, guest] : guests) kill_guest(*guest);
+  guests.clear();
+}
+
+void Machine::start_agent() {
+  if (!powered || agent) return;
+  world_.trace("{} starts an agent, in boot {}", name, state.incarnation());
+  process.start();
+  agent = std::make_unique<Agent>(world_, *this);
+}
+
+void Machine::kill_agent() {
+  if (!agent) return;
+  world_.trace("{}'s agent dies", name);
+  process.kill();
+  world_.network.close_all(node);
+  for (Guest& guest : every_guest_) guest.on_fault = nullptr;
+  agent.reset();
+}
+
+void Machine::swap_disk(Disk disk) {
+  if (disk == Disk::kKept) return;
+  outcomes.clear();
+  if (disk == Disk::kEmpty || every_outcome_.empty()) return;
+  world_.reach("old disk repeated outcomes");
+  const size_t first = world_.random.below(every_outcome_.size());
+  const size_t last = std::min(first + world_.random.below(3), every_outcome_.size() - 1);
+  for (size_t i = first; i <= last; ++i) outcomes[every_outcome_[i].id()] = every_outcome_[i];
+}
+
+Guest& Machine::spawn(const wire::VmSpec& spec, uint64_t generation) {
+  Guest& guest = every_guest_.emplace_back(world_, world_.referee, node, spec, generation);
+  guests[{spec.vm(), generation}] = &guest;
+  return guest;
+}
+
+void Machine::kill_guest(Guest& guest) {
+  if (!guest.process.alive()) return;
+  world_.trace("{} is killed", guest.name());
+  world_.referee.on_killed(guest);
+  guest.process.kill();
+  if (agent) process.after(world_.random.up_to(2ms), [this, &guest] { agent->on_exit(guest); });
+}
+
+void Machine::await_answer(Guest& guest, Task then) {
+  guest.command([this, life = process.life(), then = std::move(then)] {
+    if (process.life() == life) process.after(50us, then);
+  });
+}
+
+void Machine::save(const wire::Outcome& outcome) {
+  outcomes[outcome.id()] = outcome;
+  every_outcome_.push_back(outcome);
+}
+
+bool Machine::fuse_ends_at(CrashPoint point) {
+  if (!fuse_ || fuse_->first != point || fuse_->second-- > 0) return false;
+  fuse_.reset();
+  switch (point) {
+    case CrashPoint::kEffect:
+      world_.reach("agent died between effects");
+      break;
+    case CrashPoint::kBytes:
+      world_.reach("agent died among a page's bytes");
+      break;
+    case CrashPoint::kHeldBits:
+      world_.reach("agent died among the held bits");
+      break;
+    case CrashPoint::kMapping:
+      world_.reach("agent died before mapping");
+      break;
+    case CrashPoint::kHostWork:
+      world_.reach("agent died in an order or an ending");
+  }
+  return true;
+}
+
+void Machine::may_crash(CrashPoint point) {
+  if (fuse_ends_at(point)) throw Crash{this};
+}
+
+}  // namespace ferry::sim

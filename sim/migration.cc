@@ -1,0 +1,126 @@
+#include "sim/migration.h"
+
+#include "sim/agent.h"
+#include "sim/world.h"
+
+namespace ferry::sim {
+namespace {
+
+using migration::LaneId;
+
+// The cores look only at a payload's length.
+std::array<std::byte, wire::kMaxFramePages * kPageBytes> any_payload;
+
+std::string describe(const migration::Note& note) {
+  std::string line(note.event);
+  for (const LogField& field : note.fields) line += fmt::format(" {}={}", field.key, field.json);
+  return line;
+}
+
+}  // namespace
+
+Migration::Migration(World& world, Machine& machine, migration::Record& record, wire::Role role)
+    : world_(world), machine_(machine), record_(record), role_(role) {}
+
+void Migration::step(const std::function<void(Time)>& input) {
+  if (side().ended()) return;
+  const Time now = machine_.process.now();
+  input(now);
+  migration::Effects effects = side().poll(now);
+  check();
+  for (migration::Effect& effect : effects) {
+    machine_.may_crash(CrashPoint::kEffect);
+    perform(effect);
+  }
+  set_alarm(now);
+}
+
+void Migration::set_alarm(Time now) {
+  if (alarm_at_ <= now) alarm_at_ = Time::max();
+  const Time deadline = side().deadline();
+  if (deadline >= alarm_at_) return;
+  alarm_at_ = deadline;
+  machine_.process.after(deadline - now, [this] { step(); });
+}
+
+wire::MigrationReport Migration::report() {
+  return last_report_ ? *last_report_ : side().report(machine_.process.now());
+}
+
+void Migration::perform(migration::Effect& effect) {
+  const wire::MigrationSpec& spec = side().spec();
+  if (auto* send = std::get_if<migration::Send>(&effect)) {
+    transmit(*send);
+  } else if (const auto* fence = std::get_if<migration::Fence>(&effect)) {
+    while (!lanes_.empty() && lanes_.begin()->first.epoch <= fence->epoch) {
+      lanes_.extract(lanes_.begin()).mapped()->stop_sending();
+    }
+  } else if (const auto* note = std::get_if<migration::Note>(&effect)) {
+    if (note->event == "progress") return;
+    if (world_.tracing) {
+      world_.trace("{} {} epoch {}: {}", machine_.name, spec.id(), note->epoch.value,
+                   describe(*note));
+    }
+    world_.referee.on_note(spec, *note);
+    if (note->event == "flowing" || note->event == "stale_frame") return;
+    world_.nemesis.on_milestone(spec);
+    machine_.agent->report_soon();
+  } else if (const auto* end = std::get_if<migration::End>(&effect)) {
+    finish(end->outcome);
+  } else {
+    carry_out(effect);
+  }
+}
+
+void Migration::transmit(migration::Send& send) {
+  const auto lane = lanes_.find(send.lane);
+  if (lane == lanes_.end()) return;
+  if (world_.tracing && !send.message.has_heartbeat()) {
+    world_.trace("    {} {} lane {}.{} sends {}", machine_.name, side().spec().id(),
+                 send.lane.epoch.value, send.lane.index, send.message.ShortDebugString());
+  }
+  Parcel parcel{{.epoch = send.lane.epoch, .message = std::move(send.message)}};
+  fill(parcel, send);
+  const size_t pages = parcel.pages.size();
+  demand(pages <= wire::kMaxFramePages, "no false pause", "a frame has {} pages", pages);
+  parcel.frame.payload = std::span(any_payload).first(pages * kPageBytes);
+  lane->second->send(std::move(parcel), static_cast<int64_t>(pages) * world_.mix.page_time);
+}
+
+void Migration::finish(const wire::Outcome& outcome) {
+  world_.trace("{} {} ended: {} {}", machine_.name, outcome.id(),
+               wire::Outcome::Result_Name(outcome.result()), outcome.reason());
+  world_.referee.on_end(outcome);
+  world_.nemesis.on_milestone(outcome.migration());
+  last_report_ = outcome.last_report();
+  if (role_ == wire::DESTINATION) {
+    for (const auto& [id, socket] : lanes_) socket->close();
+  }
+  lanes_.clear();
+  machine_.process.after(world_.random.up_to(2ms),
+                         [this, outcome] { machine_.agent->on_end(outcome); });
+}
+
+void Migration::listen(LaneId lane, Socket& socket) {
+  socket.on_packet = [this, lane, &socket](Packet& packet) {
+    if (auto* parcel = std::get_if<Parcel>(&packet)) return on_parcel(lane, socket, *parcel);
+    const auto found = lanes_.find(lane);
+    if (found == lanes_.end() || found->second != &socket) return;
+    step([&](Time now) { side().on_lane_failed(lane, "the stream ended", now); });
+  };
+}
+
+bool Migration::admit(LaneId lane, const Socket& socket, const std::function<void(Time)>& input) {
+  const auto found = lanes_.find(lane);
+  const bool stale = found == lanes_.end() || found->second != &socket;
+  const uint64_t counted = record_.stale_frames;
+  if (side().ended()) return false;
+  step([&](Time now) {
+    input(now);
+    demand(!stale || record_.stale_frames == counted + 1, "promise 3: current epoch",
+           "{} took a frame of epoch {} after its fence", machine_.name, lane.epoch.value);
+  });
+  return stale;
+}
+
+}  // namespace ferry::sim

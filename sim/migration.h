@@ -1,0 +1,97 @@
+// The real protocol cores, with their effects carried out on the fake network and guests.
+#pragma once
+
+#include "migration/destination.h"
+#include "migration/source.h"
+#include "sim/machine.h"
+
+namespace ferry::sim {
+
+class Migration {
+ public:
+  virtual ~Migration() = default;
+
+  virtual migration::Side& side() = 0;
+  // Gives the core one input and carries out what follows, unless it has ended.
+  void step(const std::function<void(Time)>& input = [](Time) {});
+  wire::MigrationReport report();
+  wire::Role role() const { return role_; }
+
+ protected:
+  Migration(World& world, Machine& machine, migration::Record& record, wire::Role role);
+
+  virtual void check() = 0;
+  virtual void carry_out(migration::Effect& effect) = 0;
+  virtual void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) = 0;
+  virtual void fill(Parcel& parcel, const migration::Send& send) = 0;
+
+  // Its frames go to the core even once it is fenced, for the fence is the core's to keep.
+  void listen(migration::LaneId lane, Socket& socket);
+  // Hands in a frame, and demands that it be counted if it is stale. True if it was.
+  bool admit(migration::LaneId lane, const Socket& socket, const std::function<void(Time)>& input);
+
+  World& world_;
+  Machine& machine_;
+  std::map<migration::LaneId, Socket*> lanes_;
+
+ private:
+  void perform(migration::Effect& effect);
+  void transmit(migration::Send& send);
+  void finish(const wire::Outcome& outcome);
+  void set_alarm(Time now);
+
+  migration::Record& record_;
+  const wire::Role role_;
+  Time alarm_at_ = Time::max();
+  std::optional<wire::MigrationReport> last_report_;
+};
+
+void say_farewell(Socket& socket, Epoch epoch);
+
+class Outbound final : public Migration {
+ public:
+  Outbound(World& world, Machine& machine, Guest& guest);
+
+  migration::Source& side() override { return core_; }
+  void greet(Socket& socket, const wire::Frame& hello);
+
+ private:
+  void check() override;
+  void carry_out(migration::Effect& effect) override;
+  void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) override;
+  void fill(Parcel& parcel, const migration::Send& send) override;
+
+  Guest& guest_;
+  migration::Source core_;
+  migration::SourcePhase last_phase_;
+};
+
+class Inbound final : public Migration {
+ public:
+  // There is no guest if there was no room for one.
+  Inbound(World& world, Machine& machine, ControlBlock& block, Guest* guest);
+
+  migration::Destination& side() override { return core_; }
+  void on_attached();
+  // Sends one of its earlier hellos again, on a connection that then goes quiet.
+  void replay_hello();
+
+ private:
+  void check() override;
+  void carry_out(migration::Effect& effect) override;
+  void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) override;
+  void fill(Parcel& parcel, const migration::Send& send) override;
+
+  Machine& source();
+  void dial(migration::LaneId lane);
+  void write(const migration::Install& install, const std::vector<Contents>& payload, Epoch epoch);
+  void commit(const migration::Install& install);
+
+  ControlBlock& block_;
+  Guest* const guest_;
+  migration::Destination core_;
+  bool attached_ = false;
+  std::vector<Parcel> hellos_;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,78 @@
+#include "sim/migration.h"
+#include "sim/world.h"
+
+namespace ferry::sim {
+
+void say_farewell(Socket& socket, Epoch epoch) {
+  socket.send(Parcel{{epoch, migration::Source::farewell("no image")}});
+}
+
+Outbound::Outbound(World& world, Machine& machine, Guest& guest)
+    : Migration(world, machine, guest.block.outbound, wire::SOURCE),
+      guest_(guest),
+      core_(guest.block.outbound, guest.block.copied.set(), guest, {}, machine.process.now()),
+      last_phase_(guest.block.outbound.phase) {}
+
+void Outbound::check() {
+  using migration::SourcePhase;
+  world_.referee.on_source_step(guest_);
+  const SourcePhase phase = guest_.block.outbound.phase;
+  const SourcePhase before = std::exchange(last_phase_, phase);
+  if (phase != SourcePhase::kAborted) return;
+  if (before == SourcePhase::kOffered) world_.reach("aborted before the commit");
+  if (before == SourcePhase::kCommitted) world_.reach("given back on a refusal after the commit");
+}
+
+void Outbound::greet(Socket& socket, const wire::Frame& frame) {
+  const wire::Hello& hello = frame.message.hello();
+  const bool live = !core_.ended();
+  bool answered = false;
+  step([&](Time now) {
+    const HostId peer(world_.machines[socket.peer().node()].name);
+    const Result<migration::LaneId> lane = core_.on_hello(peer, frame.epoch, hello, now);
+    answered = lane || core_.is_second_block(hello);
+    if (!lane && answered) {
+      world_.reach("hello from a second control block");
+      say_farewell(socket, frame.epoch);
+    }
+    if (!lane) return;
+    listen(*lane, socket);
+    if (core_.is_current(*lane)) {
+      lanes_[*lane] = &socket;
+    } else {
+      world_.reach("stale hello");
+      socket.stop_sending();
+    }
+  });
+  if (!answered && (live || hello.lane() == migration::kUrgentLane)) socket.close();
+}
+
+void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) {
+  if (admit(lane, socket, [&](Time now) { core_.on_frame(lane, parcel.frame, now); })) {
+    world_.reach("stale frame at the source");
+  }
+}
+
+void Outbound::carry_out(migration::Effect& effect) {
+  if (std::holds_alternative<migration::ResumeGuest>(effect)) {
+    if (!guest_.running() && guest_.block.outbound.phase == migration::SourcePhase::kOffered) {
+      world_.reach("guest stopped, then resumed uncommitted");
+    }
+    guest_.resume();
+  } else if (std::holds_alternative<migration::StopGuest>(effect)) {
+    world_.nemesis.on_milestone(core_.spec());
+    guest_.stop();
+    machine_.await_answer(guest_,
+                          [this] { step([&](Time) { core_.on_guest_stopped(guest_.state()); }); });
+  }
+}
+
+void Outbound::fill(Parcel& parcel, const migration::Send& send) {
+  for (const migration::PageRange& range : send.payload) {
+    for (uint64_t page = range.begin; page < range.end; ++page) {
+      parcel.pages.push_back(guest_.pages.at(page));
+    }
+  }
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,76 @@
+// The rare paths that runs must reach, lest a clean result mean only that nothing was tried.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+namespace ferry::sim {
+
+constexpr auto kPathNames = std::to_array<std::string_view>({
+    "completed by post-copy",
+    "completed warm",
+    "a guest's fifth move",
+    "moved on before its last source had heard",
+    "aborted before the commit",
+    "given back on a refusal after the commit",
+    "refused for want of room",
+    "lost with pages missing",
+    "lost with its destination",
+    "kept image served again",
+    "source died after the last install",
+    "completion relayed by the controller",
+    "farewell from an agent with no record",
+    "farewell withheld",
+    "hello from a second control block",
+    "pause",
+    "resume by ledger",
+    "resume by full map",
+    "resume with vCPUs blocked",
+    "stale frame at the source",
+    "stale pages at the destination",
+    "stale hello",
+    "bad frame",
+    "duplicate page dropped",
+    "install overlapped a fence",
+    "install failed",
+    "zeros ran on through a hole",
+    "write raced with the warm pass",
+    "warm copy replaced",
+    "warm copy kept by the review",
+    "guest stopped, then resumed uncommitted",
+    "agent died between effects",
+    "agent died among a page's bytes",
+    "agent died among the held bits",
+    "agent died before mapping",
+    "agent died in an order or an ending",
+    "agent found a committed source",
+    "agent found a split guest",
+    "old disk repeated outcomes",
+    "old leader's orders refused",
+    "leader superseded by a host's term",
+    "leader's writes cut short",
+    "leader from a rolled-back or empty store",
+    "probe found a host off",
+    "host declared dead",
+    "live host declared dead",
+    "host rebooted when safe",
+    "guest created",
+    "guest deleted",
+    "job completed",
+    "job cancelled",
+    "job failed",
+});
+
+// A name from the list above, looked up while compiling.
+struct Path {
+  consteval Path(const char* name)
+      : index(std::ranges::find(kPathNames, name) - kPathNames.begin()) {
+    static_cast<void>(kPathNames.at(index));
+  }
+  size_t index;
+};
+
+using PathCounts = std::array<uint64_t, kPathNames.size()>;
+
+}  // namespace ferry::sim
