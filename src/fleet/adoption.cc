@@ -295,7 +295,11 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
     inventory.outbox.superseded_by = term;
     return;
   }
-  if (!host.in_store && !host.heard() && term.value > 0 && !our_term) inventory.store_forgot = true;
+  if (!host.in_store && !host.heard() && term.value > 0 && !our_term) {
+    inventory.store_forgot = true;
+    host.record.set_relearned(true);
+    inventory.save(host);
+  }
 
   host.connected = true;
   inventory.review_orders(host);

@@ -1,4 +1,4 @@
-// Ways in which the simulator once got a job or a guest stuck (journal/bugs-found.md).
+// Ways in which the simulator once got a job or a guest stuck, or the API wrong (journal/bugs-found.md).
 #include <gtest/gtest.h>
 
 #include "fleet/testing/rig.h"
@@ -77,6 +77,20 @@ TEST_F(DeadEnds, AGuestOnADeadHostIsLostOnceItsParkedMoveIsGivenUp) {
   for (auto& [name, host] : rig.hosts.hosts) host.images.clear();
   destination.cut = rig.hosts["r0h2"].cut = false;
   EXPECT_EQ(rig.finish().vms().lost(), 2u);
+}
+
+TEST_F(DeadEnds, TheNextLeaderTooWaitsForHostsThatTheStoreForgot) {
+  const records::Record old = rig.store.at("vm/vm");
+  move_to("r0h1", "job");
+  rig.finish();
+  rig.run(1s);
+  destination.cut = true;
+  rig.store = {{"vm/vm", old}};
+  rig.elect();
+  rig.run(1s);
+  rig.elect();
+  rig.run(30s);
+  EXPECT_NE(rig.vm("vm").state(), api::Vm::lost);
 }
 
 TEST_F(DeadEnds, AnOldRecordOfAnAbortedMoveIsNotCalledCompleted) {

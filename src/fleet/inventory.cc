@@ -25,6 +25,7 @@ Inventory::Inventory(Reign new_reign, Settings chosen, const std::vector<records
       Host& loaded = host(record.host().name());
       loaded.record = record.host();
       loaded.in_store = true;
+      store_forgot |= record.host().relearned();
     } else if (record.has_vm()) {
       const VmId id(record.vm().spec().vm());
       vms[id].record = record.vm();

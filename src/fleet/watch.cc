@@ -64,6 +64,11 @@ void take_census(Inventory& inventory) {
       inventory.store_forgot ? settings.amnesia_census_time : settings.census_time;
   if (!all_heard || waited < patience || inventory.census_done) return;
   inventory.census_done = true;
+  for (auto& [id, host] : inventory.hosts) {
+    if (!host.record.relearned()) continue;
+    host.record.clear_relearned();
+    inventory.save(host);
+  }
   std::vector<VmId> hearsay;
   for (const auto& [id, vm] : inventory.vms) {
     if (!vm.tracked) hearsay.push_back(id);
