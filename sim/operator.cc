@@ -18,11 +18,7 @@ api::Command command_to(Fill fill) {
 
 Operator::Operator(World& world)
     : world_(world),
-<<<<<<< Updated upstream
-      careless_(world.random.percent(5)),
-=======
       careless_(world.random.percent(10)),
->>>>>>> Stashed changes
       meddle_percent_(world.random.one_of({0, 10, 40})) {}
 
 void Operator::tick() {
@@ -85,11 +81,9 @@ void Operator::reboot(Machine& host) {
 void Operator::declare_dead(const api::Host& host) {
   const Machine& machine = world_.machine(host.id());
   const bool truly = !machine.powered;
-<<<<<<< Updated upstream
-  const uint64_t chance = world_.storming() ? 5 : world_.nemesis.is_gone(machine) ? 100 : 0;
-=======
-  const uint64_t chance = world_.storming() ? (careless_ ? 30 : 5) : world_.nemesis.is_gone(machine) ? 100 : 0;
->>>>>>> Stashed changes
+  const uint64_t chance = world_.storming()                 ? (careless_ ? 30 : 5)
+                          : world_.nemesis.is_gone(machine) ? 100
+                                                            : 0;
   if (!(truly || careless_) || !world_.random.percent(chance)) return;
   truly ? world_.reach("host declared dead") : world_.reach("live host declared dead");
   if (!truly) world_.referee.on_false_testimony();
