@@ -9,11 +9,9 @@ _NEARLY_OVER = 0.8
 def resolve(deployment, target, random, held=None):
     """(targets, the guests concerned), or None if there is no such target yet."""
     if isinstance(target, Share):
-        count = len(deployment.migrations.in_flight()) * target.percent_of_migrations / 100
-        chosen = _choose(deployment, max(1, round(count)), random)
-        return (sorted({m.pair for m in chosen}), [m.vm for m in chosen]) if chosen else None
+        return _share(deployment, target.percent_of_migrations, random)
     if target in MIGRATION_TARGETS:
-        for migration in [held] if held else _choose(deployment, 1, random):
+        for migration in [held] if held else _candidates(deployment, random):
             meanings = {
                 "source": migration.source,
                 "destination": migration.destination,
@@ -34,13 +32,27 @@ def describe(targets):
     return ", ".join(names[:4]) + (f" and {len(names) - 4} more" if names[4:] else "")
 
 
-def _choose(deployment, count, random):
+def _share(deployment, percent, random):
+    """From outside, a pair's migrations can't be told apart, so all of them count as hit."""
+    wanted = max(1, round(len(deployment.migrations.in_flight()) * percent / 100))
+    guests_on = {}
+    for migration in _candidates(deployment, random):
+        guests_on.setdefault(migration.pair, []).append(migration.vm)
+    pairs, guests = [], []
+    for pair, on_pair in guests_on.items():
+        if len(guests) < wanted:
+            pairs.append(pair)
+            guests += on_pair
+    return (pairs, guests[:wanted]) if pairs else None
+
+
+def _candidates(deployment, random):
+    """The migrations that a fault may aim at, the best first."""
     moving = [
         migration
         for migration in deployment.migrations.in_flight()
         if not migration.paused and all(deployment.hosts[h].undisturbed for h in migration.pair)
     ]
     moving.sort(key=lambda migration: migration.vm)
-    if moving:  # so that waiting for a target uses no draws
-        random.shuffle(moving)
-    return sorted(moving, key=lambda migration: migration.share_arrived > _NEARLY_OVER)[:count]
+    random.shuffle(moving)
+    return sorted(moving, key=lambda migration: migration.share_arrived > _NEARLY_OVER)
