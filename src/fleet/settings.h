@@ -25,7 +25,7 @@ struct Settings {
 
   Duration stuck_prepare = 10s;     // plus 3 s a GiB: then the guest is tried elsewhere
   Duration stuck_warm_pass = 120s;  // the same, once there are pages to lose
-  Duration plan_interval = 5ms;     // and as much again for each 1,000 hosts and guests
+  Duration plan_interval = 5ms;     // and as much again for each 200 hosts and guests
 
   size_t ended_migrations_kept = 5000;
   size_t ended_jobs_kept = 200;
