@@ -16,6 +16,7 @@ from lab.plan import Plan
 from lab.records import Records
 from lab.runner import Runner
 from lab.scenario import FAULT_KEYS
+from lab.share import commands as share_commands
 
 DEMO = Path(__file__).with_name("demo.json")
 _FAULT_OPTIONS = {
@@ -127,6 +128,7 @@ def _parser():
         breaking.add_argument("--" + key.replace("_", "-"), type=kind)
     for each in (starting, breaking, command("down", down, "end a running fleet")):
         each.add_argument("--name", default="default", help="which of several labs")
+    share_commands.add_to(command)
     return parser
 
 

@@ -15,8 +15,8 @@ def tls_dir(kind, name):
     return FOLDER / kind / name
 
 
-def make(topology):
+def make(topology, folder=FOLDER):
     arguments = ["--host", ",".join(topology.hosts)]
     for name, place in topology.controllers.items():
         arguments += [f"--{kind}={name}={place.address}" for kind in ("controller", "store")]
-    system.run(system.program("ferry"), "init", FOLDER, *arguments)
+    system.run(system.program("ferry"), "init", folder, *arguments)

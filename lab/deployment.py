@@ -53,7 +53,7 @@ class Deployment(Testbed):
             machine.watch()
         return [machine for machine in self.machines.values() if machine.died]
 
-    def _wait_for(self, condition, what, timeout_s):
+    def _wait_for(self, condition, what, timeout_s, every_s=0.2):
         def alive_and_so():
             for machine in self.watch():
                 logs = machine.log_path.parent.glob(f"{machine.name}[.-]*")
@@ -61,7 +61,7 @@ class Deployment(Testbed):
                 raise LabError(f"a program on {machine.name} exited: {' '.join(last_words)}")
             return condition()
 
-        system.wait_until(alive_and_so, what, timeout_s, every_s=0.2)
+        system.wait_until(alive_and_so, what, timeout_s, every_s)
 
     def _all_hosts_known(self):
         hosts = self.api.items("/v1/hosts") or []

@@ -49,7 +49,6 @@ class Machine:
         self._lock = threading.RLock()
         self._faults = collections.Counter()
         self._next_disk = "kept"
-        self._namespace = f"net:[{os.stat(system.namespace_path(self.name)).st_ino}]"
 
     def command(self):
         raise NotImplementedError
@@ -76,10 +75,14 @@ class Machine:
         return self._faults.total() == 0
 
     def pids(self):
-        return [pid for pid, namespace in _processes() if namespace == self._namespace]
+        own = f"net:[{os.stat(system.namespace_path(self.name)).st_ino}]"
+        return [pid for pid, namespace in _processes() if namespace == own]
+
+    def on_its_network(self):
+        return system.inside(self.name)
 
     def spawn(self, command, log_path):
-        with open(log_path, "ab") as log, system.inside(self.name):
+        with open(log_path, "ab") as log, self.on_its_network():
             return subprocess.Popen(
                 list(map(str, command)),
                 stdin=subprocess.DEVNULL,

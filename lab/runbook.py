@@ -63,10 +63,15 @@ class Patcher:
         self._boots_patched = set()
 
     def step(self):
-        for listed in self._deployment.api.items("/v1/hosts") or []:
+        for listed in self._deployment.api.items("/v1/hosts", "&state=safe_to_reboot") or []:
             boot = listed["id"], listed.get("incarnation")
-            host = self._deployment.hosts[listed["id"]]
-            if listed["safe_to_reboot"] and host.powered and boot not in self._boots_patched:
+            host = self._deployment.hosts.get(listed["id"])  # it may be on another machine
+            if (
+                host
+                and listed["safe_to_reboot"]
+                and host.powered
+                and boot not in self._boots_patched
+            ):
                 self._boots_patched.add(boot)
                 self._chores.once(self._patch, host)
 

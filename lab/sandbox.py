@@ -22,10 +22,10 @@ _PR_SET_PDEATHSIG = 1
 _MS_REC_PRIVATE = 0x4000 | 0x40000
 
 
-def run(function, *arguments):
+def run(function, *arguments, own_network=True):
     """Returns what the function returned, or raises what it raised, once all of it is gone."""
     reading, writing = os.pipe()
-    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing), writing)
+    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing, own_network), writing)
     os.close(writing)
     try:
         with open(reading, "rb") as pipe:
@@ -77,9 +77,11 @@ def _answer(answers, value, error):
         pipe.write(pickle.dumps((value, error)))
 
 
-def _keep(function, answers):
+def _keep(function, answers, own_network):
     user, group = os.geteuid(), os.getegid()
-    kinds = system.CLONE_NEWUSER | system.CLONE_NEWNS | system.CLONE_NEWNET | system.CLONE_NEWPID
+    kinds = system.CLONE_NEWUSER | system.CLONE_NEWNS | system.CLONE_NEWPID
+    if own_network:
+        kinds |= system.CLONE_NEWNET
     try:
         system.syscall("unshare", kinds)
     except LabError as error:

@@ -84,6 +84,7 @@ class Job:
     max_hosts_down: int | None = key(whole(1), None)
     max_in_flight: int | None = key(whole(1), None)
     max_per_host: int | None = key(whole(1), None)
+    bandwidth_mbit: int | None = key(whole(1), None)
     fill: bool = key(flag, False)
     mode: str = key(one_of("postcopy", "warm"), "postcopy")
     warmup_s: float = key(number(), 2)

@@ -15,6 +15,14 @@ from lab.scenario import Fault
 from lab.topology import Topology
 
 
+def agent_flags(fleet):
+    return {
+        "memory-mib": fleet.host_memory_mib,
+        "link-mbit": round(fleet.host_link_mbit) or None,
+        "rack-uplink-mbit": round(fleet.rack_uplink_mbit) or None,
+    }
+
+
 class Testbed:
     __test__ = False  # for pytest, which goes by the name
 
@@ -31,11 +39,7 @@ class Testbed:
         system.mount("tmpfs", HUGE_DIR, "huge=always,size=0")
         GUEST_RECORD_DIR.mkdir()
         credentials.make(self.topology)
-        flags = {
-            "memory-mib": fleet.host_memory_mib,
-            "link-mbit": round(fleet.host_link_mbit) or None,
-            "rack-uplink-mbit": round(fleet.rack_uplink_mbit) or None,
-        }
+        flags = agent_flags(fleet)
         if hold_points:
             flags |= {"hold-socket": holds.SOCKET_PATH, "hold-points": ",".join(hold_points)}
         self.hosts = {}

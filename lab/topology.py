@@ -65,7 +65,7 @@ class Topology:
         return list(dict.fromkeys(hosts))
 
     def machines_of(self, target):
-        """The machines that a machine, a rack or a (source, destination) pair stands for."""
+        """The machines that a name, names joined by `+`, or a pair of hosts stands for."""
         if isinstance(target, str):
-            return self.racks.get(target, [target])
+            return self.racks.get(target) or target.split("+")
         return list(target)

@@ -162,13 +162,12 @@ def of_costs(history):
     guests = history.plan.guests
     page_bytes = sum(guests[m.vm].data_bytes for m in history.migrations if m.has("finished"))
     sent_before, sent_after = (history.moments[m]["sent"] for m in ("job_start", "job_end"))
-    counters = {line["pid"]: line["counters"] for line in history.read("counters")}.values()
+    counters = {(l["host"], l["pid"]): l["counters"] for l in history.read("counters")}.values()
     usage = history.read("usage")
     of_agents = [line for line in usage if line["machine"] in history.plan.topology.hosts]
     of_controllers = [line for line in usage if line["machine"] not in history.plan.topology.hosts]
     cpu_before_s, cpu_after_s = (
-        sum({l["pid"]: l["cpu_s"] for l in of_agents if l["time"] <= moment["time"]}.values())
-        for moment in (history.moments["job_start"], history.moments["job_end"])
+        _cpu_s(of_agents, history.moments[moment]["time"]) for moment in ("job_start", "job_end")
     )
     cpu_s_per_gib = (cpu_after_s - cpu_before_s) / (page_bytes / 2**30) if page_bytes else None
     return {
@@ -180,6 +179,10 @@ def of_costs(history):
         "agent_rss_mib": _largest_mib(of_agents),
         "controller_rss_mib": _largest_mib(of_controllers),
     }
+
+
+def _cpu_s(usage, until):
+    return sum({(l["machine"], l["pid"]): l["cpu_s"] for l in usage if l["time"] <= until}.values())
 
 
 def _largest_mib(usage):

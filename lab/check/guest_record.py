@@ -72,6 +72,28 @@ def read_all(folder):
     return list(filter(None, map(read, sorted(Path(folder).glob("*.record")))))
 
 
+def retimed(data, correct_ns):
+    """A record's bytes, with each of its times passed through that function."""
+    if len(data) < _HEADER.size or not data.startswith(b"FERRYGR1"):
+        return data
+    result = bytearray(data)
+
+    def correct(layout, offset, *positions):
+        fields = list(layout.unpack_from(data, offset))
+        for position in positions:
+            fields[position] = correct_ns(fields[position])
+        layout.pack_into(result, offset, *fields)
+
+    correct(_HEADER, 0, 7)
+    events_at = _HEADER.size + _HEADER.unpack_from(data)[5] * _SLOT.size
+    for offset in range(_HEADER.size, events_at, _SLOT.size):
+        correct(_SLOT, offset, 1, 2, 3)
+    for offset in range(events_at, len(data) - _EVENT.size + 1, _EVENT.size):
+        is_stop = _EVENT.unpack_from(data, offset)[0] == _RUN_STOPS
+        correct(_EVENT, offset, *((2, 4) if is_stop else (2,)))
+    return bytes(result)
+
+
 def _read_events(record, data):
     first_steps = {}
     runs = record.runs

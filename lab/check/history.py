@@ -22,6 +22,7 @@ class History:
         self.moments = moments
         self.job_start = moments["job_start"]["time"]
         self.end = moments["end"]["time"]
+        self.clock_doubt_s = moments["end"].get("clock_doubt_s", 0)  # between two machines
         self.job = records.read("job")
         ended = moments["job_end"]["job_ended"]
         self.job_end = (self.job[-1] if ended else moments["job_end"])["time"]

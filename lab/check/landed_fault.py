@@ -15,9 +15,12 @@ class LandedFault:
         self.ended = end_line["done"] if end_line else math.inf
         self.mbit = line.get("mbit")
         self.loss_percent = line.get("loss_percent") or 0
+        self.hides_counters = self.do == "pause" or (
+            self.do == "power_off" and "unforeseen" in line
+        )
         self._killed = {tuple(copy) for copy in line.get("killed", [])}
-        self._topology = topology
-        self.machines = {name for target in self.targets for name in topology.machines_of(target)}
+        self._inside = {target: set(topology.machines_of(target)) for target in self.targets}
+        self.machines = set().union(*self._inside.values())
         if self.do == "switch_reboot":
             self.racks = {topology.hosts[name].rack for name in self.machines}
             self.machines = {name for rack in self.racks for name in topology.racks[rack]}
@@ -46,7 +49,7 @@ class LandedFault:
             target = _slowed_link(target)
         if not isinstance(target, str):
             return set(target) == set(pair)
-        ends_inside = len(set(self._topology.machines_of(target)) & set(pair))
+        ends_inside = len(self._inside.get(target, {target}).intersection(pair))
         return ends_inside == 1 if self.do in ("cut", "slow") else ends_inside > 0
 
 

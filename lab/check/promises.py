@@ -7,9 +7,10 @@ from lab.check.recovery import RESUME_LIMIT_S
 def one_host_runs_each_guest(history, _):
     for vm, lives in history.lives.items():
         for before, after in zip(lives, lives[1:]):
+            overlap_s = before.last_sign_of_life - after.runs[0].start
             if after.generation <= before.generation or not after.incoming:
                 yield f"{vm} was started a second time, on {after.host}, after {before.host}"
-            elif not before.runs[-1].stop or before.last_sign_of_life > after.runs[0].start:
+            elif not before.runs[-1].stop or overlap_s > history.clock_doubt_s:
                 yield f"{vm} ran on {before.host} after it had started on {after.host}"
             elif before.last_steps != after.first_steps:
                 yield (
@@ -47,9 +48,9 @@ def old_epochs_deliver_nothing(history, _):
     rejecting = {line["host"] for m in history.migrations for line in m.of("stale_frame")}
     counters = history.read("counters")
     counting = {line["host"] for line in counters if line["counters"].get("stale_frames_rejected")}
-    # An agent that is killed while frozen takes its counters with it.
-    frozen = {host for fault in history.faults if fault.do == "pause" for host in fault.machines}
-    for host in sorted(rejecting - counting - frozen):
+    # An agent that is killed while frozen, or together with its lab, takes its counters with it.
+    unasked = {host for fault in history.faults if fault.hides_counters for host in fault.machines}
+    for host in sorted(rejecting - counting - unasked):
         yield f"{host} rejected frames of an old epoch without counting them"
 
 

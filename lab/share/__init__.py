@@ -1,0 +1,1 @@
+"""One scenario on many real machines: each runs its own share, and the records are merged."""
