@@ -8,6 +8,7 @@ from lab import schema
 PATCH_LEVEL = "patched"
 FINAL_STATES = ("completed", "failed", "cancelled")
 _STORE_PATIENCE_S = 5
+_MAYBE_SAFE = "&state=safe_to_reboot,patching"
 
 
 class JobKeeper:
@@ -63,7 +64,7 @@ class Patcher:
         self._boots_patched = set()
 
     def step(self):
-        for listed in self._deployment.api.items("/v1/hosts", "&state=safe_to_reboot") or []:
+        for listed in self._deployment.api.items("/v1/hosts", _MAYBE_SAFE) or []:
             boot = listed["id"], listed.get("incarnation")
             host = self._deployment.hosts.get(listed["id"])  # it may be on another machine
             if (
