@@ -4,6 +4,6 @@ find_package(prometheus-cpp REQUIRED)
 ferry_program(ferry-agent
   admin_socket.cc counters.cc drain.cc guest.cc guest_link.cc hold_socket.cc host.cc
   host_guests.cc host_migrations.cc host_state.cc inbound.cc line_socket.cc main.cc migration.cc
-  options.cc outbound.cc outcomes.cc process.cc runtime.cc switchboard.cc
-  LINKS ferry_lanes ferry_memory CLI11::CLI11 prometheus-cpp::core)
+  options.cc outbound.cc outcomes.cc process.cc runtime.cc switchboard.cc vigil.cc
+  LINKS ferry_fast_gcm ferry_lanes ferry_memory CLI11::CLI11 prometheus-cpp::core)
 target_compile_definitions(ferry-agent PRIVATE FERRY_VERSION="${PROJECT_VERSION}")

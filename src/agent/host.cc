@@ -20,7 +20,7 @@ Host::Host(Runtime& runtime, HostState state, Switchboard& switchboard, Publish 
 
 Result<> Host::start() {
   if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
-  keep_reporting();
+  tick();
   return {};
 }
 
@@ -81,13 +81,16 @@ void Host::report_soon() {
   });
 }
 
-void Host::keep_reporting() {
+void Host::tick() {
   end_vandals();
+  for (const auto& [key, guest] : guests_) {
+    if (guest->memory) guest->memory->watch(net::now());
+  }
   if (!migrations_.empty() ||
       net::now() - reported_at_ >= kIdleReportInterval - kBusyReportInterval) {
     report_soon();
   }
-  runtime_.host.after(kBusyReportInterval, [this] { keep_reporting(); });
+  runtime_.host.after(kBusyReportInterval, [this] { tick(); });
 }
 
 }  // namespace ferry::agent

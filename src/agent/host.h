@@ -28,7 +28,7 @@ class Host {
 
   // host.cc
   void report_soon();
-  void keep_reporting();
+  void tick();
   void refuse_order(const std::string& reason);
   void add_outcome(const wire::Outcome& outcome);
 

@@ -30,12 +30,21 @@ void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault fau
     self->runtime_.urgent.watch(self->faults_->fd(), EPOLLIN, [self] { self->read_faults(); });
     self->faults_->repeat_faults();
   });
-  if (!needs_memory) return;
-  runtime_.chores.post([self = self()] {
-    const Result<> reserved = self->memory_->image().reserve();
-    self->step(
-        [&](Time) { reserved ? self->core_.on_prepared() : self->core_.refuse(reserved.error()); });
-  });
+  if (needs_memory) reserve_memory();
+}
+
+void Inbound::reserve_memory() {
+  const size_t shares = runtime_.reservers.size();
+  const auto unfinished = std::make_shared<size_t>(shares);
+  for (size_t share = 0; share < shares; ++share) {
+    runtime_.reservers[share].post([self = self(), share, shares, unfinished] {
+      const Result<> reserved = self->memory_->image().reserve(share, shares);
+      self->step([&](Time) {
+        if (!reserved) self->core_.refuse(reserved.error());
+        if (--*unfinished == 0) self->core_.on_prepared();
+      });
+    });
+  }
 }
 
 void Inbound::retire() {
@@ -46,13 +55,14 @@ void Inbound::retire() {
 
 void Inbound::read_faults() {
   const std::vector<PageIndex> pages = faults_->read_faults();
+  runtime_.vigil.on_fault();
   runtime_.counters.add(Counter::kPageFaults, pages.size());
   step([&](Time now) {
     for (const PageIndex page : pages) core_.on_fault(page, now);
   });
 }
 
-void Inbound::on_frame(LaneId lane, const wire::Frame& frame) {
+void Inbound::on_frame(LaneId lane, const net::Lane& /*connection*/, const wire::Frame& frame) {
   std::optional<migration::Install> install;
   step([&](Time now) { install = core_.on_frame(lane, frame, now); });
   if (!install) return;

@@ -21,11 +21,13 @@ class Inbound final : public Migration {
 
  private:
   migration::Side& side() override { return core_; }
-  void on_frame(migration::LaneId lane, const wire::Frame& frame) override;
+  void on_frame(migration::LaneId lane, const net::Lane& connection,
+                const wire::Frame& frame) override;
   bool command_guest(const migration::Effect& effect) override;
   void carry_out(const migration::Effect& effect) override;
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
+  void reserve_memory();
   void read_faults();
   void dial(migration::LaneId id);
   void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);

@@ -7,6 +7,7 @@
 
 #include "agent/admin_socket.h"
 #include "net/controller_link.h"
+#include "net/fast_gcm.h"
 #include "net/monitoring.h"
 
 namespace ferry::agent {
@@ -47,6 +48,7 @@ sigset_t prepare_process() {
 
 [[noreturn]] void run(const Options& options) {
   const sigset_t signals = prepare_process();
+  const bool fast_gcm = net::use_fast_gcm();
   const auto credentials = or_exit(net::Credentials::load(options.tls_dir));
   if (credentials->identity().kind != "host") {
     or_exit<void>(fail("the certificate in " + options.tls_dir.string() + " is not a host's"));
@@ -85,7 +87,7 @@ sigset_t prepare_process() {
     monitoring =
         or_exit(net::serve_monitoring(control_loop, options.metrics_listen, {metrics, readiness}));
   }
-  log_info("up", {{"host", runtime.name}, {"version", FERRY_VERSION}});
+  log_info("up", {{"host", runtime.name}, {"version", FERRY_VERSION}, {"fast_gcm", fast_gcm}});
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; ::sigwait(&signals, &signal)) {
     if (signal != SIGHUP) continue;

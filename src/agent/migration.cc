@@ -109,7 +109,7 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
              effect);
 }
 
-net::Lane::Outgoing Migration::encode(migration::Send& send, const net::Lane& /*lane*/) {
+net::Lane::Outgoing Migration::encode(const migration::Send& send) {
   return {
       wire::encode_frame_head(send.lane.epoch, send.message, migration::count_pages(send.payload))};
 }
@@ -119,7 +119,8 @@ void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
   if (found == lanes_.end()) return;
   net::Reactor& reactor = reactor_for(send.lane.index);
   Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
-    lane->send(self->encode(send, *lane));
+    if (send.pace_bytes_per_s != 0) lane->pace(send.pace_bytes_per_s);
+    lane->send(self->encode(send));
   };
   if (reactor.is_current()) {
     deeds.push_back(std::move(deed));
@@ -163,8 +164,8 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   lanes_[id] = lane;
   if (id.index == migration::kUrgentLane) lane->mark_urgent();
   const auto self = shared_from_this();
-  const auto on_frame = [self, id](const wire::Frame& frame) {
-    if (frame.epoch == id.epoch) return self->on_frame(id, frame);
+  const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
+    if (frame.epoch == id.epoch) return self->on_frame(id, connection, frame);
     self->step([&](Time now) { self->side().on_bad_frame(id, "another epoch's frame", now); });
   };
   const auto on_fault = [self, id](const net::Lane::Fault& fault) {

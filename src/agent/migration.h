@@ -40,12 +40,13 @@ class Migration : public std::enable_shared_from_this<Migration> {
   Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener);
 
   virtual migration::Side& side() = 0;
-  virtual void on_frame(migration::LaneId lane, const wire::Frame& frame) = 0;
+  virtual void on_frame(migration::LaneId lane, const net::Lane& connection,
+                        const wire::Frame& frame) = 0;
   // Under the lock, as their order matters: effects on the guest. True if it was one of them.
   virtual bool command_guest(const migration::Effect& effect) = 0;
   // Outside the lock: the other effects that only this side has.
   virtual void carry_out(const migration::Effect& effect) = 0;
-  virtual net::Lane::Outgoing encode(migration::Send& send, const net::Lane& lane);
+  virtual net::Lane::Outgoing encode(const migration::Send& send);
 
   // Gives the core one input and carries out what follows. False if the migration had ended.
   bool step(const std::function<void(Time)>& input);

@@ -70,8 +70,14 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
   if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
 }
 
-void Outbound::on_frame(LaneId lane, const wire::Frame& frame) {
-  step([&](Time now) { core_.on_frame(lane, frame, now); });
+void Outbound::on_frame(LaneId lane, const net::Lane& connection, const wire::Frame& frame) {
+  migration::Pacer::Path path;
+  if (lane.index != migration::kUrgentLane) {
+    std::tie(path.round_trip, path.least_round_trip) = connection.round_trips();
+  } else if (frame.message.has_fetch()) {
+    runtime_.vigil.on_fault();
+  }
+  step([&](Time now) { core_.on_frame(lane, frame, now, path); });
 }
 
 bool Outbound::command_guest(const migration::Effect& effect) {
@@ -86,11 +92,8 @@ bool Outbound::command_guest(const migration::Effect& effect) {
   return true;
 }
 
-net::Lane::Outgoing Outbound::encode(migration::Send& send, const net::Lane& lane) {
-  if (send.message.has_pages() && send.lane.index != migration::kUrgentLane) {
-    send.message.mutable_pages()->set_queue_delay_us(lane.queue_delay() / 1us);
-  }
-  net::Lane::Outgoing frame = Migration::encode(send, lane);
+net::Lane::Outgoing Outbound::encode(const migration::Send& send) {
+  net::Lane::Outgoing frame = Migration::encode(send);
   for (const migration::PageRange& range : send.payload) {
     frame.payload.push_back(memory_->image().bytes(range));
   }

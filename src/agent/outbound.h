@@ -23,10 +23,11 @@ class Outbound final : public Migration {
 
  private:
   migration::Side& side() override { return core_; }
-  void on_frame(migration::LaneId lane, const wire::Frame& frame) override;
+  void on_frame(migration::LaneId lane, const net::Lane& connection,
+                const wire::Frame& frame) override;
   bool command_guest(const migration::Effect& effect) override;
   void carry_out(const migration::Effect& /*effect*/) override {}
-  net::Lane::Outgoing encode(migration::Send& send, const net::Lane& lane) override;
+  net::Lane::Outgoing encode(const migration::Send& send) override;
 
   std::shared_ptr<Outbound> self() {
     return std::static_pointer_cast<Outbound>(shared_from_this());

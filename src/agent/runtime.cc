@@ -9,8 +9,9 @@
 namespace ferry::agent {
 namespace {
 
-constexpr int kMostBulkThreads = 4;
-constexpr uint64_t kPagesWorthALane = 256 * kMiB / kPageBytes;
+constexpr int kMostBulkThreads = 8;
+constexpr int kMostReservingThreads = 4;
+constexpr uint64_t kPagesWorthALane = 128 * kMiB / kPageBytes;
 
 int usable_cores() {
   cpu_set_t cores;
@@ -20,9 +21,17 @@ int usable_cores() {
 }  // namespace
 
 Runtime::Runtime(Options given, const net::Credentials& credentials)
-    : options(std::move(given)), credentials(credentials), name(credentials.identity().name) {
-  const int threads = std::clamp(usable_cores() / 2, 1, kMostBulkThreads);
-  for (int i = 0; i < threads; ++i) bulk.emplace_back("bulk" + std::to_string(i));
+    : options(std::move(given)),
+      credentials(credentials),
+      name(credentials.identity().name),
+      vigil(urgent, usable_cores()) {
+  const int half_the_cores = std::max(usable_cores() / 2, 1);
+  for (int i = 0; i < std::min(half_the_cores, kMostBulkThreads); ++i) {
+    bulk.emplace_back("bulk" + std::to_string(i));
+  }
+  for (int i = 0; i < std::min(half_the_cores, kMostReservingThreads); ++i) {
+    reservers.emplace_back("reserver" + std::to_string(i));
+  }
 }
 
 net::Reactor& Runtime::reactor_for_lane(uint32_t lane, size_t spread) {

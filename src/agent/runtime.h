@@ -5,6 +5,7 @@
 #include "agent/counters.h"
 #include "agent/drain.h"
 #include "agent/options.h"
+#include "agent/vigil.h"
 #include "net/reactor.h"
 #include "net/tls.h"
 
@@ -32,8 +33,10 @@ struct Runtime {
   net::Reactor host{"host"};              // orders, reports, processes, disks
   net::Reactor urgent{"urgent"};          // faults, urgent lanes, guests' sockets, timers
   net::Reactor handshakes{"handshakes"};  // kept from the others, as each takes a millisecond
-  net::Reactor chores{"chores"};          // reserving, surveying and freeing memory
+  net::Reactor chores{"chores"};          // surveying and freeing memory
   std::deque<net::Reactor> bulk;
+  std::deque<net::Reactor> reservers;  // touching fresh memory can take seconds for each GiB
+  Vigil vigil;
 };
 
 // Random, and never zero.

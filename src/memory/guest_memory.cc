@@ -16,7 +16,8 @@ Result<std::unique_ptr<GuestMemory>> join(Result<Image> image, Result<PageLog> p
 GuestMemory::GuestMemory(Image image, PageLog page_log, ControlBlock control_block)
     : image_(std::move(image)),
       page_log_(std::move(page_log)),
-      control_block_(std::move(control_block)) {}
+      control_block_(std::move(control_block)),
+      heat_(image_.pages()) {}
 
 Result<std::unique_ptr<GuestMemory>> GuestMemory::create(const wire::VmSpec& spec,
                                                          const std::filesystem::path& huge_dir) {

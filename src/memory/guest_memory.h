@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "memory/control_block.h"
+#include "memory/heat.h"
 #include "memory/image.h"
 #include "memory/page_log.h"
 #include "migration/source_memory.h"
@@ -22,6 +23,8 @@ class GuestMemory final : public migration::SourceMemory {
   const PageLog& page_log() const { return page_log_; }
   const ControlBlock& control_block() const { return control_block_; }
 
+  // Called often while the guest runs, to answer busy_pages(). Thread-safe.
+  void watch(Time now) { heat_.watch(page_log_, now); }
   // Slow: looks at every page, to answer data_pages(). Thread-safe.
   void survey() { data_pages_ = image_.estimate_data_pages(); }
 
@@ -29,12 +32,15 @@ class GuestMemory final : public migration::SourceMemory {
   uint64_t dirty_word(uint64_t index) const override { return page_log_.dirty_word(index); }
   void clear_dirty(PageRange range) override { page_log_.clear_dirty(range); }
   uint64_t data_pages() const override { return data_pages_; }
-  migration::PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
+  migration::PageRanges busy_pages(size_t most_ranges) const override {
+    return heat_.busiest(page_log_, most_ranges);
+  }
 
  private:
   Image image_;
   PageLog page_log_;
   ControlBlock control_block_;
+  mutable Heat heat_;
   std::atomic<uint64_t> data_pages_ = 0;
 };
 

@@ -50,9 +50,10 @@ std::span<std::byte> Image::writable_bytes(PageRange range) const {
 
 std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
 
-Result<> Image::reserve() const {
+Result<> Image::reserve(uint64_t share, uint64_t shares) const {
   // A huge page at a time, as each call holds a lock that all of our threads may need.
-  for (uint64_t page = 0; dense_ && page < pages_; page += kHugePagePages) {
+  for (uint64_t page = share * kHugePagePages; dense_ && page < pages_;
+       page += shares * kHugePagePages) {
     const auto slice = writable_bytes({page, std::min(page + kHugePagePages, pages_)});
     if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
       return fail("no room: the host is out of memory for the image");

@@ -20,8 +20,9 @@ class Image {
   int fd() const { return file_.fd(); }
   uint64_t pages() const { return pages_; }
 
-  // Takes the memory now, so that no install has to wait for it, or finds none.
-  Result<> reserve() const;
+  // Takes the memory now, so that no install has to wait for it, or finds none. Several threads
+  // may each take a share.
+  Result<> reserve(uint64_t share, uint64_t shares) const;
   // The only writer. The gate has made sure that the guest can't see these pages yet.
   Result<> write(const migration::Install& install, std::span<const std::byte> payload) const;
 

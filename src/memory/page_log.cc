@@ -30,6 +30,11 @@ Result<PageLog> PageLog::adopt(Fd fd, uint64_t pages) {
   return PageLog(std::move(*file), pages);
 }
 
+uint64_t PageLog::take_accessed_word(uint64_t index) const {
+  const std::atomic_ref word(accessed_[index]);
+  return word.load(std::memory_order_relaxed) == 0 ? 0 : word.exchange(0);
+}
+
 uint64_t PageLog::dirty_word(uint64_t index) const {
   return std::atomic_ref(dirty_[index]).load(std::memory_order_acquire);
 }

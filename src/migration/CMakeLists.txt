@@ -1,5 +1,5 @@
 ferry_library(ferry_migration
   destination.cc destination_channel.cc destination_transfer.cc fetch_order.cc gate.cc orders.cc
   pacer.cc page_range.cc page_server.cc page_set.cc puller.cc record.cc side.cc source.cc
-  source_channel.cc
+  source_channel.cc window.cc
   LINKS ferry_wire)

@@ -70,7 +70,7 @@ bool Destination::committed() const {
 std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
   if (!admit_frame(lane, now) || frame.message.has_heartbeat()) return std::nullopt;
   if (frame.message.has_pages()) {
-    Result<Install> install = claim(frame, now);
+    Result<Install> install = claim(frame);
     if (install) return std::move(*install);
     on_bad_frame(lane, install.error(), now);
   } else if (const Result<> handled = on_message(frame.message, now); !handled) {

@@ -76,7 +76,7 @@ class Destination final : public Side {
 
   // destination_transfer.cc: pages.
   Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
-  Result<Install> claim(const wire::Frame& frame, Time now);
+  Result<Install> claim(const wire::Frame& frame);
   void pull(Time now);
   std::optional<uint32_t> choose_bulk_lane() const;
   bool may_pull_bulk();

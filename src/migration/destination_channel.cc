@@ -74,7 +74,7 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   *hello.mutable_word() = word();
   hello_stance_ = hello.word().stance();
   *hello.mutable_ledger() = puller_.ledger();
-  if (auto blocked = puller_.next_urgent(now)) *hello.mutable_blocked() = std::move(*blocked);
+  if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
   channel_ = Dialing{.give_up_at = now + settings().silence_limit, .bytes = wire_bytes(message)};
 }
 
@@ -124,7 +124,7 @@ Time Destination::deadline() const {
   };
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
-  if (std::holds_alternative<Agreed>(channel_)) consider(puller_.pacer().ready_at());
+  if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());
   return first;
 }
 

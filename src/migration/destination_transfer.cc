@@ -4,8 +4,6 @@
 namespace ferry::migration {
 namespace {
 
-// A lane takes this much before the next is used, so a slow link keeps few threads awake.
-constexpr uint64_t kLanePages = 2 * wire::kMaxFramePages;
 constexpr uint64_t kProgressSteps = 64;
 constexpr Duration kNoticeableGap = 100ms;
 
@@ -37,7 +35,7 @@ void Destination::pull(Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
   const bool started = phase() == DestinationPhase::kStarted;
   if (started && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
-    while (auto fetch = puller_.next_urgent(now)) {
+    while (auto fetch = puller_.next_urgent()) {
       *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
     }
   }
@@ -60,10 +58,9 @@ void Destination::pull(Time now) {
 std::optional<uint32_t> Destination::choose_bulk_lane() const {
   std::optional<uint32_t> emptiest;
   uint64_t least = 0;
-  for (uint32_t lane = 1; lane < lanes_; ++lane) {
+  for (uint32_t lane = 1; lane < lanes_ && lane <= puller_.window().lanes(); ++lane) {
     if (!has_lane(lane)) continue;
     const uint64_t pages = puller_.pages_in_flight(lane);
-    if (pages < kLanePages) return lane;
     if (!emptiest || pages < least) {
       emptiest = lane;
       least = pages;
@@ -74,11 +71,11 @@ std::optional<uint32_t> Destination::choose_bulk_lane() const {
 
 bool Destination::may_pull_bulk() {
   const uint64_t expected =
-      record_.data_pages_arrived + gate_.pages_being_written() + puller_.pacer().in_flight();
+      record_.data_pages_arrived + gate_.pages_being_written() + puller_.window().in_flight();
   return expected + wire::kMaxFramePages <= record_.data_pages / 2 || passes(HoldPoint::kHalf);
 }
 
-Result<Install> Destination::claim(const wire::Frame& frame, Time now) {
+Result<Install> Destination::claim(const wire::Frame& frame) {
   const wire::Pages& answer = frame.message.pages();
   const Result<PageRanges> data = decode_ranges(answer.data(), image_pages());
   const Result<PageRanges> zeros = decode_ranges(answer.zeros(), image_pages());
@@ -87,7 +84,7 @@ Result<Install> Destination::claim(const wire::Frame& frame, Time now) {
   if (count_pages(*data) * kPageBytes != frame.payload.size()) {
     return fail("a payload of the wrong length");
   }
-  const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data, now);
+  const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data);
   if (!kind) return fail(kind.error());
   Install install = gate_.claim(*kind == wire::Fetch::PROVISIONAL, *data, *zeros, *good);
   install.fetch = answer.fetch();

@@ -33,7 +33,8 @@ constexpr std::array<std::string_view, 7> kHoldPointNames = {
 struct Send {
   LaneId lane;
   wire::LaneMessage message;
-  PageRanges payload;  // read from the image when the socket can take it
+  PageRanges payload;             // read from the image when the socket can take it
+  uint64_t pace_bytes_per_s = 0;  // if not zero, the lane's pace from now on
 };
 // Connect to the source, and answer with on_lane_up or on_lane_failed.
 struct Dial {

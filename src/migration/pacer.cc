@@ -1,83 +1,130 @@
 #include "migration/pacer.h"
 
 #include <algorithm>
-
-#include "wire/frame.h"
+#include <cmath>
+#include <utility>
 
 namespace ferry::migration {
 namespace {
 
-constexpr double kMinFetchPages = 4;
-constexpr double kMinWindowPages = 0.05;
-constexpr double kMaxWindowPages = 1024;
-constexpr double kFetchesInWindow = 3;
+constexpr double kLeastRate = 100e3;
+constexpr double kMostRate = 16e9;
+constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
+
+constexpr Duration kShortestRound = 2ms;
+constexpr uint32_t kAnswersInRound = 2;
+constexpr Duration kMemory = 16ms;
+constexpr Duration kSlack = 3ms;
 
 // A slow flow can't help a queue of a few of its own pages; and by tolerating more than a fast
 // one, it wins its share back.
-constexpr double kToleratedPages = 16;
-constexpr Duration kLeastToleratedDelay = 200us;
-constexpr Duration kMostToleratedDelay = 2ms;
+constexpr double kToleratedBytes = 32 * kKiB;
+constexpr Duration kLeastToleratedQueue = 80us;
+constexpr Duration kMostToleratedQueue = 2ms;
+// A busy host answers late, which looks like a queue of up to this much more.
+constexpr Duration kNoise = 600us;
 
-constexpr Duration kCapBurst = 10ms;
-constexpr Duration kLongestGap = 100ms;
+constexpr double kHeadroom = 0.02;
+constexpr double kFloorShare = 0.9;
+constexpr Duration kTimeToDrain = 6ms;
+constexpr double kDeepestDip = 0.3;
+
+// Growth is slow just after a queue, when the link's rate is near, and quickens if none comes.
+constexpr double kLeastGrowth = 0.001;
+constexpr double kGrowthOfGrowth = 1.12;
+constexpr double kMostSteadyGrowth = 0.25;
+constexpr double kProbeGrowth = 0.05;
+constexpr uint32_t kDoubtsBeforeProbe = 10;
+constexpr double kFarBelowBest = 0.7;
+
+uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOneLane) + 1; }
 
 }  // namespace
 
 void Pacer::restart() {
-  window_pages_ = kFirstWindowPages;
+  const double rate = best_ == 0 ? rate_ : std::max(std::min(rate_, best_) / 2, kFirstRate / 64);
+  *this = Pacer();
+  rate_ = rate;
+}
+
+void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
+  least_round_trip_ = path.least_round_trip;
+  if (!round_) round_ = Round{now};
+  round_->pages += pages;
+  round_->answers += 1;
+  round_->least_queue = std::min(round_->least_queue, path.round_trip - path.least_round_trip);
+
+  const Duration elapsed = now - round_->began_at;
+  if (elapsed < std::max(kShortestRound, path.round_trip) || round_->answers < kAnswersInRound) {
+    return;
+  }
+  const double achieved = static_cast<double>(round_->pages * kPageBytes) / to_seconds(elapsed);
+  const Duration memory = growth_ == kFirstGrowth ? kShortestRound * 3 / 2 : kMemory;
+  achieved_ += (achieved - achieved_) * std::min(to_seconds(elapsed) / to_seconds(memory), 1.0);
+  adjust(round_->least_queue, elapsed);
+  round_ = Round{now};
+}
+
+void Pacer::adjust(Duration queue, Duration elapsed) {
+  const Duration tolerated =
+      std::clamp(from_seconds(kToleratedBytes / rate_), kLeastToleratedQueue, kMostToleratedQueue);
+  const Duration rise = queue - std::exchange(last_queue_, queue);
+  const bool is_long = queue > tolerated + kNoise;
+  if (queue <= tolerated || (probing_ && !is_long)) {
+    speed_up();
+  } else if (rise > -queue / 8) {  // or else it is draining already
+    is_long ? back_off(queue, std::max(to_seconds(rise) / to_seconds(elapsed), 0.0)) : ease_off();
+  }
+  rate_ = std::clamp(rate_, kLeastRate, kMostRate);
+}
+
+void Pacer::speed_up() {
+  rate_ = std::max(rate_, std::exchange(rate_once_drained_, 0));
+  // A rate that is not being used proves nothing about the link.
+  rate_ = std::max(rate_, std::min(rate_ * (1 + growth_), (1 + kFirstGrowth) * achieved_));
+  if (growth_ < kMostSteadyGrowth) growth_ = std::min(growth_ * kGrowthOfGrowth, kMostSteadyGrowth);
+  floor_ = std::max(floor_, kFloorShare * std::min(rate_, achieved_));
+  best_ = std::max(best_, achieved_);
+  // Changing the number of lanes upsets the rate for a moment, so it lags each way.
+  lanes_ = std::max(lanes_, lanes_for(rate_ / 1.15));
+  if (!probing_ && rate_ < kFarBelowBest * best_) doubt();
+}
+
+void Pacer::ease_off() {
+  growth_ = kLeastGrowth;
+  const double eased = std::min(rate_, 1.1 * achieved_) * (1 - kHeadroom);
+  rate_ = std::min(rate_, std::max(eased, floor_));
+  if (eased <= floor_) doubt();
+}
+
+// The queue rises by as much as we overshoot the link. But it may be only a hiccup, so the guess
+// stays near what was lately achieved.
+void Pacer::back_off(Duration queue, double overshoot) {
+  const double link = std::clamp(rate_ / (1 + overshoot), 0.95 * achieved_, 1.05 * achieved_);
+  rate_once_drained_ = link * (1 - kHeadroom);
+  const double dip = std::min(to_seconds(queue) / to_seconds(kTimeToDrain), kDeepestDip);
+  rate_ = rate_once_drained_ * (1 - dip);
+  floor_ = kFloorShare * link;
+  best_ *= kFloorShare;
+  growth_ = kLeastGrowth;
+  probing_ = false;
+  doubts_ = 0;
+  lanes_ = lanes_for(link);
+}
+
+// What holds us back may be no queue at all. Speeding up will tell.
+void Pacer::doubt() {
+  if (++doubts_ < kDoubtsBeforeProbe) return;
   probing_ = true;
-  in_flight_ = 0;
+  growth_ = kProbeGrowth;
 }
 
-uint64_t Pacer::allowance(Time now) const {
-  if (now < ready_at_) return 0;
-  const double fetch_pages =
-      std::clamp<double>(window_pages_ / kFetchesInWindow, kMinFetchPages, wire::kMaxFramePages);
-  const auto pages = static_cast<uint64_t>(fetch_pages);
-  return in_flight_ == 0 || static_cast<double>(in_flight_ + pages) <= window_pages_ ? pages : 0;
+uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
+  return static_cast<uint64_t>(rate_) / lanes(lanes_up);
 }
 
-Duration Pacer::time_at_cap(uint64_t pages) const {
-  return cap_mbit_ == 0 ? 0ns : Duration(pages * kPageBytes * 8 * 1000 / cap_mbit_);
-}
-
-void Pacer::on_asked(uint64_t pages, Time now) {
-  in_flight_ += pages;
-  capped_until_ = std::max(capped_until_, now - kCapBurst) + time_at_cap(pages);
-  ready_at_ = capped_until_;
-}
-
-Duration Pacer::tolerated_delay() const {
-  const Duration own = from_seconds(to_seconds(round_trip_) * kToleratedPages / window_pages_);
-  return std::clamp(own, kLeastToleratedDelay, kMostToleratedDelay);
-}
-
-void Pacer::on_answered(const Answer& answer, Time now) {
-  const bool window_was_full = 2 * static_cast<double>(in_flight_) >= window_pages_;
-  in_flight_ -= answer.asked_pages;
-  capped_until_ -= time_at_cap(answer.asked_pages - answer.data_pages);  // zeros are free
-  ready_at_ = capped_until_;
-  round_trip_ += (answer.round_trip - round_trip_) / 4;
-
-  const auto pages = static_cast<double>(answer.data_pages);
-  const double load = to_seconds(answer.queue_delay) / to_seconds(tolerated_delay());
-  if (load > 1) {
-    probing_ = false;
-    if (now - shrunk_at_ >= round_trip_) {
-      window_pages_ *= 1 - (1 - 1 / load) / 4;
-      shrunk_at_ = now;
-    }
-  } else if (window_was_full) {
-    // For each window's worth: half as much again while probing, and then up to an eighth.
-    const double share = std::min(pages, window_pages_);
-    window_pages_ += probing_ ? share / 2 : share * (1 - load) / 8;
-  }
-  window_pages_ = std::clamp(window_pages_, kMinWindowPages, kMaxWindowPages);
-
-  if (window_pages_ < kMinFetchPages) {
-    const double idle_s = to_seconds(round_trip_) * (kMinFetchPages / window_pages_ - 1);
-    ready_at_ = std::max(ready_at_, now + std::min(from_seconds(idle_s), kLongestGap));
-  }
+uint64_t Pacer::window_pages() const {
+  return static_cast<uint64_t>(rate_ * to_seconds(kSlack + 2 * least_round_trip_)) / kPageBytes;
 }
 
 }  // namespace ferry::migration

@@ -1,51 +1,64 @@
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
+#include <optional>
 
 #include "base/units.h"
 
 namespace ferry::migration {
 
-// How much bulk may be on its way. A fault waits behind whatever is queued in the network, so the
-// window grows while the path shows no queue and shrinks as soon as it does. Migrations that share
-// a link see the same queue, and so share it without knowing of each other, or its capacity.
+// How fast the source sends bulk. A fault waits behind whatever is queued in the network, so the
+// rate creeps up while the path shows no queue, and steps back under the link's as soon as it does.
+// Migrations that share a link see the same queue, and so share it without knowing of each other or
+// of its capacity. Rates are in bytes a second.
 class Pacer {
  public:
-  // cap_mbit: the operator's limit, or 0.
-  explicit Pacer(uint32_t cap_mbit) : cap_mbit_(cap_mbit) {}
+  // What TCP knows of a bulk lane's path.
+  struct Path {
+    Duration round_trip{};
+    Duration least_round_trip{};
+  };
 
-  // The path is unknown again, and others may be resuming too: start small. The cap's debt stays.
+  // A fetch of this many non-zero pages is being answered on such a path.
+  void on_answer(uint64_t pages, const Path& path, Time now);
+  // A new channel. Others may be resuming too, so it starts slower than it left off.
   void restart();
 
-  // The size of the next fetch, or 0 if it must wait for an answer or for ready_at().
-  uint64_t allowance(Time now) const;
-  Time ready_at() const { return ready_at_; }
-  uint64_t in_flight() const { return in_flight_; }
-
-  void on_asked(uint64_t pages, Time now);
-
-  struct Answer {
-    uint64_t asked_pages;
-    uint64_t data_pages;
-    Duration round_trip;
-    Duration queue_delay;
-  };
-  void on_answered(const Answer& answer, Time now);
+  uint32_t lanes(uint32_t lanes_up) const { return std::min(lanes_, lanes_up); }
+  uint64_t lane_rate(uint32_t lanes_up) const;
+  // What the destination should keep asked for, so that a late thread doesn't idle the link.
+  uint64_t window_pages() const;
 
  private:
-  static constexpr double kFirstWindowPages = 8;
+  static constexpr double kFirstRate = 50e6;
+  static constexpr double kFirstGrowth = 0.5;
 
-  Duration time_at_cap(uint64_t pages) const;
-  Duration tolerated_delay() const;
+  // The rate changes once a round.
+  struct Round {
+    Time began_at;
+    uint64_t pages = 0;
+    uint32_t answers = 0;
+    Duration least_queue = Duration::max();
+  };
 
-  const uint32_t cap_mbit_;
-  double window_pages_ = kFirstWindowPages;  // below one fetch, it sets the gap between fetches
-  bool probing_ = true;
-  uint64_t in_flight_ = 0;
-  Duration round_trip_ = 1ms;
-  Time shrunk_at_;
-  Time capped_until_;
-  Time ready_at_;
+  void adjust(Duration queue, Duration elapsed);
+  void speed_up();
+  void ease_off();
+  void back_off(Duration queue, double overshoot);
+  void doubt();
+
+  double rate_ = kFirstRate;
+  double achieved_ = 0;           // lately
+  double best_ = 0;               // the most achieved, fading with each back-off
+  double floor_ = 0;              // a short queue can't push the rate below this
+  double rate_once_drained_ = 0;  // after a back-off
+  double growth_ = kFirstGrowth;  // for each round without a queue
+  bool probing_ = true;           // only a long queue stops the growth
+  uint32_t doubts_ = 0;
+  uint32_t lanes_ = 1;
+  Duration last_queue_{};
+  Duration least_round_trip_{};
+  std::optional<Round> round_;
 };
 
 }  // namespace ferry::migration

@@ -25,7 +25,7 @@ bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
 Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
     : gate_(gate),
       image_pages_(spec.vm().pages()),
-      pacer_(spec.bandwidth_mbit()),
+      window_(spec.bandwidth_mbit()),
       final_order_(FetchOrder::busy_first({}, image_pages_)),
       warm_(spec.mode() == wire::WARM),
       reviewed_to_(warm_ ? 0 : image_pages_) {}
@@ -47,19 +47,19 @@ void Puller::on_fault(PageIndex page, Time now) {
   ++wait->second.vcpus;
 }
 
-Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages, Time now) {
+Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages) {
   Fetch fetch;
   fetch.set_id(next_fetch_++);
   fetch.set_kind(kind);
   encode_ranges(pages, *fetch.mutable_ranges());
   fetch.mutable_settled()->Add(settled_.begin(), settled_.end());
   settled_.clear();
-  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages), now});
+  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages)});
   return fetch;
 }
 
 // Even a page that is on its way in bulk is asked for again here: that queue may be long or stuck.
-std::optional<Fetch> Puller::next_urgent(Time now) {
+std::optional<Fetch> Puller::next_urgent() {
   if (questions_.size() >= kMaxFetchesInFlight) return std::nullopt;
   PageRanges pages;
   uint64_t count = 0;
@@ -74,22 +74,22 @@ std::optional<Fetch> Puller::next_urgent(Time now) {
     wait.fetch = next_fetch_;
   }
   if (pages.empty()) return std::nullopt;
-  return ask(Fetch::FINAL, kUrgentLane, std::move(pages), now);
+  return ask(Fetch::FINAL, kUrgentLane, std::move(pages));
 }
 
 std::optional<Fetch> Puller::next_bulk(Fetch::Kind kind, FetchOrder& order, const PageSet& have,
                                        uint32_t lane, Time now) {
-  const uint64_t allowance = pacer_.allowance(now);
+  const uint64_t allowance = window_.allowance(now);
   if (allowance == 0 || questions_.size() >= kMaxFetchesInFlight / 2) return std::nullopt;
   PageRanges pages = order.take(allowance, have);
-  if (pages.empty() && pacer_.in_flight() == 0) {
+  if (pages.empty() && window_.in_flight() == 0) {
     order.rewind();
     pages = order.take(allowance, have);
     if (kind == Fetch::PROVISIONAL) warm_order_exhausted_ = pages.empty();
   }
   if (pages.empty()) return std::nullopt;
-  pacer_.on_asked(count_pages(pages), now);
-  return ask(kind, lane, std::move(pages), now);
+  window_.on_asked(count_pages(pages), now);
+  return ask(kind, lane, std::move(pages));
 }
 
 std::optional<Fetch> Puller::next_warm(uint32_t on_lane, Time now) {
@@ -103,7 +103,7 @@ std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
   }
   // The last warm copies must be in before they are judged.
   if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::REVIEW)) return std::nullopt;
-  return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}}, now);
+  return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}});
 }
 
 bool Puller::awaits(Fetch::Kind kind) const {
@@ -111,8 +111,7 @@ bool Puller::awaits(Fetch::Kind kind) const {
                              [&](const auto& entry) { return entry.second.kind == kind; });
 }
 
-Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageRanges& data,
-                                          Time now) {
+Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageRanges& data) {
   const auto found = questions_.find(answer.fetch());
   if (found == questions_.end() || found->second.answered)
     return fail("pages that nobody asked for");
@@ -128,8 +127,8 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
              !answer.good().empty()) {
     return fail("more than was asked for");
   } else if (question.lane != kUrgentLane) {
-    pacer_.on_answered(
-        {asked_pages, data_pages, now - question.asked_at, answer.queue_delay_us() * 1us}, now);
+    window_.on_answered(asked_pages, data_pages);
+    window_.on_advice(answer.window_pages(), answer.lanes());
   }
   question.answered = true;
   return question.kind;
@@ -174,7 +173,7 @@ void Puller::abandon_fetches() {
   for (auto& [page, wait] : waits_) wait.fetch.reset();
   final_order_.rewind();
   if (warm_order_) warm_order_->rewind();
-  pacer_.restart();
+  window_.restart();
 }
 
 wire::Ledger Puller::ledger() const {

@@ -6,7 +6,7 @@
 #include "migration/effects.h"
 #include "migration/fetch_order.h"
 #include "migration/gate.h"
-#include "migration/pacer.h"
+#include "migration/window.h"
 
 namespace ferry::migration {
 
@@ -23,13 +23,12 @@ class Puller {
   void on_fault(PageIndex page, Time now);
 
   // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
-  std::optional<wire::Fetch> next_urgent(Time now);
+  std::optional<wire::Fetch> next_urgent();
   std::optional<wire::Fetch> next_warm(uint32_t on_lane, Time now);
   std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
 
   // The kind of a fetch that awaits this answer, which it then no longer does.
-  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data,
-                                          Time now);
+  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data);
 
   struct Unblocked {
     PageRanges pages;
@@ -48,14 +47,13 @@ class Puller {
   // The waits that are not over yet, summed over vCPUs.
   Duration waiting(Time now) const;
   uint64_t pages_in_flight(uint32_t lane) const;
-  const Pacer& pacer() const { return pacer_; }
+  const Window& window() const { return window_; }
 
  private:
   struct Question {
     wire::Fetch::Kind kind;
     uint32_t lane;
     PageRanges pages;
-    Time asked_at;
     bool answered = false;
   };
   struct Wait {
@@ -65,7 +63,7 @@ class Puller {
     std::optional<uint64_t> fetch;
   };
 
-  wire::Fetch ask(wire::Fetch::Kind kind, uint32_t lane, PageRanges pages, Time now);
+  wire::Fetch ask(wire::Fetch::Kind kind, uint32_t lane, PageRanges pages);
   std::optional<wire::Fetch> next_bulk(wire::Fetch::Kind kind, FetchOrder& order,
                                        const PageSet& have, uint32_t lane, Time now);
   bool awaits(wire::Fetch::Kind kind) const;
@@ -73,7 +71,7 @@ class Puller {
 
   const Gate& gate_;
   const uint64_t image_pages_;
-  Pacer pacer_;
+  Window window_;
   FetchOrder final_order_;
   std::optional<FetchOrder> warm_order_;
   const bool warm_;

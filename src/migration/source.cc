@@ -6,7 +6,7 @@ namespace {
 
 using Phase = SourcePhase;
 
-constexpr size_t kMaxBusyRanges = 32768;
+constexpr size_t kMaxBusyRanges = 65536;
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "migration/pacer.h"
 #include "migration/page_server.h"
 #include "migration/side.h"
 #include "wire/frame.h"
@@ -26,7 +27,8 @@ class Source final : public Side {
   // A new connection's first frame. On success it is that lane of the migration: a stale one if its
   // epoch is old, to be drained like any other.
   Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);
-  void on_frame(LaneId lane, const wire::Frame& frame, Time now);
+  // `path` is what TCP now knows of that lane, if it is a bulk lane.
+  void on_frame(LaneId lane, const wire::Frame& frame, Time now, const Pacer::Path& path = {});
   // The order no longer says to wait.
   void allow_handover() { allowed_ = true; }
   void on_guest_stopped(const std::string& state);
@@ -61,12 +63,13 @@ class Source final : public Side {
   // source_channel.cc: hellos, reconciling and serving.
   Result<> check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const;
   Result<> welcome(Time now);
-  Result<> on_message(uint32_t lane, const wire::LaneMessage& message, Time now);
-  Result<> serve(uint32_t lane, const wire::Fetch& fetch, Time now);
+  Result<> on_message(const wire::LaneMessage& message, Time now);
+  Result<> serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Path& path, Time now);
 
   SourceRecord& record_;
   SourceMemory& memory_;
   PageServer server_;
+  Pacer pacer_;
   std::variant<Down, Greeted, TakingMap, Agreed> channel_;
   uint32_t lanes_ = 0;
   bool resuming_ = false;

@@ -69,6 +69,7 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
 void Source::on_channel_closed(Time /*now*/) {
   channel_ = Down{};
   start_sent_ = false;
+  pacer_.restart();
 }
 
 Result<> Source::welcome(Time now) {
@@ -86,29 +87,28 @@ Result<> Source::welcome(Time now) {
   }
   mark_established();
   send(kUrgentLane, now).message.mutable_welcome()->set_agreed(agreed);
-  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), now) : Result<>{};
+  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), {}, now) : Result<>{};
 }
 
-void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
+void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now, const Pacer::Path& path) {
   if (!admit_frame(lane, now)) return;
-  if (const Result<> handled = on_message(lane.index, frame.message, now); !handled) {
-    on_bad_frame(lane, handled.error(), now);
+  if (frame.message.has_heartbeat()) return;
+  Result<> handled = fail("a message before the welcome");
+  if (std::holds_alternative<Agreed>(channel_) || std::holds_alternative<TakingMap>(channel_)) {
+    handled = frame.message.has_fetch() ? serve(lane.index, frame.message.fetch(), path, now)
+                                        : on_message(frame.message, now);
   }
+  if (!handled) on_bad_frame(lane, handled.error(), now);
 }
 
-Result<> Source::on_message(uint32_t lane, const wire::LaneMessage& message, Time now) {
-  if (message.has_heartbeat()) return {};
+Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
-  const bool taking_map = std::holds_alternative<TakingMap>(channel_);
-  if (agreed == nullptr && !taking_map) return fail("a message before the welcome");
-
-  if (message.has_fetch()) return serve(lane, message.fetch(), now);
   if (message.has_word()) return on_word(message.word());
   if (message.has_ready() && agreed != nullptr && agreed->proceeding) {
     agreed->ready = true;
     return {};
   }
-  if (message.has_map_part() && taking_map) {
+  if (message.has_map_part() && agreed == nullptr) {
     if (const Result<> taken = server_.take_map_part(message.map_part()); !taken) return taken;
     if (message.map_part().last()) channel_ = Agreed{};
     send(kUrgentLane, now).message.mutable_map_part_taken();
@@ -117,7 +117,7 @@ Result<> Source::on_message(uint32_t lane, const wire::LaneMessage& message, Tim
   return fail("a message out of turn");
 }
 
-Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
+Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Path& path, Time now) {
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
   if (provisional ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
     return fail("a fetch before the handover");
@@ -128,6 +128,12 @@ Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
   record_.data_pages_arrived =
       std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
   Send& sent = send(lane, now);
+  if (lane != kUrgentLane) {
+    pacer_.on_answer(count_pages(*payload), path, now);
+    answer.set_window_pages(pacer_.window_pages());
+    answer.set_lanes(pacer_.lanes(lanes_ - 1));
+    sent.pace_bytes_per_s = pacer_.lane_rate(lanes_ - 1);
+  }
   *sent.message.mutable_pages() = std::move(answer);
   sent.payload = std::move(*payload);
   return {};

@@ -8,3 +8,11 @@ ferry_test(control_net_test http_test.cc LINKS ferry_control_net)
 
 ferry_library(ferry_lanes lane.cc lane_dialer.cc lane_listener.cc reactor.cc tls_stream.cc
   LINKS ferry_control_net ferry_wire)
+
+find_library(IPSEC_MB IPSec_MB)  # x86-64 only
+if(IPSEC_MB)
+  ferry_library(ferry_fast_gcm fast_gcm.cc LINKS OpenSSL::Crypto ${IPSEC_MB})
+else()
+  ferry_library(ferry_fast_gcm fast_gcm_absent.cc LINKS OpenSSL::Crypto)
+endif()
+ferry_test(fast_gcm_test fast_gcm_test.cc LINKS ferry_fast_gcm)

@@ -10,9 +10,11 @@ namespace ferry::net {
 namespace {
 
 constexpr size_t kMaxQueuedFrames = 1024;
-// Small enough to stay in the cache, and for the receiver to decrypt while we encrypt the rest.
-constexpr size_t kWriteBatchBytes = 64 * kKiB;
+// A whole frame in one system call, and still small enough to stay in the cache.
+constexpr size_t kWriteBatchBytes = 256 * kKiB;
 constexpr int kExpeditedForwarding = 46 << 2;
+// TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms.
+constexpr int kLeastRetransmitTimeoutOption = 45;
 
 void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
@@ -71,14 +73,21 @@ void Lane::break_off(const Fault& fault) {
 }
 
 void Lane::mark_urgent() {
-  if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+  if (!stream_) return;
+  set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+  set_option(stream_->fd(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
 }
 
-Duration Lane::queue_delay() const {
+std::pair<Duration, Duration> Lane::round_trips() const {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0ns;
-  return (info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt)) * 1us;
+  if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {info.tcpi_rtt * 1us, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us};
+}
+
+void Lane::pace(uint64_t bytes_per_s) {
+  if (!stream_ || std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
+  ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
 }
 
 void Lane::on_ready() {

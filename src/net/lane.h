@@ -43,8 +43,10 @@ class Lane : public std::enable_shared_from_this<Lane> {
   const Identity& peer() const { return peer_; }
   // For switches that have priorities.
   void mark_urgent();
-  // How much longer than at best a round trip now takes, by the kernel's measure.
-  Duration queue_delay() const;
+  // The round trip lately and at best, by the kernel's measure.
+  std::pair<Duration, Duration> round_trips() const;
+  // Has the kernel spread what is sent evenly, at this rate.
+  void pace(uint64_t bytes_per_s);
 
   void send(Outgoing frame);
   // Drops what is queued, and ends the stream. Reading goes on.
@@ -69,6 +71,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   std::deque<Outgoing> queue_;
   size_t next_span_ = 0;  // in the first queued frame
+  uint64_t pace_ = 0;
   bool sending_ = true;
   bool awaits_room_ = false;
 };

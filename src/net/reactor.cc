@@ -84,7 +84,10 @@ void Reactor::run() {
   // One event at a time: a handler may close a descriptor whose number another then reuses.
   epoll_event event{};
   while (true) {
-    if (::epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
+    if (::epoll_wait(epoll_.get(), &event, 1, now() < awake_until_ ? 0 : -1) != 1) {
+      ::sched_yield();
+      continue;
+    }
     const std::shared_ptr<Task> handler = handlers_.at(event.data.fd);
     (*handler)();
   }

@@ -34,6 +34,9 @@ class Reactor {
   void dispatch(Task task);
   bool is_current() const { return std::this_thread::get_id() == thread_id_; }
 
+  // On the reactor's thread only: polls for this long instead of sleeping.
+  void stay_awake(Duration duration) { awake_until_ = now() + duration; }
+
   // On the reactor's thread only. The handler runs while the descriptor is ready, and is kept alive
   // until forget(), which must come before the descriptor is closed.
   void watch(int fd, uint32_t events, Task handler);
@@ -49,6 +52,7 @@ class Reactor {
   Fd alarm_;
   std::atomic<std::thread::id> thread_id_;
   std::unordered_map<int, std::shared_ptr<Task>> handlers_;
+  Time awake_until_;
 
   std::mutex mutex_;
   std::vector<Task> tasks_;

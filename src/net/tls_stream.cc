@@ -14,7 +14,7 @@ namespace {
 
 // The buffer grows only on a lane that fills it.
 constexpr size_t kLeastReceiveBytes = 8 * kKiB;
-constexpr size_t kMostReceiveBytes = 128 * kKiB;
+constexpr size_t kMostReceiveBytes = 256 * kKiB;
 
 }  // namespace
 

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace ferry::net {
+
+// OpenSSL 3.0 has no AES-GCM for processors with vector AES, and that is a third of the page path's
+// time. This has it use intel-ipsec-mb's instead, for the whole process. The handshake and the
+// record layer stay OpenSSL's, and the bytes on the wire are the same.
+//
+// Call it before any other use of OpenSSL, in a program that speaks only TLS 1.3. It changes
+// nothing, and gives false, where the library or the processor is not up to it.
+bool use_fast_gcm();
+
+}  // namespace ferry::net
