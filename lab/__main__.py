@@ -7,6 +7,8 @@ import sys
 from pathlib import Path
 
 from lab import sandbox, standing, summary, system
+from lab.chaos.runner import ChaosRunner
+from lab.check import chaos as chaos_report
 from lab.check import report
 from lab.draw import page
 from lab.errors import LabError
@@ -19,6 +21,7 @@ from lab.scenario import FAULT_KEYS
 from lab.share import commands as share_commands
 
 DEMO = Path(__file__).with_name("demo.json")
+CHAOS = Path(__file__).with_name("chaos") / "fleet.json"
 _FAULT_OPTIONS = {
     "for_s": float,
     "one_way": str,
@@ -48,8 +51,8 @@ def _conclude(found, path):
     return 0 if found["ok"] else 1
 
 
-def run(options):
-    plan = _runnable_plan(options.scenario, options.seed, options.mode)
+def _clear_the_way(options):
+    """Returns the folder for the records, if they are to be kept."""
     keep = options.keep and options.keep.resolve()
     if keep:
         keep.mkdir(parents=True, exist_ok=True)
@@ -57,8 +60,12 @@ def run(options):
             raise LabError(f"{keep} is not empty")
     if options.report:
         options.report.write_text("")  # an older verdict must not outlive a run that breaks off
+    return keep
 
-    front_door = FrontDoor()
+
+def run(options):
+    plan = _runnable_plan(options.scenario, options.seed, options.mode)
+    keep, front_door = _clear_the_way(options), FrontDoor()
 
     def run_and_judge():
         runner = Runner(plan, keep, Narrator(), front_door)
@@ -68,8 +75,22 @@ def run(options):
     return _conclude(sandbox.run(run_and_judge), options.report)
 
 
+def chaos(options):
+    plan = _runnable_plan(CHAOS, options.seed)
+    keep, front_door = _clear_the_way(options), FrontDoor()
+
+    def run_and_judge():
+        runner = ChaosRunner(plan, keep, Narrator(), front_door)
+        runner.run(options.minutes)
+        return chaos_report.make(runner.records)
+
+    return _conclude(sandbox.run(run_and_judge), options.report)
+
+
 def check(options):
-    return _conclude(report.make(Records(options.folder)), options.report)
+    records = Records(options.folder)
+    judge = chaos_report if records.read("leftovers") else report
+    return _conclude(judge.make(records), options.report)
 
 
 def draw(options):
@@ -106,13 +127,16 @@ def _parser():
     running.add_argument("scenario", type=Path)
     demo = command("demo", run, "evacuate a small fleet through three faults")
     demo.set_defaults(scenario=DEMO)
+    storming = command("chaos", chaos, "evacuate without end, through random faults")
+    storming.add_argument("--minutes", type=float, default=15)
     checking = command("check", check, "judge the records that `run --keep` left")
     checking.add_argument("folder", type=Path)
-    for each in (running, demo, checking):
+    for each in (running, demo, storming, checking):
         each.add_argument("--report", type=Path, metavar="FILE", help="write the report here")
     for each in (running, demo):
-        each.add_argument("--seed", type=int, help="instead of the scenario's")
         each.add_argument("--mode", choices=("postcopy", "warm"), help="instead of the job's")
+    for each in (running, demo, storming):
+        each.add_argument("--seed", type=int, help="instead of the scenario's")
         each.add_argument("--keep", type=Path, metavar="DIR", help="leave logs and records here")
 
     drawing = command("draw", draw, "draw the records that `run --keep` left, as one HTML page")

@@ -68,19 +68,7 @@ class Deployment(Testbed):
         return sum(host["reachable"] for host in hosts) == len(self.hosts)
 
     def _create(self, guest):
-        group = guest.group
-        request = {
-            "id": guest.name,
-            "host": guest.host,
-            "memory_mib": group.memory_mib,
-            "vcpus": group.vcpus,
-            "huge_pages": group.huge_pages,
-            "priority": group.priority,
-            "workload": guest.workload,
-        }
-        if group.anti_affinity:
-            request["anti_affinity"] = group.anti_affinity
-        self.api.insist("POST", "/v1/vms", request)
+        self.api.insist("POST", "/v1/vms", guest.request)
 
     def _all_running(self, guests):
         vms = self.api.items("/v1/vms") or []

@@ -239,6 +239,5 @@ class Machine:
         # Shared memory is left out: it is the guests' images.
         rss_kib = sum(int(line[1]) for line in lines if line[0] in ("RssAnon:", "RssFile:"))
         cpu_s = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
-        self._records.add(
-            "usage", machine=self.name, pid=self.process.pid, cpu_s=cpu_s, rss_kib=rss_kib
-        )
+        used = {"cpu_s": cpu_s, "rss_kib": rss_kib, "descriptors": len(os.listdir(process / "fd"))}
+        self._records.add("usage", machine=self.name, pid=self.process.pid, **used)

@@ -1,7 +1,7 @@
 """The guests of a scenario: their names, seeds and first hosts, and whether they fit."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lab.errors import LabError
@@ -22,6 +22,24 @@ class Guest:
     @property
     def workload(self):
         return vars(self.group.workload) | {"seed": self.seed}
+
+    @property
+    def request(self):
+        """What creates it through the API."""
+        group = self.group
+        return {
+            "id": self.name,
+            "host": self.host,
+            "memory_mib": group.memory_mib,
+            "vcpus": group.vcpus,
+            "huge_pages": group.huge_pages,
+            "priority": group.priority,
+            "workload": self.workload,
+        } | ({"anti_affinity": group.anti_affinity} if group.anti_affinity else {})
+
+    def successor(self, name, seed):
+        """A new guest of its kind, which may be put on any host."""
+        return Guest(name, self.host, replace(self.group, anti_affinity=None), seed)
 
     @property
     def data_bytes(self):

@@ -12,40 +12,23 @@ from lab.observer import Observer
 from lab.runbook import JobKeeper, Patcher, StoreKeeper
 
 # For the last words of a migration, and for a death to be noticed, once every fault has ended.
-_SETTLE_S = 30
+SETTLE_S = 30
 
 
-class Runner:
-    def __init__(self, plan, keep, narrator, front_door):
-        scenario = plan.scenario
+class BaseRunner:
+    """How any run begins and ends."""
+
+    def __init__(self, plan, hold_points, keep, narrator, front_door):
         self._plan = plan
         self._narrator = narrator
         self._front_door = front_door
-        self._fleet = Deployment(
-            scenario.fleet, director.hold_points(scenario.faults), keep, scenario.seed
-        )
+        self._fleet = Deployment(plan.scenario.fleet, hold_points, keep, plan.scenario.seed)
         self.records = self._fleet.records
         self._chores = Chores()
-        self._director = director.Director(plan, self._fleet, self._chores, narrator.say)
         self._observer = Observer(self._fleet, narrator.say)
-        self._job = JobKeeper(self._fleet, scenario.job)
 
-    def run(self):
+    def _set_up(self, remember_disks):
         self.records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
-        self._set_up()
-        self._begin_job()
-        went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
-        self._mark("job_end", job_ended=went_well)
-        self._director.job_ended()
-        if went_well:
-            self._narrator.say("the job has ended")
-            self._wait(self._director.finished, float("inf"))
-            self._wait(self._settled, _SETTLE_S)
-        self._director.cut_short()
-        self._chores.stop()
-        self._take_stock()
-
-    def _set_up(self):
         plan, fleet = self._plan, self._fleet
         self._narrator.say(
             f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers"
@@ -55,29 +38,10 @@ class Runner:
         self._narrator.say(f"dashboard: {address}")
         self._narrator.say(f"booting {len(plan.guests)} guests")
         fleet.create(plan.guests)
-        if any(fault.disk == "old" for fault in plan.scenario.faults):
+        if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
         time.sleep(plan.scenario.job.warmup_s)
-
-    def _begin_job(self):
-        fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say
-        self._observer.step()
-        self._mark("job_start")
-        self._narrator.job_began()
-        say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
-        self._director.begin()
-        self._chores.once(self._follow_job)
-        self._chores.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
-        self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
-        self._chores.every(0.5, StoreKeeper(fleet, say).step)
-        self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
-        if job.kind == "rolling":
-            self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
-
-    def _follow_job(self):
-        self._job.step()
-        self._chores.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)
 
     def _mark(self, moment, **facts):
         self._fleet.watch()
@@ -106,7 +70,7 @@ class Runner:
         return all(
             vm in self._observer.lost
             or (said["state"], [said["host"]]) == ("running", homes.get(vm))
-            for vm, said in self._observer.latest.items()
+            for vm, said in list(self._observer.latest.items())
         )
 
     def _take_stock(self):
@@ -127,3 +91,44 @@ class Runner:
         self.records.add(
             "copies", host=host.name, vm=vm, generation=generation, pid=pid, replay=replay
         )
+
+
+class Runner(BaseRunner):
+    def __init__(self, plan, keep, narrator, front_door):
+        hold_points = director.hold_points(plan.scenario.faults)
+        super().__init__(plan, hold_points, keep, narrator, front_door)
+        self._director = director.Director(plan, self._fleet, self._chores, narrator.say)
+        self._job = JobKeeper(self._fleet, plan.scenario.job)
+
+    def run(self):
+        self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
+        self._begin_job()
+        went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
+        self._mark("job_end", job_ended=went_well)
+        self._director.job_ended()
+        if went_well:
+            self._narrator.say("the job has ended")
+            self._wait(self._director.finished, float("inf"))
+            self._wait(self._settled, SETTLE_S)
+        self._director.cut_short()
+        self._chores.stop()
+        self._take_stock()
+
+    def _begin_job(self):
+        fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say
+        self._observer.step()
+        self._mark("job_start")
+        self._narrator.job_began()
+        say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
+        self._director.begin()
+        self._chores.once(self._follow_job)
+        self._chores.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
+        self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
+        self._chores.every(0.5, StoreKeeper(fleet, say).step)
+        self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
+        if job.kind == "rolling":
+            self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
+
+    def _follow_job(self):
+        self._job.step()
+        self._chores.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)

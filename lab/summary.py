@@ -4,7 +4,7 @@ _MOST_VIOLATIONS = 20
 
 
 def lines(report):
-    guests, stall = report["guests"], report["stall_s"]
+    guests = report["guests"]
     evidence = [
         f"{report['split_s']['count']} moves",
         f"{guests['verified']} guests replayed",
@@ -16,13 +16,26 @@ def lines(report):
     for number, ((promise, held), seen) in enumerate(zip(report["promises"].items(), evidence), 1):
         yield f"  {'held  ' if held else 'BROKEN'}  {number}. {promise} ({seen})"
     yield ""
-    yield (
-        f"  {guests['moved']} of {guests['total']} guests moved in {report['job_s']:.1f} s."
-        f" Stall for each: {stall['mean']:.3f} s mean, {stall['p99']:.3f} s p99;"
-        f" {report['calm_stall_s']['mean']:.3f} s mean outside faults."
-    )
+    yield _of_chaos(report) if "migrations" in report else _of_job(report)
     violations = report["violations"]
     yield from (f"  - {violation}" for violation in violations[:_MOST_VIOLATIONS])
     if violations[_MOST_VIOLATIONS:]:
         yield f"  - and {len(violations) - _MOST_VIOLATIONS} more"
     yield f"\n{report['name']}: {'passed' if report['ok'] else 'FAILED'}"
+
+
+def _of_job(report):
+    guests, stall = report["guests"], report["stall_s"]
+    return (
+        f"  {guests['moved']} of {guests['total']} guests moved in {report['job_s']:.1f} s."
+        f" Stall for each: {stall['mean']:.3f} s mean, {stall['p99']:.3f} s p99;"
+        f" {report['calm_stall_s']['mean']:.3f} s mean outside faults."
+    )
+
+
+def _of_chaos(report):
+    return (
+        f"  {report['migrations']['verified']} migrations verified, through"
+        f" {report['faults']['total']} faults and {report['jobs']['total']} jobs"
+        f" in {report['minutes']} minutes."
+    )

@@ -137,3 +137,6 @@ def _expectations(expect, figures):
             value = figures[name][key] if key else figures[name]
             if value is None or not holds(value, limit):
                 yield f"{path} is {value}, and should be {words} {limit}"
+
+
+OF_ANY_RUN = (_programs, _api, _placement)

@@ -41,17 +41,21 @@ def peak(spans):
     return highest
 
 
+def count_guests(history):
+    guests, lost = history.plan.guests, history.reported_lost
+    verified = [vm for vm in guests if vm not in lost and history.verified(vm)]
+    stranded = len(guests) - len(verified) - len(lost)
+    counts = (len(guests), len(history.moved), len(verified), len(lost), stranded)
+    return dict(zip(GUEST_COUNTS, counts))
+
+
 def of_guests(history, recoveries):
     by_vm = collections.defaultdict(list)
     for recovery in recoveries:
         by_vm[recovery.migration.vm].append(recovery)
     stalls = [_stall_s(history, vm, by_vm[vm]) for vm in history.moved]
-    guests, lost = history.plan.guests, history.reported_lost
-    verified = [vm for vm in guests if vm not in lost and history.verified(vm)]
-    stranded = len(guests) - len(verified) - len(lost)
-    counts = (len(guests), len(history.moved), len(verified), len(lost), stranded)
     return {
-        "guests": dict(zip(GUEST_COUNTS, counts)),
+        "guests": count_guests(history),
         "stall_s": spread([whole for whole, _ in stalls]),
         "calm_stall_s": spread([calm for _, calm in stalls]),
         "blackout_ms": _calm_spread(recoveries, lambda r: [r.blackout] if r.blackout else [], 1e3),
@@ -158,11 +162,16 @@ def _time_to_send_s(history, link, mbit, size_bytes):
     return history.end - history.job_start
 
 
+def of_counters(history):
+    counters = {(l["host"], l["pid"]): l["counters"] for l in history.read("counters")}.values()
+    names = ("stale_frames_rejected", "duplicate_pages_dropped")
+    return {name: sum(counter.get(name, 0) for counter in counters) for name in names}
+
+
 def of_costs(history):
     guests = history.plan.guests
     page_bytes = sum(guests[m.vm].data_bytes for m in history.migrations if m.has("finished"))
     sent_before, sent_after = (history.moments[m]["sent"] for m in ("job_start", "job_end"))
-    counters = {(l["host"], l["pid"]): l["counters"] for l in history.read("counters")}.values()
     usage = history.read("usage")
     of_agents = [line for line in usage if line["machine"] in history.plan.topology.hosts]
     of_controllers = [line for line in usage if line["machine"] not in history.plan.topology.hosts]
@@ -170,9 +179,7 @@ def of_costs(history):
         _cpu_s(of_agents, history.moments[moment]["time"]) for moment in ("job_start", "job_end")
     )
     cpu_s_per_gib = (cpu_after_s - cpu_before_s) / (page_bytes / 2**30) if page_bytes else None
-    return {
-        "stale_frames_rejected": sum(c.get("stale_frames_rejected", 0) for c in counters),
-        "duplicate_pages_dropped": sum(c.get("duplicate_pages_dropped", 0) for c in counters),
+    return of_counters(history) | {
         "page_bytes": page_bytes,
         "wire_bytes": sum(sent_after.values()) - sum(sent_before.values()),
         "agent_cpu_s_per_gib": cpu_s_per_gib and round(cpu_s_per_gib, 3),

@@ -18,6 +18,9 @@ class History:
         if "end" not in moments:
             raise LabError(f"{records.folder} does not hold a whole run")
         self.plan = Plan(json.loads(records.folder.joinpath("scenario.json").read_text()))
+        for birth in records.read("births"):
+            like = self.plan.guests[birth["like"]]
+            self.plan.guests[birth["vm"]] = like.successor(birth["vm"], birth["seed"])
         self.read = records.read
         self.moments = moments
         self.job_start = moments["job_start"]["time"]
@@ -25,7 +28,7 @@ class History:
         self.clock_doubt_s = moments["end"].get("clock_doubt_s", 0)  # between two machines
         self.job = records.read("job")
         ended = moments["job_end"]["job_ended"]
-        self.job_end = (self.job[-1] if ended else moments["job_end"])["time"]
+        self.job_end = (self.job[-1] if ended and self.job else moments["job_end"])["time"]
 
         lines = [
             stamped(line, host)
@@ -51,6 +54,8 @@ class History:
             for line in records.read("faults")
         ]
 
+        self.deadly_faults = [f for f in self.faults if f.do in ("power_off", "kill_guest")]
+
         self.guest_records = guest_record.read_all(records.guests_dir)
         ran = sorted((r for r in self.guest_records if r.runs), key=lambda r: r.runs[0].start)
         self.lives = _by_vm(ran, lambda record: record.vm)  # the processes that ran, in order
@@ -75,7 +80,7 @@ class History:
         """When it was in flight. That is over once either image is gone, even if nobody says so."""
         deaths = [
             fault.began
-            for fault in self.faults
+            for fault in self.deadly_faults
             if fault.landed >= migration.took_off
             if any(fault.destroys(host, migration.vm) for host in migration.pair)
         ]

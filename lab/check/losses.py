@@ -5,7 +5,9 @@ import math
 
 def fatal_fault(history, vm):
     """The first fault that destroyed memory on which the guest then depended, or None."""
-    fatal = (f for f in history.faults if _ran_there(history, vm, f) or _split(history, vm, f))
+    fatal = (
+        f for f in history.deadly_faults if _ran_there(history, vm, f) or _split(history, vm, f)
+    )
     return min(fatal, key=lambda fault: fault.began, default=None)
 
 

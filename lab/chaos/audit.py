@@ -1,0 +1,70 @@
+"""Looks at the hosts from outside: replays each guest that arrives, and finds what is left over."""
+
+import contextlib
+import os
+import queue
+from pathlib import Path
+
+_REPLAY_PATIENCE_S = 5
+
+
+class Replayer:
+    def __init__(self, deployment, guests):
+        self.passed = 0
+        self._deployment = deployment
+        self._guests = guests
+        self._arrivals = queue.Queue()
+        deployment.feed.listeners.append(self._observe)
+
+    def step(self):
+        """A guest that is frozen, or has already moved on, is left to its next replay."""
+        try:
+            arrival = self._arrivals.get(timeout=0.2)
+        except queue.Empty:
+            return
+        host = self._deployment.hosts[arrival["host"]]
+        for vm, generation, _ in host.guests():
+            if vm == arrival["vm"]:
+                replay = host.verify(vm, generation, self._guests[vm].workload, _REPLAY_PATIENCE_S)
+                self._deployment.records.add(
+                    "replays", host=host.name, vm=vm, generation=generation, replay=replay
+                )
+                self.passed += replay["ok"]
+
+    def _observe(self, line):
+        if line["event"] == "finished":
+            self._arrivals.put(line)
+
+
+def leftovers(host):
+    """All that a host at rest has, and that belongs to none of its guests."""
+    guests = host.guests()
+    pids = {pid for _, _, pid in guests}
+    found = [f"process {pid}" for pid in set(host.pids()) - pids - {host.process.pid}]
+    found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
+    in_use = {name for pid in pids for name in _nameless_files(pid)}
+    found += [f"memory {name}" for name in _nameless_files(host.process.pid) - in_use]
+    folders = {f"{vm}.{generation}" for vm, generation, _ in guests}
+    found += [f"folder {name}" for name in set(os.listdir(host.run_dir / "guests")) - folders]
+    return found + [f"file {path.name}" for path in host.data_dir.rglob("*") if path.is_file()]
+
+
+def _children(pid):
+    children = set()
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{pid}\n" in status.read_text():
+                children.add(int(status.parent.name))
+    return children
+
+
+def _nameless_files(pid):
+    """Images, page logs and control blocks, whether open or only mapped."""
+    process = Path(f"/proc/{pid}")
+    mapped = (line.split(maxsplit=5) for line in (process / "maps").read_text().splitlines())
+    files = {(fields[5], int(fields[4])) for fields in mapped if fields[5:]}
+    for descriptor in (process / "fd").iterdir():
+        with contextlib.suppress(OSError):
+            files.add((os.readlink(descriptor), descriptor.stat().st_ino))
+    ours = ("/memfd:", "/run/")  # and not a program that was built anew
+    return {f for f in files if f[0].startswith(ours) and f[0].endswith("(deleted)")}

@@ -1,0 +1,128 @@
+"""Draws faults from the seed, and lands them without waiting for earlier ones to end."""
+
+import collections
+import itertools
+import random
+import threading
+
+from lab import targets
+from lab.scenario import PHASES, Fault, Share
+
+# These are cut off and frozen like the rest but never killed, so that a leak has time to show.
+SPARED_RACK, SPARED_CONTROLLER = "r0", "c0"
+
+_MEAN_GAP_S = 0.7
+_AIMED_AT_A_PHASE = 0.4  # of the faults whose target is one migration's
+_ON_A_MIGRATION = ("source", "destination", "migration")
+_DISKS = ("kept", "empty", "old")
+
+# (weight, what is done, the kinds of target that it is done to)
+_MENU = (
+    (20, "cut", ("migration", "migration", "source", "destination", "host", "rack")),
+    (14, "reset", ("migration", "source", "some migrations", "rack")),
+    (5, "flap", ("migration", "source", "rack")),
+    (10, "hang", ("migration", "destination", "some migrations")),
+    (2, "switch_reboot", ("rack",)),
+    (6, "slow", ("migration", "host", "rack")),
+    (5, "corrupt", ("migration", "source")),
+    (8, "pause", ("source", "destination")),
+    (16, "crash", ("source", "destination", "source", "destination", "host")),
+    (1, "crash", ("rack",)),
+    (2, "kill_guest", ("source", "destination")),
+    (3, "power_off", ("source", "destination", "host")),
+    (1, "cut", ("leader", "controller")),
+    (1, "reset", ("leader", "all_controllers")),
+    (1, "pause", ("leader", "controller")),
+    (1, "crash", ("controller",)),
+    (1, "power_off", ("controller",)),
+)
+
+
+class Mischief:
+    def __init__(self, deployment, chores, seed):
+        self._deployment = deployment
+        self._chores = chores
+        self._seed = seed
+        self._spared = {SPARED_CONTROLLER, *deployment.topology.racks[SPARED_RACK]}
+        self._ambushes = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
+        self._lock = threading.Lock()  # faults land one at a time
+        self._over = threading.Event()
+        self._landed = []
+        deployment.holds.on_hold = self._on_hold
+
+    @property
+    def count(self):
+        return len(self._landed)
+
+    def run(self):
+        for number in itertools.count():
+            draws = random.Random(f"{self._seed}/fault {number}")
+            if self._over.wait(draws.expovariate(1 / _MEAN_GAP_S)):
+                return
+            fault = self._draw(draws)
+            if fault.target in _ON_A_MIGRATION and draws.random() < _AIMED_AT_A_PHASE:
+                self._ambushes[draws.choice(PHASES)].append((fault, draws))
+            else:
+                self._chores.once(self._land, fault, draws)
+
+    def stop(self):
+        """Returns once every fault has run its course."""
+        with self._lock:
+            self._over.set()
+        for landed in self._landed:
+            landed.ended.wait()
+
+    def age_a_disk(self):
+        """Makes some machine's present disk the old one that a later fault brings back."""
+        with self._lock:
+            machine = random.choice(list(self._deployment.machines.values()))
+            if machine.undisturbed and not getattr(machine, "disk_lost", False):
+                machine.remember_disk()
+
+    def _draw(self, draws):
+        _, do, kinds = draws.choices(_MENU, [weight for weight, _, _ in _MENU])[0]
+        topology = self._deployment.topology
+        kind = draws.choice(kinds)
+        target = {
+            "host": draws.choice(list(topology.hosts)),
+            "rack": draws.choice(list(topology.racks)),
+            "controller": draws.choice(list(topology.controllers)),
+            "some migrations": Share(percent_of_migrations=draws.randint(20, 100)),
+        }.get(kind, kind)
+        # Most are near the silence limit, where one side notices and the other doesn't.
+        keys = {"for_s": min(20, draws.lognormvariate(0.5, 0.9))}
+        if do in ("cut", "flap"):
+            keys["one_way"] = draws.choice((None, None, "in", "out"))
+        if do == "flap":
+            keys |= {"down_s": draws.uniform(0.1, 2), "up_s": draws.uniform(0.02, 0.5)}
+        if do == "slow":
+            keys |= {"mbit": draws.choice((20, 50)), "loss_percent": draws.choice((None, 1, 5))}
+        if do in ("crash", "power_off"):
+            keys["disk"] = draws.choice(_DISKS)
+        return Fault(do=do, target=target, **keys)
+
+    def _on_hold(self, hold):
+        try:
+            fault, draws = self._ambushes[hold.point].popleft()
+        except IndexError:
+            hold.release()
+        else:
+            self._chores.once(self._land, fault, draws, hold)
+
+    def _land(self, fault, draws, held=None):
+        found = targets.resolve(self._deployment, fault.target, draws, held)
+        with self._lock:
+            if found and not self._over.is_set() and self._allowed(fault, found[0]):
+                self._landed.append(self._deployment.injector.inject(fault, *found))
+                self._deployment.records.add("firings", do=fault.do, phase=held and held.point)
+        if held:
+            held.release()
+
+    def _allowed(self, fault, places):
+        if fault.do not in ("crash", "power_off"):
+            return True
+        hit = {name for place in places for name in self._deployment.topology.machines_of(place)}
+        controllers = self._deployment.controllers
+        # A store that loses a majority of its disks may forget jobs, and here none may.
+        second_disk = any(controller.disk_lost for controller in controllers.values())
+        return hit.isdisjoint(self._spared) and not (second_disk and hit & controllers.keys())
