@@ -160,6 +160,18 @@ TEST(Guest, AStopOutlivesItsConnectionAndAnInspectionDoesNot) {
   guest.await_steps(1);
 }
 
+TEST(Guest, RecordsAStopThatComesWhileAVerifierHoldsIt) {
+  const TestGuest guest(kSmall, kBusy);
+  const Fd inspector = guest.connect();
+  TestGuest::send(inspector, Command::kInspect);
+  TestGuest::receive(inspector);
+  guest.ask(Command::kStop);
+  const std::vector<Event> stops = guest.events(Event::Kind::kRunStops);
+  ASSERT_EQ(stops.size(), 2 * kSmall.vcpus);
+  EXPECT_EQ(stops.front().b, 1);
+  EXPECT_EQ(stops.back().b, 0);
+}
+
 TEST(Guest, StopsWithoutWaitingForASleepingVcpu) {
   const TestGuest guest(kSmall, R"({"accesses_per_s": 0.00001})");
   ASSERT_TRUE(eventually([&] { return guest.slot(0).steps == 1; }));

@@ -58,7 +58,10 @@ void Machine::set_hold(Hold hold) {
     if (phase_ != Phase::kRunning) release();
   } else if (phase_ != Phase::kStill) {
     stop(hold);
+  } else if (hold == Hold::kForAgent && held_for_ == Hold::kForVerifier) {
+    record_run(Event::Kind::kRunStops, hold);  // or the record would say that it never stopped
   }
+  held_for_ = hold;
 }
 
 std::string Machine::save() const {

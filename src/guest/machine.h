@@ -53,6 +53,7 @@ class Machine {
   std::latch threads_up_;
   State state_;
   Phase phase_ = Phase::kStill;
+  Hold held_for_ = Hold::kNone;
 };
 
 }  // namespace ferry::guest
