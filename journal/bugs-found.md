@@ -21,3 +21,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An agent refused false controllers, but did not count them | `fleet_attacks: a_host_that_poses_as_a_controller_gives_no_orders` | they are `refused_connections` |
 | ThreadSanitizer took the `clone` that starts a guest for a fork, and reported races that were not there | `sanitizers` | the same call under a name that it doesn't intercept; it then reported nothing |
 | A second control block redialled for ever | [the Spin model](spin-model.md); `second_block` | the source says farewell to it |
+| A guest that was handed over while a verifier held it recorded no stop, so its record said that it ran on two hosts. It had not | [chaos](../docs/chaos.md), in its first minute | the agent's stop is recorded too (`Guest.RecordsAStopThatComesWhileAVerifierHoldsIt`) |

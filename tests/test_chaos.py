@@ -1,0 +1,17 @@
+"""A minute of docs/chaos.md."""
+
+import json
+import subprocess
+import sys
+
+from lab import system
+
+
+def test_a_minute_of_chaos(tmp_path):
+    path = tmp_path / "report.json"
+    command = [sys.executable, "-m", "lab", "chaos", "--minutes=1", "--seed=1", f"--report={path}"]
+    done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr + done.stdout
+    report = json.loads(path.read_text())
+    assert report["migrations"]["verified"] >= 50 and report["faults"]["total"] >= 30
+    assert report["hosts_seen_safe"] and {"c0", "r0h0"} <= report["quarters"].keys()
