@@ -26,8 +26,11 @@ LightHost::LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credenti
 
 void LightHost::boot() {
   state_.set_incarnation(cell_.random());
-  link_ = std::make_unique<net::ControllerLink>(cell_.loop, *credentials_, cell_.controllers,
-                                                std::bind_front(&LightHost::obey, this));
+  net::EventLoop& link_loop = cell_.link_loops[cell_.random() % cell_.link_loops.size()];
+  link_ = std::make_unique<net::ControllerLink>(
+      link_loop, *credentials_, cell_.controllers, [this](wire::Orders orders) {
+        cell_.loop.post([this, orders = std::move(orders)] { obey(orders); });
+      });
   report_soon();
   tick_timer_.after(net::jittered(kTick), [this] { tick_timer_.every(kTick, [this] { tick(); }); });
 }

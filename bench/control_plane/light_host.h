@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <random>
@@ -19,6 +20,8 @@ struct LightCell {
   Duration patch_time;
   std::map<std::string, LightHost*> hosts;
   std::mt19937_64 random{std::random_device{}()};
+  // Real hosts shake hands at the same time, each on its own processor.
+  std::array<net::EventLoop, 6> link_loops;
   uint64_t migrations_finished = 0;
   uint64_t migrations_in_flight = 0;
 };
