@@ -23,7 +23,7 @@ constexpr Duration kOwnStall = 1s;
 
 template <typename Id, typename Item, typename Fill>
 void gather(std::vector<Write>& writes, std::string_view folder, std::set<Id>& unsaved,
-            const Table<Id, Item>& items, Fill fill) {
+            const std::map<Id, Item>& items, Fill fill) {
   for (const Id& id : std::exchange(unsaved, {})) {
     Write& write = writes.emplace_back(Write{std::string(folder) + id.value});
     if (const Item* item = find(items, id)) *fill(write.record.emplace()) = item->record;
@@ -60,7 +60,7 @@ void let_go(Effects& held, Effects& effects) {
 }
 
 template <typename Id, typename Item>
-auto list(const Inventory& inventory, const Table<Id, Item>& items, const Query& query) {
+auto list(const Inventory& inventory, const std::map<Id, Item>& items, const Query& query) {
   std::vector<decltype(view_of(inventory, std::declval<Item>()))> views;
   for (auto entry = items.upper_bound(Id(query.after));
        entry != items.end() && views.size() < query.limit; ++entry) {

@@ -17,7 +17,6 @@
 #include <vector>
 
 #include "fleet/cell.h"
-#include "fleet/table.h"
 #include "fleet/planner/planner.h"
 
 namespace ferry::fleet {
@@ -169,10 +168,10 @@ class Inventory {
   Settings settings;
   Time now;
 
-  Table<HostId, Host> hosts;  // never erased, so they may be pointed to
-  Table<VmId, Vm> vms;
-  Table<MigrationId, Migration> migrations;
-  Table<JobId, Job> jobs;
+  std::map<HostId, Host> hosts;  // never erased, so they may be pointed to
+  std::map<VmId, Vm> vms;
+  std::map<MigrationId, Migration> migrations;
+  std::map<JobId, Job> jobs;
   std::map<std::string, Rack> racks;
   std::set<MigrationId> in_flight;
   std::deque<MigrationId> history;  // those that have ended, oldest first

@@ -114,7 +114,7 @@ void forget_old_records(Inventory& inventory) {
     });
     if (oldest->second.active()) break;
     inventory.unsaved_jobs.insert(oldest->first);
-    inventory.jobs.erase(oldest->first);
+    inventory.jobs.erase(oldest);
   }
 }
 
