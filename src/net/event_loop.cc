@@ -86,7 +86,8 @@ void Timer::after(Duration delay, EventLoop::Task task) {
 }
 
 void Timer::every(Duration period, EventLoop::Task task) {
-  after(period, [this, period, task = std::move(task)] {
+  const Duration past_slot = std::chrono::steady_clock::now().time_since_epoch() % (period / 8);
+  after(period - past_slot, [this, period, task = std::move(task)] {
     every(period, task);
     task();
   });

@@ -44,7 +44,8 @@ class Timer {
   ~Timer();
 
   void after(Duration delay, EventLoop::Task task);
-  // The first run is one period from now.
+  // Each run may come up to an eighth of a period early, so that thousands of timers share a few
+  // wake-ups.
   void every(Duration period, EventLoop::Task task);
   void cancel();
 
