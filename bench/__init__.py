@@ -1,0 +1,1 @@
+"""Ferry against its first version, QEMU and the bare limits (docs/performance.md)."""

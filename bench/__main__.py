@@ -1,0 +1,83 @@
+"""Runs the systems of each case in turn, round after round, and rewrites docs/performance.md."""
+
+import argparse
+import datetime
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench import ferry, results
+from bench.cases import CASES, SYSTEMS, Trial
+from lab import system
+
+
+def _parse():
+    parser = argparse.ArgumentParser(prog="bench", description=__doc__)
+    add = parser.add_argument
+    add("cases", nargs="*", metavar="CASE", help=f"by default all: {', '.join(CASES)}")
+    add("--systems", type=lambda text: text.split(","), help=f"only these: {','.join(SYSTEMS)}")
+    add("--rounds", type=int, metavar="N", help="instead of each case's own number")
+    add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
+    add("--first", default=ferry.FIRST_WORKING_VERSION, help="its commit, or its programs' folder")
+    add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
+    add("--commit", help="this tree's, if it is no git checkout")
+    add("--results", type=Path, metavar="FILE", help="add to this file, and leave the docs alone")
+    add("--write", action="store_true", help="run nothing: only rewrite the tables and plots")
+    options = parser.parse_args()
+    for name in sorted({*options.cases} - {*CASES}) + sorted(
+        {*(options.systems or ())} - {*SYSTEMS}
+    ):
+        parser.error(f"there is no case or system '{name}'")
+    return options
+
+
+def _trials(options):
+    chosen = [
+        (case, name, options.from_round + number)
+        for case in map(CASES.get, options.cases or CASES)
+        for number in range(options.rounds or case.rounds)
+        for name in case.systems.split()
+        if name in (options.systems or SYSTEMS)
+    ]
+    first = None
+    if any(name == "first" for _, name, _ in chosen):
+        given = Path(options.first)
+        first = given.resolve() if given.is_dir() else ferry.build(options.first)
+    return [Trial(*choice, first) for choice in chosen]
+
+
+def _circumstances(options):
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    describe = ["git", "-C", system.REPOSITORY, "describe", "--always", "--exclude=*"]
+    return {
+        "date": datetime.date.today().isoformat(),
+        "cpu": f"{len(os.sched_getaffinity(0))} x {model[1] if model else os.uname().machine}",
+        "commit": options.commit or subprocess.check_output(describe, text=True).strip(),
+        "alone": int(not options.together),
+    }
+
+
+def _measure(options):
+    """Returns whether every run held."""
+    trials, circumstances = _trials(options), _circumstances(options)
+    held = True
+    with ThreadPoolExecutor(len(trials) or 1) as pool:
+        for trial, found in zip(trials, (pool.map if options.together else map)(Trial.run, trials)):
+            named = {"case": trial.case.name, "system": trial.system, "seed": trial.seed}
+            line = results.append(options.results or results.PATH, found | circumstances | named)
+            print(line, end="", flush=True)
+            held = held and not found.get("violations")
+    return held
+
+
+def main():
+    options = _parse()
+    held = options.write or _measure(options)
+    return 0 if held else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,92 @@
+"""What is measured, and on what."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from bench import bare, ferry, peer
+from lab import system
+from lab.plan import Plan
+
+# For each system: how the tables name it, and what runs one trial and returns its figures.
+SYSTEMS = {
+    "ferry": ("Ferry", ferry.current("postcopy")),
+    "warm": ("Ferry, warm", ferry.current("warm")),
+    "first": ("first version", ferry.first),
+    "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
+    "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
+    "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
+    "qemu-tuned": ("QEMU, tuned sysctls", peer.qemu("--preempt", *peer.KEEP_RETRYING)),
+    "iperf3": ("iperf3", bare.iperf3(streams=1)),
+    "iperf3-8": ("iperf3, 8 streams", bare.iperf3(streams=8)),
+    "bare-sleep": ("bare fault, sleeping", bare.fault_round_trip("sleep")),
+    "bare-poll": ("bare fault, polling", bare.fault_round_trip("poll")),
+}
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str  # of its scenario
+    systems: str
+    figures: str  # those that its table shows
+    rounds: int = 3
+
+    @property
+    def path(self):
+        return system.REPOSITORY / "scenarios" / f"{self.name}.json"
+
+    @cached_property
+    def plan(self):
+        return Plan.load(self.path)
+
+
+@dataclass(frozen=True)
+class Trial:
+    """One run of one system. Each round has its own seed, the same for every system."""
+
+    case: Case
+    system: str
+    round: int
+    first_programs: Path | None
+
+    @property
+    def plan(self):
+        return self.case.plan
+
+    @property
+    def seed(self):
+        return self.plan.scenario.seed + self.round
+
+    def run(self):
+        return SYSTEMS[self.system][1](self)
+
+
+_ONE_GUEST = (
+    "split_s.mean job_s fault_wait_us.p50 fault_wait_us.p99 blackout_ms.p50 agent_cpu_s_per_gib"
+)
+_STORM = "resume_s.max unblock_s.max reconcile_bytes.max job_s agent_cpu_s_per_gib agent_rss_mib"
+_RIVALS = "qemu-tls qemu qemu-single iperf3"
+
+CASES = {
+    case.name: case
+    for case in (
+        Case(
+            "main-job",
+            "first ferry warm",
+            "stall_s.mean outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
+            " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib",
+            rounds=5,
+        ),
+        Case("one-guest-10g", f"first ferry warm {_RIVALS} bare-sleep bare-poll", _ONE_GUEST, 5),
+        Case("one-guest-uncapped", f"first ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
+        Case("one-guest-8gib", "first ferry warm", _ONE_GUEST),
+        Case("long-cut", "first ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
+        Case("storm-300", "first ferry", _STORM),
+        Case("storm-giants", "first ferry", _STORM),
+        Case(
+            "drain-rack",
+            "first ferry",
+            "time_over_bound job_s fault_wait_us.p99 stall_s.mean calm_stall_s.mean split_s.mean",
+        ),
+    )
+}

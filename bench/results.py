@@ -1,0 +1,50 @@
+"""The kept results: one line for each run ever made, failed ones too. Lines are only added."""
+
+import csv
+import io
+import statistics
+
+from lab import system
+
+PATH = system.REPOSITORY / "docs/reports/bench.csv"
+FIGURES = (
+    "stall_s.mean stall_s.max outage_s.mean calm_stall_s.mean split_s.mean job_s time_over_bound"
+    " blackout_ms.p50 blackout_ms.p99 fault_wait_us.p50 fault_wait_us.p99 resume_s.max"
+    " unblock_s.max reconcile_bytes.max moves_per_guest false_pauses wire_gib agent_cpu_s_per_gib"
+    " agent_rss_mib"
+).split()
+COLUMNS = ("date", "cpu", "commit", "case", "system", "seed", "alone", *FIGURES, "violations")
+
+
+def append(path, run):
+    """Returns the line."""
+    rounded = {name: f"{float(f'{run[name]:.4g}'):g}" for name in FIGURES if _has(run, name)}
+    line = io.StringIO()
+    csv.DictWriter(line, COLUMNS, extrasaction="ignore", lineterminator="\n").writerow(
+        run | rounded
+    )
+    with open(path, "a") as file:
+        file.write(("" if file.tell() else ",".join(COLUMNS) + "\n") + line.getvalue())
+    return line.getvalue()
+
+
+def _has(run, figure):
+    return run.get(figure) not in (None, "")
+
+
+class Results:
+    def __init__(self, path):
+        with open(path) as file:
+            self.runs = list(csv.DictReader(file))
+
+    def newest(self, case, system):
+        """Its runs on the commit and machine that measured it last."""
+        runs = [run for run in self.runs if (run["case"], run["system"]) == (case, system)]
+        return [run for run in runs if all(run[k] == runs[-1][k] for k in ("commit", "cpu"))]
+
+    def values(self, case, system, figure):
+        return [float(run[figure]) for run in self.newest(case, system) if _has(run, figure)]
+
+    def median(self, case, system, figure):
+        values = self.values(case, system, figure)
+        return statistics.median(values) if values else None
