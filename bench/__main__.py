@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench import ferry, results
+from bench import document, ferry, plots, results
 from bench.cases import CASES, SYSTEMS, Trial
 from lab import system
 
@@ -76,6 +76,10 @@ def _measure(options):
 def main():
     options = _parse()
     held = options.write or _measure(options)
+    if not options.results:
+        kept = results.Results(results.PATH)
+        document.write(kept)
+        plots.write(kept)
     return 0 if held else 1
 
 

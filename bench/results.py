@@ -2,7 +2,6 @@
 
 import csv
 import io
-import statistics
 
 from lab import system
 
@@ -44,7 +43,3 @@ class Results:
 
     def values(self, case, system, figure):
         return [float(run[figure]) for run in self.newest(case, system) if _has(run, figure)]
-
-    def median(self, case, system, figure):
-        values = self.values(case, system, figure)
-        return statistics.median(values) if values else None

@@ -1,0 +1,110 @@
+"""The speed targets, and whether the kept results meet them."""
+
+import statistics
+from dataclasses import dataclass
+
+from bench import floor
+from bench.cases import CASES, SYSTEMS
+
+_OVER_RUNS = {"median": statistics.median, "mean": statistics.mean, "worst": max, "best": min}
+_TEN_G, _UNCAPPED = "one-guest-10g", "one-guest-uncapped"
+_PLAIN_QEMU = "qemu qemu-single"
+
+
+@dataclass(frozen=True)
+class Times:
+    """A limit that is a multiple of the same figure elsewhere. Of several systems, the lowest."""
+
+    factor: float
+    systems: str
+    over_runs: str | None = None  # by default, as for the target
+    case: str | None = None
+
+
+@dataclass(frozen=True)
+class Target:
+    case: str
+    figure: str
+    over_runs: str
+    at_most: float | Times
+    system: str = "ferry"
+
+    def values(self, results):
+        return results.values(self.case, self.system, self.figure)
+
+    def reached(self, results):
+        values = self.values(results)
+        return _OVER_RUNS[self.over_runs](values) if values else None
+
+    def limit(self, results):
+        """(the number, or None if its yardstick was not measured; where it comes from)."""
+        times = self.at_most
+        if not isinstance(times, Times):
+            return times, ""
+        over_runs, case = times.over_runs or self.over_runs, times.case or self.case
+        yardsticks = [
+            (_OVER_RUNS[over_runs](values), name)
+            for name in times.systems.split()
+            if (values := results.values(case, name, self.figure))
+        ]
+        if not yardsticks:
+            return None, ""
+        lowest, name = min(yardsticks)
+        words = f"{times.factor:g} × " * (times.factor != 1) + (times.case or SYSTEMS[name][0])
+        return times.factor * lowest, words + (f", {over_runs} run" if times.over_runs else "")
+
+    def verdict(self, results):
+        reached, (limit, _) = self.reached(results), self.limit(results)
+        if any(run["violations"] for run in results.newest(self.case, self.system)):
+            return "**a run failed**"
+        if reached is None or limit is None:
+            return "not measured"
+        return "met" if reached <= limit else "**missed**"
+
+
+def main_job_floor_s():
+    return floor.least_stall_s(CASES["main-job"].plan)
+
+
+POSTCOPY = [
+    Target("main-job", "stall_s.mean", "mean", 2),
+    Target("main-job", "stall_s.mean", "mean", Times(1, "first", "best")),
+    Target("main-job", "calm_stall_s.mean", "mean", 0.15),
+    Target("main-job", "calm_stall_s.mean", "mean", Times(1, "first", "best")),
+    Target("main-job", "job_s", "worst", 120),
+    Target("main-job", "job_s", "mean", Times(1, "first")),
+    Target("main-job", "moves_per_guest", "worst", 1.35),
+    Target("main-job", "false_pauses", "worst", 0),
+    Target("main-job", "blackout_ms.p99", "median", 10),
+    Target(_TEN_G, "split_s.mean", "median", Times(1.15, "iperf3")),
+    Target(_TEN_G, "fault_wait_us.p99", "median", Times(0.25, f"qemu-tls {_PLAIN_QEMU}")),
+    Target(_TEN_G, "fault_wait_us.p50", "median", Times(1.5, "bare-sleep")),
+    Target(_TEN_G, "fault_wait_us.p50", "median", Times(1.5, "bare-poll")),
+    Target(_TEN_G, "blackout_ms.p50", "median", 2),
+    Target(_UNCAPPED, "split_s.mean", "median", Times(0.25, _PLAIN_QEMU)),
+    Target(_UNCAPPED, "agent_cpu_s_per_gib", "median", Times(1, _PLAIN_QEMU)),
+    Target(_UNCAPPED, "blackout_ms.p50", "median", 2),
+    Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "ferry", case=_TEN_G)),
+    Target("long-cut", "resume_s.max", "worst", 0.5),
+    *(
+        Target(storm, figure, "worst", limit)
+        for storm in ("storm-300", "storm-giants")
+        for figure, limit in (
+            ("resume_s.max", 2),
+            ("unblock_s.max", 2),
+            ("reconcile_bytes.max", 4096),
+        )
+    ),
+    Target("drain-rack", "time_over_bound", "median", 1.15),
+    Target("drain-rack", "fault_wait_us.p99", "median", 2000),
+]
+
+WARM = [
+    Target("main-job", "stall_s.mean", "mean", Times(0.5, "ferry"), "warm"),
+    Target("main-job", "calm_stall_s.mean", "mean", Times(0.2, "ferry"), "warm"),
+    Target("main-job", "split_s.mean", "mean", Times(0.2, "ferry"), "warm"),
+    Target("main-job", "wire_gib", "mean", Times(1.25, "ferry"), "warm"),
+    Target("main-job", "job_s", "mean", Times(1.25, "ferry"), "warm"),
+    Target(_TEN_G, "job_s", "median", Times(1.3, "ferry"), "warm"),
+    Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "warm", case=_TEN_G), "warm"),
+]
