@@ -34,3 +34,7 @@ add_subdirectory(src/guest)
 add_subdirectory(bench/bare_fault)
 add_subdirectory(bench/control_plane)
 add_subdirectory(sim)
+
+if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+  add_subdirectory(fuzz)
+endif()

@@ -10,7 +10,9 @@ function(ferry_configure target visibility)
   target_compile_options(${target} PRIVATE
     -Wall -Wextra -Werror -Wno-missing-field-initializers
     # g++ 12 reports these falsely inside std::string and std::variant.
-    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>)
+    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>
+    # And clang blames us for what libstdc++ 12 does inside std::stable_sort.
+    $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 endfunction()
 
 function(ferry_library name)

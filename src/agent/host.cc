@@ -15,7 +15,7 @@ Host::Host(Runtime& runtime, HostState state, Switchboard& switchboard, Publish 
       state_(std::move(state)),
       switchboard_(switchboard),
       publish_(std::move(publish)),
-      outcomes_(runtime),
+      outcomes_(runtime.options.data_dir / "outcomes", std::bind_front(&Runtime::save, &runtime)),
       holds_(runtime) {}
 
 Result<> Host::start() {

@@ -4,8 +4,8 @@
 
 namespace ferry::agent {
 
-Outcomes::Outcomes(Runtime& runtime)
-    : runtime_(runtime), folder_(runtime.options.data_dir / "outcomes") {
+Outcomes::Outcomes(std::filesystem::path folder, Save save)
+    : folder_(std::move(folder)), save_(std::move(save)) {
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(folder_, ignored)) {
     wire::Outcome outcome;
@@ -20,7 +20,7 @@ Outcomes::Outcomes(Runtime& runtime)
 
 void Outcomes::add(const wire::Outcome& outcome) {
   unacknowledged_[outcome.id()] = outcome;
-  runtime_.save(folder_ / outcome.id(), outcome);
+  save_(folder_ / outcome.id(), outcome);
 }
 
 void Outcomes::acknowledge(const std::string& id) {

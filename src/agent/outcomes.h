@@ -1,6 +1,12 @@
 #pragma once
 
-#include "agent/runtime.h"
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "wire/control.pb.h"
 
 namespace ferry::agent {
 
@@ -8,7 +14,9 @@ namespace ferry::agent {
 // promise rests on them, so a full disk is counted and changes nothing else.
 class Outcomes {
  public:
-  explicit Outcomes(Runtime& runtime);
+  using Save = std::function<void(const std::filesystem::path&, const wire::Outcome&)>;
+
+  Outcomes(std::filesystem::path folder, Save save);
 
   void add(const wire::Outcome& outcome);
   void acknowledge(const std::string& id);
@@ -18,8 +26,8 @@ class Outcomes {
   const std::map<std::string, wire::Outcome>& unacknowledged() const { return unacknowledged_; }
 
  private:
-  Runtime& runtime_;
   const std::filesystem::path folder_;
+  const Save save_;
   std::map<std::string, wire::Outcome> unacknowledged_;
   std::deque<std::string> acknowledged_;
 };

@@ -13,7 +13,9 @@ ferry_library(ferry_fleet
 ferry_library(ferry_forecast forecast/cells.cc forecast/forecast.cc forecast/roll.cc
   LINKS ferry_fleet_messages ferry_planner)
 
+ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
+
 ferry_test(fleet_test
   cell_test.cc dead_ends_test.cc jobs_test.cc verdicts_test.cc planner/planner_test.cc
-  forecast/forecast_test.cc testing/model_hosts.cc testing/rig.cc
-  LINKS ferry_fleet ferry_forecast)
+  forecast/forecast_test.cc
+  LINKS ferry_fleet_testing ferry_forecast)

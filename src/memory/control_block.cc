@@ -2,11 +2,25 @@
 
 #include <fcntl.h>
 
+#include "migration/orders.h"
+
 namespace ferry::memory {
 namespace {
 
 constexpr uint64_t kFormat = 0x31'7972726566;  // "ferry1"
 constexpr uint64_t kPageSets = 3;
+constexpr uint64_t kLastEpoch = UINT64_MAX / 2;
+
+// A guest may hand over a file of its own making, so a record is trusted no more than an order.
+Result<> check(const migration::Record& record, uint64_t pages) {
+  wire::Orders::Migrate order;
+  order.set_ticket(std::string(record.ticket.view()));
+  if (!order.mutable_spec()->ParseFromString(std::string(record.stored_spec.view()))) {
+    return fail("the control block is malformed");
+  }
+  if (order.spec().vm().pages() != pages) return fail("the control block describes another image");
+  return migration::check_order(order);
+}
 
 }  // namespace
 
@@ -36,12 +50,12 @@ Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
       block.outbound().phase > migration::SourcePhase::kKept) {
     return fail("the control block has an unknown phase");
   }
-  const auto fits = [&](const auto& record) {
-    return record.phase == decltype(record.phase.load())::kNone ||
-           record.spec().vm().pages() == pages;
-  };
-  if (!fits(block.inbound()) || !fits(block.outbound())) {
-    return fail("the control block describes another image");
+  if (block.inbound().phase != migration::DestinationPhase::kNone) {
+    if (const Result<> sound = check(block.inbound(), pages); !sound) return fail(sound.error());
+    if (block.inbound().epoch > kLastEpoch) return fail("the control block has no epoch left");
+  }
+  if (block.outbound().phase != migration::SourcePhase::kNone) {
+    if (const Result<> sound = check(block.outbound(), pages); !sound) return fail(sound.error());
   }
   return block;
 }

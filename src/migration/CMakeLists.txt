@@ -3,3 +3,9 @@ ferry_library(ferry_migration
   pacer.cc page_range.cc page_server.cc page_set.cc puller.cc record.cc side.cc source.cc
   source_channel.cc window.cc
   LINKS ferry_wire)
+
+ferry_library(ferry_migration_testing testing/pair.cc LINKS ferry_migration)
+
+ferry_test(migration_test
+  fetch_order_test.cc gate_test.cc page_range_test.cc page_set_test.cc transcripts_test.cc
+  LINKS ferry_migration_testing rapidcheck)

@@ -174,7 +174,7 @@ wire::Word Destination::word() const {
   if (phase() == Phase::kStarted) word.set_stance(wire::STANCE_STARTED);
   if (phase() == Phase::kFinished) word.set_stance(wire::STANCE_FINISHED);
   if (phase() == Phase::kRefused) word.set_stance(wire::STANCE_REFUSED);
-  word.set_reason(std::string(record_.reason.view()));
+  word.set_reason(printable(record_.reason.view()));
   return word;
 }
 

@@ -1,0 +1,25 @@
+ferry_library(ferry_fuzz_input input.cc LINKS ferry_base protobuf::libprotobuf)
+
+add_custom_target(fuzzers)
+
+function(ferry_fuzzer name)
+  add_executable(fuzz_${name})
+  ferry_configure(fuzz_${name} PRIVATE ${name}.cc LINKS ferry_fuzz_input ${ARGN})
+  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  set_target_properties(fuzz_${name} PROPERTIES
+    OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzzers)
+  add_dependencies(fuzzers fuzz_${name})
+endfunction()
+
+ferry_fuzzer(api_bodies ferry_requests)
+ferry_fuzzer(control_block ferry_memory ferry_migration_testing)
+ferry_fuzzer(fleet ferry_fleet_testing)
+ferry_fuzzer(frame ferry_wire)
+ferry_fuzzer(guest ferry_guest)
+ferry_fuzzer(http ferry_control_net)
+ferry_fuzzer(lanes ferry_migration_testing)
+ferry_fuzzer(orders ferry_migration_testing)
+ferry_fuzzer(outcomes ferry_outcomes ferry_fleet)
+ferry_fuzzer(page_maps ferry_migration_testing)
+ferry_fuzzer(raft_log ferry_raft_log)
+ferry_fuzzer(url ferry_control_net)

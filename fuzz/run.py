@@ -1,0 +1,74 @@
+"""Runs the fuzzers side by side. A failure leaves its input, and prints how to repeat it."""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).parent
+# For speed. An input that is run again by itself gets the whole story.
+ENVIRONMENT = os.environ | {"ASAN_OPTIONS": "malloc_context_size=0:quarantine_size_mb=8"}
+# Each of its inputs uses up a port for a minute, so it gets a network of its own.
+APART = {"http": ["unshare", "-rn", "sh", "-c", 'PATH=$PATH:/sbin ip link set lo up && "$@"', "sh"]}
+
+
+def fuzz(program, seconds):
+    name, build = program.name, program.parent.parent
+    corpus, findings = build / "corpus" / name, build / "findings"
+    for folder in (corpus, findings):
+        folder.mkdir(parents=True, exist_ok=True)
+    flags = {
+        "max_total_time": seconds,
+        "max_len": 2048,
+        "timeout": 30,
+        "dict": HERE / "words.dict",
+        "artifact_prefix": findings / f"{name}-",
+        "print_final_stats": 1,
+        "print_funcs": 0,
+    }
+    command = [program, corpus, *(f"-{flag}={value}" for flag, value in flags.items())]
+    done = subprocess.run(APART.get(name, []) + command, capture_output=True, env=ENVIRONMENT)
+    log = done.stderr.decode(errors="replace")
+    inputs, edges = (
+        int(([0] + re.findall(pattern, log))[-1])
+        for pattern in (r"number_of_executed_units: (\d+)", r" cov: (\d+)")
+    )
+    line = f"{name:14} {inputs:13,} inputs {edges:7,} edges"
+    if done.returncode != 0:
+        story = [text for text in log.splitlines() if not re.match(r"#\d+\t", text)]
+        again = " ".join([str(program), *re.findall(r"Test unit written to (\S+)", log)])
+        line = "\n".join([*story[-60:], f"{line}  FAILED. Again: {again}"])
+    print(line, flush=True)
+    return {"ok": done.returncode == 0, "inputs": inputs, "edges": edges}
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="dev fuzz", description=__doc__)
+    parser.add_argument("seconds", type=int, nargs="?", default=60, help="for each fuzzer")
+    parser.add_argument("names", nargs="*", help="by default all")
+    parser.add_argument("--report", type=Path, metavar="FILE")
+    parser.add_argument("--programs", type=Path, required=True, help=argparse.SUPPRESS)
+    parser.add_argument("--jobs", type=int, required=True, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    names = options.names or sorted(path.name for path in options.programs.iterdir())
+    with ThreadPoolExecutor(options.jobs) as pool:
+        runs = pool.map(lambda name: fuzz(options.programs / name, options.seconds), names)
+        fuzzers = dict(zip(names, runs))
+    report = {
+        "ok": all(run["ok"] for run in fuzzers.values()),
+        "inputs": sum(run["inputs"] for run in fuzzers.values()),
+        "seconds_each": options.seconds,
+        "fuzzers": fuzzers,
+    }
+    if options.report:
+        options.report.write_text(json.dumps(report, indent=2) + "\n")
+    print(f"{report['inputs']:,} inputs: {'passed' if report['ok'] else 'FAILED'}")
+    return 0 if report["ok"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
