@@ -130,6 +130,7 @@ def test_late_pages_do_not_overwrite_what_the_guest_has_written(mode):
     move.begin()
     lane, frame = first(late)
     move.wait("finished")
+    move.wait("paused", role="destination")  # faults alone may have finished it in the old epoch
     steps = lambda: min(move.vm.record(bed.b).last_steps)
     every_page_rewritten = max(move.vm.record(bed.b).last_steps) + move.vm.spec["pages"]
     until(lambda: steps() > every_page_rewritten, "the guest to rewrite its memory")
