@@ -22,7 +22,7 @@ FAULTS = [
 ]
 
 
-@pytest.mark.parametrize("agent", AGENTS, ids=lambda path: path.split("/")[-3])
+@pytest.mark.parametrize("agent", AGENTS, ids=[path.split("/")[-3] for path in AGENTS])
 @sandboxed
 def test_no_report(agent):
     bed = Agents(start=False)
