@@ -5,7 +5,8 @@ info:
   description: |
     Any controller answers for the whole fleet. A 4xx changes nothing. A 503 means that a cell has
     no leader or that the store is out of reach: the request may or may not have taken effect, and
-    is safe to repeat, here or at another controller (give a job an Idempotency-Key).
+    is safe to repeat, here or at another controller (give a job an Idempotency-Key). The one
+    exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled.
     Times are Unix seconds. A field that does not apply is left out.
 security:
   - token: []

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import shutil
 import signal
 import threading
 
@@ -126,10 +125,13 @@ def test_leaders_spread_over_the_controllers_that_come_back(plane):
     wait_until(lambda: len({cell["leader"] for cell in plane.leaders().values()}) == 2, "they part")
 
 
+@pytest.mark.parametrize("disks", ["empty", "old"])
 @pytest.mark.parametrize("controllers_survive", [True, False])
-def test_an_emptied_store_is_rebuilt_from_the_hosts(plane, controllers_survive):
+def test_a_store_that_forgets_is_rebuilt_from_the_hosts(plane, controllers_survive, disks):
     api = plane.client()
     guests = create_guests(api, ["a0h0", "b0h0"], each=2)
+    for member in plane.store.addresses:
+        plane.store.copy_disk(member)
     job = api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["a0"]}))
     places = {vm["id"]: (vm["host"], vm["generation"]) for vm in api.items("/v1/vms")}
     before = plane.leaders()
@@ -137,7 +139,8 @@ def test_an_emptied_store_is_rebuilt_from_the_hosts(plane, controllers_survive):
     if not controllers_survive:
         plane.kill(*plane.addresses)
     plane.store.kill()
-    shutil.rmtree(plane.folder / "disks")
+    for member in plane.store.addresses:
+        plane.store.set_disk(member, disks)
     plane.store.start()
     if not controllers_survive:
         plane.start_controllers()
@@ -146,7 +149,33 @@ def test_an_emptied_store_is_rebuilt_from_the_hosts(plane, controllers_survive):
     wait_until(lambda: api.get("/v1/status")["vms"].get("running") == 4, "the guests are found")
     assert {vm["id"]: (vm["host"], vm["generation"]) for vm in api.items("/v1/vms")} == places
     assert all(cell["term"] > before[name]["term"] for name, cell in plane.leaders().items())
-    api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["b0"]}))
+    wait_until(lambda: len(api.items("/v1/hosts")) == len(HOSTS), "the hosts are found")
+    again = {"kind": "evacuate", "hosts": ["b0h0", "b0h1"]}
+    assert api.wait_for_job(api.insist("POST", "/v1/jobs", again))["vms"]["moved"] == 2
+    for guest in guests:
+        verify(api, guest)
+
+
+def test_a_job_for_a_rack_waits_for_hosts_that_an_emptied_store_has_not_met(plane):
+    def is_empty(host):
+        return not api.items("/v1/vms", f"host={host}")
+
+    api = plane.client()
+    guests = create_guests(api, ["b0h0", "b0h1"], each=2)
+    plane.signal("b0h1", signal.SIGSTOP)
+    plane.store.kill()
+    for member in plane.store.addresses:
+        plane.store.set_disk(member, "empty")
+    plane.store.start()
+    wait_until(lambda: len(api.items("/v1/hosts")) == len(HOSTS) - 1, "the others are found")
+
+    path = "/v1/jobs/" + api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["b0"]})["id"]
+    wait_until(lambda: api.get("/v1/hosts/b0h0")["safe_to_reboot"], "the known host is emptied")
+    assert api.get(path)["state"] == "running"
+    plane.signal("b0h1", signal.SIGCONT)
+    wait_until(lambda: api.get(path)["vms"]["moved"] == 4, "the late host is emptied too")
+    assert is_empty("b0h0") and is_empty("b0h1")
+    wait_until(lambda: api.get(path)["state"] == "completed", "its 60 s are over", 60 + 60)
     for guest in guests:
         verify(api, guest)
 
