@@ -104,9 +104,14 @@ class Timeline:
         changes.sort()
         levels = list(itertools.accumulate(change for _, change in changes))
         peak, floor = max(levels, default=0), self._y + _CURVE - 10
-        at_pixel = {round(self._x(time)): level for (time, _), level in zip(changes, levels)}
+        at_pixel = collections.defaultdict(list)
+        for (time, _), level in zip(changes, levels):
+            at_pixel[round(self._x(time))].append(level)
         rise = (_CURVE - 10) / (peak or 1)
-        steps = "".join(f"H{x}V{floor - level * rise:.1f}" for x, level in at_pixel.items())
+        steps = "".join(
+            f"H{x}V{floor - max(seen) * rise:.1f}V{floor - seen[-1] * rise:.1f}"
+            for x, seen in at_pixel.items()
+        )
         self._label(label.format(peak), _CURVE - 10)
         outline = f"M{_LEFT} {floor}{steps}H{_WIDTH - _RIGHT}V{floor}"
         self._parts.append(_tag("path", kind=f"curve {kind}", d=outline))

@@ -87,7 +87,10 @@ export function isAnythingLost(status: Status): Answer {
   const { total, lost = 0, presumed_lost: presumed = 0, unknown: unheard = 0 } = status.vms;
   const blind = blindSpot(status);
   if (lost > 0) {
-    const more = presumed > 0 ? `${number(presumed)} more presumed lost.` : `Of ${number(total)}.`;
+    const more =
+      presumed > 0
+        ? `${number(presumed)} more presumed lost.`
+        : `The fleet has ${count(total, "guest")} in all.`;
     return answer("grave", `${count(lost, "guest")} lost`, blind ?? more);
   }
   if (presumed > 0) {

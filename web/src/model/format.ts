@@ -11,7 +11,9 @@ export function some(names: string[], most = 3) {
   return names.slice(0, most).join(", ") + (rest > 0 ? ` and ${number(rest)} more` : "");
 }
 
-export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);
+/** Capitalises the first word, unless it looks like a name such as r0h1. */
+export const sentence = (text: string) =>
+  text.replace(/^[a-z](?=[a-z']*( |$))/, (letter) => letter.toUpperCase());
 
 export const words = (state: string) => state.replaceAll("_", " ");
 

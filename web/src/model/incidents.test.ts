@@ -8,7 +8,7 @@ const range = (size: number) => [...Array(size).keys()];
 const rackOf = (host: string) => host.split("h")[0];
 
 const rack = (name: string, state: Host["state"]) =>
-  range(40).map((index) => ({ id: `${name}h${index}`, rack: name, state }) as Host);
+  range(40).map((index) => ({ id: `${name}h${index}`, rack: name, cell: "a", state }) as Host);
 
 const move = (source: string, destination: string, state: Migration["state"] = "paused") =>
   ({
@@ -37,6 +37,11 @@ test("and still one while the controller hears every host", () => {
   expect(summary(rack("r0", "draining"), [...storm, move("r0h1", "r1h1", "postcopy")])).toEqual([
     ["Transfers over rack r0's uplink have stopped", 300],
   ]);
+});
+
+test("many silent racks in one cell are one incident too", () => {
+  const hosts = range(5).flatMap((index) => rack(`r${index}`, "unreachable"));
+  expect(summary(hosts, storm)).toEqual([["200 hosts in 5 racks of cell a are silent", 300]]);
 });
 
 test("a move between two silent hosts is not taken to be flowing", () => {

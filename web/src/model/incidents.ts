@@ -2,7 +2,7 @@
 
 import type { Host, Migration, Vm } from "../api/types";
 import { link } from "../route";
-import { count, duration, some } from "./format";
+import { count, duration, number, some } from "./format";
 import { groupBy, most, sum } from "./lists";
 
 export type Tone = "good" | "busy" | "warning" | "grave" | "quiet";
@@ -21,6 +21,8 @@ export interface Incident {
 
 // A healed path resumes within 10 s, so a pause well beyond that is a path that is still broken.
 const LONG_PAUSE_S = 30;
+// More silent racks than this in one cell are unlikely to be as many faults.
+const MOST_SEPARATE_RACKS = 3;
 
 export const isPaused = ({ state }: Migration) => state === "paused" || state === "reconciling";
 
@@ -63,28 +65,44 @@ function* losses(troubled: Vm[]): Iterable<Incident> {
   }
 }
 
-/** One for each rack with silent hosts. Takes the migrations that it explains out of `held`. */
+/** Names silent hosts of one cell by the widest thing that they have in common. */
+function describeSilence(silent: Host[], hosts: Host[]) {
+  const [{ id, rack, cell }] = silent;
+  const racks = groupBy(silent, (host) => host.rack).size;
+  if (silent.length === 1)
+    return { title: `Host ${id} is silent`, link: link(`hosts/${id}`), rack };
+  if (racks > 1) {
+    const title = `${number(silent.length)} hosts in ${racks} racks of cell ${cell} are silent`;
+    return {
+      title,
+      link: link("hosts", { state: "unreachable" }),
+      suspect: "the network between those racks and the controllers",
+    };
+  }
+  const size = hosts.filter((host) => host.rack === rack).length;
+  const place = { link: link(`racks/${rack}`), rack };
+  return silent.length === size
+    ? { title: `Rack ${rack} is silent`, suspect: "the rack's switch", ...place }
+    : { title: `${silent.length} of ${size} hosts in rack ${rack} are silent`, ...place };
+}
+
+/** Takes the migrations that it explains out of `held`. */
 function* silences(hosts: Host[], silent: Host[], held: Set<Migration>): Iterable<Incident> {
-  const racks = groupBy(hosts, ({ rack }) => rack);
-  for (const [rack, members] of groupBy(silent, ({ rack }) => rack)) {
+  const groups = [...groupBy(silent, ({ cell }) => cell).values()].flatMap((ofCell) => {
+    const racks = [...groupBy(ofCell, ({ rack }) => rack).values()];
+    return racks.length > MOST_SEPARATE_RACKS ? [ofCell] : racks;
+  });
+  for (const members of groups) {
     const ids = new Set(members.map(({ id }) => id));
     const behind = [...held].filter((m) => ids.has(m.source) || ids.has(m.destination));
     for (const migration of behind) held.delete(migration);
-    const size = racks.get(rack)!.length;
-    const lone = members.length === 1;
-    const whole = !lone && members.length === size;
+    const { suspect, ...named } = describeSilence(members, hosts);
     yield {
+      ...named,
       tone: toneOf(behind),
-      title: lone
-        ? `Host ${members[0].id} is silent`
-        : whole
-          ? `Rack ${rack} is silent`
-          : `${members.length} of ${size} hosts in rack ${rack} are silent`,
       detail: behind.length ? effectOf(behind) : "No migration is held up by it.",
-      advice: `${whole ? `All ${size} hosts are out of reach: check the rack's switch. ` : ""}Silence destroys nothing, and transfers resume by themselves.`,
-      link: link(lone ? `hosts/${members[0].id}` : `racks/${rack}`),
+      advice: `${suspect ? `Check ${suspect}. ` : ""}Silence destroys nothing, and transfers resume by themselves.`,
       held: behind,
-      rack,
     };
   }
 }

@@ -42,7 +42,7 @@ function PageMap({ migration }: { migration: Migration }) {
   const { page_map = [], missing_ranges = [], state, memory_mib } = migration;
   const parts = page_map.length > 0 ? page_map : Array<number>(PARTS).fill(0);
   const ranges = missing_ranges.flatMap((first, index) =>
-    index % 2 ? [] : `${number(first)} to ${number(first + missing_ranges[index + 1] - 1)}`,
+    index % 2 ? [] : `${first}–${first + missing_ranges[index + 1] - 1}`,
   );
   return (
     <Panel

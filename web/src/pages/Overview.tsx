@@ -20,7 +20,7 @@ import { JobPanel } from "../parts/JobPanel";
 import { MigrationTable, WaitingTable } from "../parts/listings";
 import { link } from "../route";
 
-const MOST_INCIDENTS = 5;
+const MOST_INCIDENTS = 3;
 // The reasons for waiting come one for each guest, which is a long answer.
 const WAITING_EVERY_MS = 3000;
 
@@ -121,6 +121,7 @@ export function Overview({
     [hosts.value, moving.value, troubled.value],
   );
   const paused = pausedByRack(incidents);
+  const roomToSpare = incidents.length <= (waiting.length > 0 ? 0 : 1);
 
   const blind = offline ? "The controller does not answer." : blindSpot(status);
   const doubt = ({ value, error }: { value?: unknown; error?: Error }) =>
@@ -182,7 +183,7 @@ export function Overview({
               <WaitingTable waiting={waiting} />
             </Panel>
           )}
-          {incidents.length < 2 && <Lately />}
+          {roomToSpare && <Lately />}
         </div>
       </div>
       <Panel title="Fleet" aside={<HostLegend hosts={hosts.value ?? []} />}>

@@ -96,7 +96,7 @@ export function Chart(props: Props) {
           size: 76,
           space: 24,
           grid: { stroke: () => themed("line"), width: 1 },
-          values: (_, values) => values.map(format),
+          values: (_, values) => values.map((value) => (value ? format(value) : "0")),
         },
       ],
       series: [
