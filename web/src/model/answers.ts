@@ -1,6 +1,6 @@
 // The three questions of the night. No answer is better than a reassuring guess.
 
-import type { Job, Status } from "../api/types";
+import type { Host, Job, Migration, Status } from "../api/types";
 import { count, duration, moment, number, percent, sentence, share, some } from "./format";
 import type { Incident, Tone } from "./incidents";
 import { sum } from "./lists";
@@ -83,7 +83,14 @@ export function whatIsPaused(incidents: Incident[], inFlight: number): Answer {
   );
 }
 
-export function isAnythingLost(status: Status): Answer {
+/** Guests that are split between two hosts, of which one or both can't be heard. */
+export function countExposed(hosts: Host[], migrations: Migration[]) {
+  const silent = new Set(hosts.filter(({ state }) => state === "unreachable").map(({ id }) => id));
+  const split = migrations.filter(({ state }) => state !== "queued" && state !== "preparing");
+  return split.filter((m) => silent.has(m.source) || silent.has(m.destination)).length;
+}
+
+export function isAnythingLost(status: Status, exposed: number): Answer {
   const { total, lost = 0, presumed_lost: presumed = 0, unknown: unheard = 0 } = status.vms;
   const blind = blindSpot(status);
   if (lost > 0) {
@@ -101,11 +108,11 @@ export function isAnythingLost(status: Status): Answer {
     );
   }
   if (blind) return unknown(blind);
-  if (unheard > 0) {
+  if (unheard + exposed > 0) {
     return answer(
       "warning",
       "None known lost",
-      `No word of ${count(unheard, "guest")} on silent hosts.`,
+      `Silent hosts hold memory of ${count(unheard + exposed, "guest")}.`,
     );
   }
   return answer("good", "Nothing lost", `${count(total, "guest")} accounted for.`);

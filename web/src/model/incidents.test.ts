@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import type { Host, Migration, Status, Vm } from "../api/types";
-import { isAnythingLost } from "./answers";
+import { countExposed, isAnythingLost } from "./answers";
 import { findIncidents } from "./incidents";
 
 const range = (size: number) => [...Array(size).keys()];
@@ -74,5 +74,11 @@ test("nobody is told that nothing is lost while a cell can't be seen", () => {
     cells: [{ id: "a", available: false }],
     vms: { total: 0 },
   };
-  expect(isAnythingLost(status as Status).headline).toBe("Not known");
+  expect(isAnythingLost(status as Status, 0).headline).toBe("Not known");
+});
+
+test("nor while guests still need pages from silent hosts", () => {
+  const status = { store_reachable: true, cells: [], vms: { total: 300 } } as unknown as Status;
+  const exposed = countExposed(rack("r0", "unreachable"), storm);
+  expect(isAnythingLost(status, exposed).headline).toBe("None known lost");
 });

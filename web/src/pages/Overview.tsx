@@ -5,6 +5,7 @@ import type { FleetEvent, Host, Job, Migration, Status, Vm } from "../api/types"
 import {
   type Answer,
   blindSpot,
+  countExposed,
   hasEnded,
   isAnythingLost,
   unknown,
@@ -132,7 +133,8 @@ export function Overview({
   const stranded = waiting.filter(({ fits_nowhere }) => fits_nowhere).length;
   const finish = jobDoubt ? unknown(jobDoubt) : willItFinish(job, stranded, status.time);
   const pauses = pauseDoubt ? unknown(pauseDoubt) : whatIsPaused(incidents, moving.value!.length);
-  const losses = offline ? unknown(blind!) : isAnythingLost(status);
+  const exposed = countExposed(hosts.value ?? [], moving.value ?? []);
+  const losses = offline ? unknown(blind!) : isAnythingLost(status, exposed);
 
   useEffect(() => {
     const alarm = [losses, pauses].find(({ tone }) => tone === "grave" || tone === "warning");

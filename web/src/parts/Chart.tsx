@@ -1,7 +1,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
-import { clock } from "../model/format";
+import { clock, duration } from "../model/format";
 import type { Mark } from "../model/marks";
 
 export interface Point {
@@ -26,7 +26,7 @@ interface Props {
 
 const HEIGHT = 150;
 const FONT = "Inter, system-ui, sans-serif";
-const CLOCK_STEPS_S = [1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 10800, 21600, 86400];
+const CLOCK_STEPS_S = [1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 10800, 21600, 86400, 864000];
 
 const themed = (name: string) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
@@ -94,6 +94,7 @@ export function Chart(props: Props) {
         {
           ...axis,
           size: 76,
+          ...(format === duration && { incrs: [0.25, 0.5, ...CLOCK_STEPS_S] }),
           space: 24,
           grid: { stroke: () => themed("line"), width: 1 },
           values: (_, values) => values.map((value) => (value ? format(value) : "0")),

@@ -8,6 +8,8 @@ import { Bar } from "./basics";
 // Beyond this many, hosts are drawn as squares and their rack is the link.
 const MOST_TILES = 48;
 
+const sideFor = (hosts: number) => (hosts <= 600 ? 20 : hosts <= 2400 ? 12 : 8);
+
 export const LOOKS = [
   "in_service",
   "draining",
@@ -135,6 +137,7 @@ export function FleetMap({ hosts, paused }: { hosts: Host[]; paused: Map<string,
   return (
     <div
       class="cells"
+      style={{ "--side": `${sideFor(hosts.length)}px` }}
       tabIndex={0}
       role="group"
       aria-label="Racks; the arrow keys move among them"
