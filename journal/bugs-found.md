@@ -23,3 +23,6 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A second control block redialled for ever | [the Spin model](spin-model.md); `second_block` | the source says farewell to it |
 | A guest that was handed over while a verifier held it recorded no stop, so its record said that it ran on two hosts. It had not | [chaos](../docs/chaos.md), in its first minute | the agent's stop is recorded too (`Guest.RecordsAStopThatComesWhileAVerifierHoldsIt`) |
 | A guest that had escaped its seccomp filter could hand a new agent a control block of its own making. One at the last epoch stopped the agent on a check, and one with a reason that is not UTF-8 made the host's reports unreadable. Reading on showed that 0 vCPUs divided by zero, and that the migration's id, which names a file, could be any path | the [`control_block` fuzzer](../fuzz/README.md), at its third input | a record is checked like an order (`ControlBlockTest.IsRefused…`, `TheEnd.AReasonInAFoundRecord…`) |
+| A blocked vCPU added no stall until it ran again, so a pause looked free | the dashboard's stall curve stayed flat through a cut | reports count the waits in progress |
+| A job lost the stall of moves whose source reported the end first | the same curve fell from 30 s to 10 s at a change of leader | a late figure is added to the job |
+| The lab found "no leader" after half a minute of quiet | the browser's test | it no longer reuses connections that a controller has closed as idle |

@@ -44,11 +44,6 @@ test("many silent racks in one cell are one incident too", () => {
   expect(summary(hosts, storm)).toEqual([["200 hosts in 5 racks of cell a are silent", 300]]);
 });
 
-test("a move between two silent hosts is not taken to be flowing", () => {
-  const inside = move("r0h1", "r0h2", "postcopy");
-  expect(summary(rack("r0", "unreachable"), [inside])).toEqual([["Rack r0 is silent", 1]]);
-});
-
 test("a rack through which most flows is not blamed", () => {
   const flowing = range(5).map((index) => move(`r0h${index + 2}`, `r1h${index + 2}`, "postcopy"));
   expect(summary([], [move("r0h0", "r1h0"), move("r0h1", "r1h1"), ...flowing])).toEqual([

@@ -28,12 +28,8 @@ export const isPaused = ({ state }: Migration) => state === "paused" || state ==
 
 export function findIncidents(hosts: Host[], migrations: Migration[], troubled: Vm[]): Incident[] {
   const silent = hosts.filter(({ state }) => state === "unreachable");
-  const silentIds = new Set(silent.map(({ id }) => id));
-  // When neither end can be heard, the state on record is only the last one known.
-  const unheard = (m: Migration) =>
-    m.state === "postcopy" && silentIds.has(m.source) && silentIds.has(m.destination);
-  const held = new Set(migrations.filter((m) => isPaused(m) || unheard(m)));
-  const flowing = migrations.filter((m) => m.state === "postcopy" && !held.has(m));
+  const held = new Set(migrations.filter(isPaused));
+  const flowing = migrations.filter(({ state }) => state === "postcopy");
 
   const outages = [...silences(hosts, silent, held), ...brokenPaths(held, flowing)];
   outages.sort(
