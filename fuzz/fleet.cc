@@ -37,13 +37,11 @@ void bend(Input& input, google::protobuf::Message& message, const Rig& rig) {
 
 void lie(Input& input, Rig& rig, const fleet::testing::ModelHosts::Host& host) {
   wire::Report report = rig.hosts.report(host);
-  const uint64_t term = report.highest_term();
   if (wire::ToController raw; input.below(8) == 7 && raw.ParseFromString(input.some())) {
     report.MergeFrom(raw.report());
   }
   bend(input, report, rig);
   report.set_host(host.self.host());  // the certificate vouches for this much
-  report.set_highest_term(term);      // a higher one only ends the reign
   rig.cell->handle_report(report, rig.now);
 }
 
@@ -93,6 +91,7 @@ void fuzz(Input& input) {
                                                    begin("kind: evacuate hosts: 'r0'")};
   Rig rig(0, 0, 0, kSettings);
   std::tie(rig.hosts, rig.store) = beginnings[input.below(2)];
+  rig.hosts_may_lie = true;
   rig.reboots_safe_hosts = false;
   rig.elect();
   rig.run(150ms);

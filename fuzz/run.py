@@ -14,6 +14,8 @@ HERE = Path(__file__).parent
 ENVIRONMENT = os.environ | {"ASAN_OPTIONS": "malloc_context_size=0:quarantine_size_mb=8"}
 # Each of its inputs uses up a port for a minute, so it gets a network of its own.
 APART = {"http": ["unshare", "-rn", "sh", "-c", 'PATH=$PATH:/sbin ip link set lo up && "$@"', "sh"]}
+# These read a run of steps, and are too slow to find out for themselves that longer is better.
+SCRIPTED = {"control_block", "fleet", "lanes", "orders", "outcomes"}
 
 
 def fuzz(program, seconds):
@@ -30,6 +32,8 @@ def fuzz(program, seconds):
         "print_final_stats": 1,
         "print_funcs": 0,
     }
+    if name in SCRIPTED:
+        flags |= {"len_control": 0, "max_len": 512}
     command = [program, corpus, *(f"-{flag}={value}" for flag, value in flags.items())]
     done = subprocess.run(APART.get(name, []) + command, capture_output=True, env=ENVIRONMENT)
     log = done.stderr.decode(errors="replace")

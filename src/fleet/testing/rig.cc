@@ -54,7 +54,10 @@ void Rig::exchange(const std::string& name, ModelHosts::Host& host) {
 }
 
 void Rig::apply(Effects effects) {
-  FERRY_CHECK(!effects.superseded_by);
+  if (effects.superseded_by) {
+    FERRY_CHECK(hosts_may_lie);
+    return elect();
+  }
   if (!effects.writes.empty()) writes_ = std::move(effects.writes);
   for (auto& [host, orders] : effects.orders)
     links_[host.value].orders.push_back(std::move(orders));
