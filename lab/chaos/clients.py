@@ -4,7 +4,7 @@ import itertools
 import threading
 import time
 
-from lab.chaos.mischief import SPARED_RACK
+from lab.chaos.mischief import SPARED
 from lab.runbook import FINAL_STATES
 
 _POLL_S = 0.1
@@ -70,7 +70,7 @@ class Clients:
         guest = self._guests[name] = lost.successor(name, seed)
         self._records.add("births", vm=name, like=lost.name, seed=seed)
         # A guest whose host is killed under it as it boots is neither alive nor lost.
-        hosts = self._deployment.topology.racks[SPARED_RACK]
+        hosts = sorted(SPARED & self._cell_of(lost.host))
         while not self._stopping.wait(_POLL_S):
             status, said = self._ask("GET", f"/v1/vms/{name}")
             if status == 404 or said.get("state") == "failed":
@@ -78,10 +78,19 @@ class Clients:
             elif said.get("state") not in ("creating", "unknown"):
                 return
 
+    def _cell_of(self, host):
+        places = self._deployment.topology.hosts
+        return {name for name, place in places.items() if place.cell == places[host].cell}
+
+    def _is_free(self, host):
+        """Half of each cell stays open, so that there is always somewhere to go."""
+        cell = self._cell_of(host)
+        return host not in self._claimed and len(cell & self._claimed) < len(cell) / 2
+
     def _claim_host(self, draws):
         listed = self._api.items("/v1/hosts") or []
         with self._lock:
-            free = [h for h in listed if h["reachable"] and h["id"] not in self._claimed]
+            free = [host for host in listed if host["reachable"] and self._is_free(host["id"])]
             for host in draws.choices(free, [h["vms"] + 0.1 for h in free]) if free else []:
                 self._claimed.add(host["id"])
                 return host["id"]

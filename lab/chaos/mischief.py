@@ -9,7 +9,7 @@ from lab import targets
 from lab.scenario import PHASES, Fault, Share
 
 # These are cut off and frozen like the rest but never killed, so that a leak has time to show.
-SPARED_RACK, SPARED_CONTROLLER = "r0", "c0"
+SPARED = {"c0", "r0h0", "r0h1", "r0h2", "r3h0", "r3h1", "r3h2"}
 
 _MEAN_GAP_S = 0.7
 _AIMED_AT_A_PHASE = 0.4  # of the faults whose target is one migration's
@@ -43,7 +43,6 @@ class Mischief:
         self._deployment = deployment
         self._chores = chores
         self._seed = seed
-        self._spared = {SPARED_CONTROLLER, *deployment.topology.racks[SPARED_RACK]}
         self._ambushes = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
         self._lock = threading.Lock()  # faults land one at a time
         self._over = threading.Event()
@@ -125,4 +124,4 @@ class Mischief:
         controllers = self._deployment.controllers
         # A store that loses a majority of its disks may forget jobs, and here none may.
         second_disk = any(controller.disk_lost for controller in controllers.values())
-        return hit.isdisjoint(self._spared) and not (second_disk and hit & controllers.keys())
+        return hit.isdisjoint(SPARED) and not (second_disk and hit & controllers.keys())

@@ -13,12 +13,16 @@ from lab.scenario import PHASES
 
 _EVACUATORS, _MOVERS, _BROWSERS, _REPLAYERS = 8, 3, 2, 4
 _LAST_JOBS_S = 60
+# At their defaults these fill for half an hour, which can't be told from a leak.
+_SHORT_HISTORY = {"events-kept": 10000, "migrations-kept": 500}
 
 
 class ChaosRunner(BaseRunner):
     def __init__(self, plan, keep, narrator, front_door):
         super().__init__(plan, PHASES, keep, narrator, front_door)
         fleet, chores = self._fleet, self._chores
+        for controller in fleet.controllers.values():
+            controller.flags |= _SHORT_HISTORY
         self._mischief = Mischief(fleet, chores, plan.scenario.seed)
         self._clients = Clients(fleet, self._observer, plan.guests, chores.stopping)
         self._replayer = audit.Replayer(fleet, plan.guests)

@@ -14,7 +14,6 @@ namespace ferry::controller {
 namespace {
 
 constexpr Duration kExchangeInterval = 150ms;
-constexpr size_t kKeptEvents = 100'000;
 constexpr size_t kFullBatchBytes = 512 * kKiB;
 constexpr int kTriesAtOnce = 4;
 
@@ -36,8 +35,8 @@ void write_to_log(const api::Event& event) {
 
 }  // namespace
 
-EventLog::EventLog(store::Client& store, std::string controller)
-    : store_(store), controller_(std::move(controller)) {
+EventLog::EventLog(store::Client& store, std::string controller, size_t events_kept)
+    : store_(store), controller_(std::move(controller)), events_kept_(events_kept) {
   loop_.post([this] { exchange(); });
 }
 
@@ -47,7 +46,7 @@ void EventLog::add(api::Event event) {
   write_to_log(event);
   const std::lock_guard lock(mutex_);
   unsent_.push_back(std::move(event));
-  if (unsent_.size() > kKeptEvents) unsent_.pop_front();
+  if (unsent_.size() > events_kept_) unsent_.pop_front();
 }
 
 bool EventLog::is_id(const std::string& text) {
@@ -130,7 +129,7 @@ void EventLog::keep(uint64_t number, EventBatch batch) {
     event.set_id(fmt::format("{:014}-{:05}", number, index++));
     events_.push_back(std::move(event));
   }
-  for (; events_.size() > kKeptEvents; batches_.pop_front()) {
+  for (; events_.size() > events_kept_; batches_.pop_front()) {
     events_.erase(events_.begin(), events_.begin() + batches_.front().events);
   }
 }

@@ -26,7 +26,7 @@ class EventLog {
     bool more = false;
   };
 
-  EventLog(store::Client& store, std::string controller);
+  EventLog(store::Client& store, std::string controller, size_t events_kept);
 
   // Also writes it to the log.
   void add(api::Event event);
@@ -50,6 +50,7 @@ class EventLog {
 
   store::Client& store_;
   const std::string controller_;
+  const size_t events_kept_;
 
   mutable std::mutex mutex_;
   std::deque<api::Event> events_;

@@ -83,7 +83,7 @@ net::Monitoring monitoring_of(const Services& services) {
   const auto store = or_exit(store::Client::open(options.tls_dir, options.store));
 
   Election election(*store, name, options.advertise);
-  EventLog events(*store, name);
+  EventLog events(*store, name, options.events_kept);
   Metrics metrics;
   HostCommand power_probe(options.power_probe, kProbesAtOnce, kProbeTimeLimit);
   HostCommand patch_command(options.patch_command, kPatchesAtOnce, std::nullopt);

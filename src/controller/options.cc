@@ -36,6 +36,11 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
                  "Silence after which a guest is reported presumed_lost")
       ->check(CLI::Range(0.1, 1e9));
+  // A batch of events is dropped whole, and may hold thousands.
+  app.add_option("--events-kept", options.events_kept, "How many of the newest events are kept")
+      ->check(CLI::Range(10'000, 10'000'000));
+  app.add_option("--migrations-kept", options.migrations_kept, "Ended migrations, in each cell")
+      ->check(CLI::Range(100, 1'000'000));
 
   try {
     app.parse(argc, argv);

@@ -20,6 +20,8 @@ struct Options {
   std::string patch_command;
   uint32_t max_in_flight = 2000;
   double presume_lost_after_s = 300;
+  size_t events_kept = 100'000;
+  size_t migrations_kept = 5000;
 };
 
 // Exits after --help, or a mistake.

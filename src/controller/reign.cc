@@ -63,7 +63,8 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
   const fleet::Settings settings{
       .power_probe = services_.power_probe.exists(),
       .max_in_flight = max_in_flight_,
-      .presume_lost_after = from_seconds(services_.options.presume_lost_after_s)};
+      .presume_lost_after = from_seconds(services_.options.presume_lost_after_s),
+      .ended_migrations_kept = services_.options.migrations_kept};
   mind_.emplace(fleet::Reign{cell_, term_, now(), unix_seconds(), random_number}, settings,
                 records);
 
