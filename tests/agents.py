@@ -252,7 +252,8 @@ class Agents(Testbed):
         lives = collections.defaultdict(list)
         for record in sorted((r for r in records if r.runs), key=lambda r: r.runs[0].start):
             lives[record.vm].append(record)
-        assert not list(promises.one_host_runs_each_guest(SimpleNamespace(lives=lives), None))
+        history = SimpleNamespace(lives=lives, clock_doubt_s=0)
+        assert not list(promises.one_host_runs_each_guest(history, None))
 
     def print_logs(self):
         for host in self.hosts.values():
