@@ -1,0 +1,37 @@
+#include "migration/puller.h"
+
+#include <gtest/gtest.h>
+
+#include "migration/testing/pair.h"
+
+namespace ferry::migration {
+namespace {
+
+// The model guest can't show this, since each of its pages belongs to one vCPU.
+TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
+  constexpr uint64_t kPages = 100;
+  const PageIndex page(7);
+  const PageRanges just_it = {PageRange::of(page)};
+  const Time start{1000s};
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages).spec(), gate);
+
+  puller.on_fault(page, start);
+  const std::optional<wire::Fetch> fetch = puller.next_urgent();
+  ASSERT_TRUE(fetch);
+  puller.on_fault(page, start);
+  EXPECT_FALSE(puller.next_urgent());
+  EXPECT_EQ(puller.blocked_vcpus(), 2U);
+
+  wire::Pages answer;
+  answer.set_fetch(fetch->id());
+  ASSERT_TRUE(puller.accept_answer(answer, just_it));
+  gate.commit(gate.claim(false, just_it, {}, {}));
+  const Puller::Unblocked unblocked = puller.settle(fetch->id(), start + 1ms);
+  EXPECT_EQ(unblocked.pages, just_it);
+  EXPECT_EQ(unblocked.waited, 2ms);
+  EXPECT_EQ(puller.blocked_vcpus(), 0U);
+}
+
+}  // namespace
+}  // namespace ferry::migration
