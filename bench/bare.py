@@ -14,7 +14,7 @@ _GIB = 2**30
 
 
 def iperf3(streams):
-    return lambda trial: sandbox.run(_send_one_gib, trial.plan.scenario.fleet, streams)
+    return lambda trial: sandbox.run(_time_for_one_gib, trial.plan.scenario.fleet, streams)
 
 
 def fault_round_trip(waiting):
@@ -43,15 +43,15 @@ def _children_cpu_s():
     return usage.ru_utime + usage.ru_stime
 
 
-def _send_one_gib(fleet, streams):
-    """Each stream has its own processes, as iperf3 3.12 has only one thread."""
+def _time_for_one_gib(fleet, streams):
+    """Each stream sends 1 GiB, between its own processes: iperf3 3.12 has only one thread."""
     source, destination = _wire(fleet)
     tool = system.tool("iperf3")
     ports = range(_FIRST_PORT, _FIRST_PORT + streams)
     servers = [_start(destination, tool, "--server", "--one-off", "--port", p) for p in ports]
     _await_listeners(destination, streams)
     before_s = _children_cpu_s()
-    send = (tool, "--json", "--congestion", "cubic", "--bytes", _GIB // streams)
+    send = (tool, "--json", "--congestion", "cubic", "--bytes", _GIB)
     clients = [_start(source, *send, "--client", destination.address, "--port", p) for p in ports]
     received = [json.loads(c.communicate()[0])["end"]["sum_received"] for c in clients]
     for server in servers:
