@@ -1,0 +1,1 @@
+"""Planted bugs, which show that the simulator and the lab catch what they should."""

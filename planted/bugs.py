@@ -1,0 +1,222 @@
+"""Bugs that the checks must catch. Each replaces text in a scratch copy of the tree.
+
+Spacing is ignored when looking for the text, and it must be there exactly once.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Bug:
+    name: str
+    what: str
+    edits: list[tuple[str, str, str]]  # file, old text, new text
+    lab_mode: str | None = None  # if it is also to be caught on real processes
+
+
+def core(file, old, new):
+    return (f"src/migration/{file}", old, new)
+
+
+def fleet(file, old, new):
+    return (f"src/fleet/{file}", old, new)
+
+
+BUGS = [
+    Bug(
+        "no-epoch-check",
+        "frames of a fenced epoch are let in",
+        [
+            core(
+                "side.cc",
+                "if (!is_current(lane)) { count_stale_frame",
+                "if (!open_) { count_stale_frame",
+            )
+        ],
+    ),
+    Bug(
+        "hasty-fence",
+        "the next epoch doesn't wait for installs in progress",
+        [
+            core("destination_channel.cc", "|| !gate_.idle()", ""),
+            core("puller.cc", "FERRY_CHECK(!question.answered);", ""),
+            core("puller.cc", "FERRY_CHECK(!question.empty());", "if (!question) return {};"),
+        ],
+    ),
+    Bug(
+        "overwrite",
+        "a page that arrives twice overwrites the held one",
+        [core("gate.cc", "~held_.pages().word(i) &", "")],
+        "postcopy",
+    ),
+    Bug(
+        "early-word",
+        "the destination says that it has everything before the last install",
+        [
+            core(
+                "destination.cc",
+                "kStarted && gate_.held().missing() == 0",
+                "kStarted && gate_.held().missing() == gate_.pages_being_written()",
+            )
+        ],
+    ),
+    Bug(
+        "early-mapping",
+        "pages are mapped before they are held",
+        [
+            core(
+                "destination_transfer.cc",
+                "install.fetch = answer.fetch();",
+                "install.fetch = answer.fetch(); if (committed()) emit(MapPages{*data});",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "resume-on-timeout",
+        "a committed source takes the guest back after a silence",
+        [
+            core(
+                "source.cc",
+                "if (phase() == Phase::kCompleted) return leave",
+                "if (heard_started_ && report(now).paused_for_ms() > 0) "
+                "record_.phase = Phase::kAborted; if (phase() == Phase::kCompleted) return leave",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "end-of-stream",
+        "the source takes the end of its channel for success",
+        [
+            core(
+                "source_channel.cc",
+                "start_sent_ = false;",
+                "if (heard_started_) record_.phase = SourcePhase::kCompleted;",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "zero-fill",
+        "a new agent lets a split guest read zeros for its missing pages",
+        [
+            core(
+                "destination.cc",
+                "if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(Release",
+                "if (committed()) emit(Release",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "missed-dirty-page",
+        "the review overlooks one dirty page in 64",
+        [
+            core(
+                "page_server.cc",
+                "& ~memory_.dirty_word(index)",
+                "& (~memory_.dirty_word(index) | 1)",
+            )
+        ],
+        "warm",
+    ),
+    Bug(
+        "dirty-bit-cleared-twice",
+        "a page that is asked for again has its dirty bit cleared again",
+        [core("page_server.cc", ": copied_.absent(range)", ": PageRanges{range}")],
+    ),
+    Bug(
+        "torn-warm-copy",
+        "a warm copy is still trusted while it is being overwritten",
+        [core("gate.cc", "provisional_.erase(range);", "provisional_.count(range);")],
+    ),
+    Bug(
+        "ragged-end",
+        "the last pages of an image that isn't a multiple of 64 count as held",
+        [
+            core(
+                "page_set.h",
+                "return pages_.all().size() - tally_.count;",
+                "return pages_.all().size() / 64 * 64 > tally_.count "
+                "? pages_.all().size() - tally_.count : 0;",
+            )
+        ],
+    ),
+    Bug(
+        "late-start",
+        "a late start overrides a refusal",
+        [
+            core(
+                "destination.cc",
+                "if (phase() != Phase::kPrepared || source_gone_) return {};",
+                "if (committed() || source_gone_) return {};",
+            )
+        ],
+    ),
+    Bug(
+        "any-receiver",
+        "the source takes a second control block for the first",
+        [core("source_channel.cc", "|| is_second_block(hello)", "")],
+    ),
+    Bug(
+        "start-sent-once",
+        "the start is not sent again on a new channel",
+        [core("source_channel.cc", "start_sent_ = false;", "")],
+    ),
+    Bug(
+        "left-stopped",
+        "a source that aborts doesn't resume its guest",
+        [core("source.cc", "emit(ResumeGuest{}); return leave", "return leave")],
+    ),
+    Bug(
+        "growing-back-off",
+        "each failed dial waits longer than the last",
+        [
+            core(
+                "destination_channel.cc",
+                "failed_attempt ? now + wait : now",
+                "failed_attempt ? now + wait * (1 << std::min<int>(epoch().value, 10)) : now",
+            )
+        ],
+    ),
+    Bug(
+        "forgetful-ledger",
+        "answers that were lost in a cut are taken as installed",
+        [core("page_server.cc", "unsettled_.erase(id);", "settle(id);")],
+    ),
+    Bug(
+        "old-leader",
+        "an agent obeys an old leader (planted in the simulator's mirror of the agent)",
+        [("sim/agent.cc", "if (orders.term() < state.highest_term())", "if (orders.term() == 0)")],
+    ),
+    Bug(
+        "silence-is-death",
+        "the controller takes a silent host for a dead one",
+        [fleet("watch.cc", "power != Power::kOff", "power == Power::kUnknown")],
+        "postcopy",
+    ),
+    Bug(
+        "no-census",
+        "a guest that an old record places on a dead host is lost at once",
+        [
+            fleet(
+                "verdicts.cc",
+                "return vm.tracked || inventory.census_done;",
+                "return vm.tracked || inventory.ready;",
+            )
+        ],
+    ),
+    Bug(
+        "safe-too-soon",
+        "a host is called safe to reboot while it still serves pages",
+        [
+            fleet(
+                "views.cc",
+                "|| !host.report.safe_to_reboot() ||",
+                "|| !host.report.cordoned() || !host.vms.empty() ||",
+            )
+        ],
+        "postcopy",
+    ),
+]
