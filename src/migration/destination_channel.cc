@@ -83,7 +83,7 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   if (dialing == nullptr) return fail("a second welcome");
   const uint64_t bytes = dialing->bytes + wire_bytes(message);
   mark_established();
-  puller_.on_ledger_heard();
+  puller_.on_ledger_heard(message.welcome().agreed());
   if (message.welcome().agreed()) {
     agree(bytes, false, now);
     return {};

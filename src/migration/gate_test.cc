@@ -74,6 +74,12 @@ TEST_F(GateTest, AWarmCopyThatACrashMayHaveTornIsNotPassedByAReview) {
   EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 8}}).good, (PageRanges{{0, 2}, {3, 8}}));
 }
 
+TEST_F(GateTest, AWarmCopyThatWasBeingOverwrittenInACrashPassesNoReview) {
+  gate.commit(gate.claim(kWarm, {{0, 4}}, {}, {}));
+  gate.claim(kFinal, {{1, 2}}, {}, {});
+  EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 4}}).good, (PageRanges{{0, 1}, {2, 4}}));
+}
+
 RC_GTEST_PROP(Gate, NeverLetsAPageBeWrittenByTwoOrOnceItIsHeld, ()) {
   const uint64_t pages = testing::draw_pages();
   Gate gate{PageSet(pages), PageSet(pages)};

@@ -134,6 +134,15 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
   return question.kind;
 }
 
+void Puller::on_review(const PageRanges& good) {
+  const auto lacking = [this](uint64_t i) {
+    return ~gate_.held().pages().word(i) & ~gate_.provisional().word(i);
+  };
+  for (const PageRange& range : good) {
+    for (const PageRange& run : find_runs(range, lacking)) credited_.push_back(run);
+  }
+}
+
 void Puller::forget(const Question& question) {
   if (question.lane == kUrgentLane) return;
   if (question.kind == Fetch::FINAL) final_order_.forget(question.pages);
@@ -180,9 +189,18 @@ wire::Ledger Puller::ledger() const {
   wire::Ledger ledger;
   ledger.set_next_fetch(next_fetch_);
   ledger.mutable_unanswered()->Add(unanswered_.begin(), unanswered_.end());
-  ledger.set_held_count(gate_.held().tally().count);
-  ledger.set_held_digest(gate_.held().tally().digest);
+  Tally tally = gate_.held().tally();
+  for (const PageRange& range : credited_) {
+    for (const PageRange& run : gate_.held().pages().absent(range)) tally.add(run);
+  }
+  ledger.set_held_count(tally.count);
+  ledger.set_held_digest(tally.digest);
   return ledger;
+}
+
+void Puller::on_ledger_heard(bool agreed) {
+  unanswered_.clear();
+  if (!agreed) credited_.clear();
 }
 
 bool Puller::warm_pass_done() const {

@@ -30,6 +30,9 @@ class Puller {
   // The kind of a fetch that awaits this answer, which it then no longer does.
   Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data);
 
+  // The pages that an accepted review calls good.
+  void on_review(const PageRanges& good);
+
   struct Unblocked {
     PageRanges pages;
     Duration waited{};  // summed over vCPUs
@@ -40,7 +43,7 @@ class Puller {
   // The channel is gone. Requires that no accepted answer is unsettled.
   void abandon_fetches();
   wire::Ledger ledger() const;
-  void on_ledger_heard() { unanswered_.clear(); }
+  void on_ledger_heard(bool agreed);
 
   bool warm_pass_done() const;
   uint32_t blocked_vcpus() const;
@@ -82,6 +85,9 @@ class Puller {
   uint64_t next_fetch_ = 0;
   std::vector<uint64_t> settled_;
   std::vector<uint64_t> unanswered_;
+  // Called good by a review, though their copies never came. The source's mirror has them, so the
+  // ledger counts them too; they are fetched like any other.
+  PageRanges credited_;
 };
 
 }  // namespace ferry::migration

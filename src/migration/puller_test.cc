@@ -1,6 +1,7 @@
 #include "migration/puller.h"
 
 #include <gtest/gtest.h>
+#include "migration/page_server.h"
 
 #include "migration/testing/pair.h"
 
@@ -31,6 +32,30 @@ TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
   EXPECT_EQ(unblocked.pages, just_it);
   EXPECT_EQ(unblocked.waited, 2ms);
   EXPECT_EQ(puller.blocked_vcpus(), 0U);
+}
+
+TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
+  constexpr uint64_t kPages = 100;
+  testing::ModelMemory memory(kPages);
+  PageSet copied(kPages);
+  copied.insert({10, 20});
+  PageServer server(memory, std::move(copied));
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  memory.dirty.erase({0, kPages});
+
+  const wire::Fetch review = puller.next_final(1, Time()).value();
+  wire::Pages answer;
+  ASSERT_TRUE(server.answer(review, answer));
+  ASSERT_TRUE(puller.accept_answer(answer, {}));
+  const PageRanges good = decode_ranges(answer.good(), kPages).value();
+  ASSERT_EQ(good, (PageRanges{{10, 20}}));
+  puller.on_review(good);
+  gate.commit(gate.claim(false, {}, {}, good));
+  puller.settle(review.id(), Time());
+
+  EXPECT_EQ(gate.held().missing(), kPages);
+  EXPECT_TRUE(server.reconcile(puller.ledger()));
 }
 
 }  // namespace
