@@ -80,7 +80,7 @@ BUGS = [
                 "source.cc",
                 "if (phase() == Phase::kCompleted) return leave",
                 "if (heard_started_ && report(now).paused_for_ms() > 0) "
-                "record_.phase = Phase::kAborted; if (phase() == Phase::kCompleted) return leave",
+                "{ record_.phase = Phase::kAborted; } if (phase() == Phase::kCompleted) return leave",
             )
         ],
         "postcopy",

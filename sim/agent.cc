@@ -7,13 +7,13 @@ namespace ferry::sim {
 Agent::Agent(World& world, Machine& machine) : world_(world), machine_(machine) {
   machine.state.set_orders_sequence(0);
   adopt_guests();
-  machine.process.after(0ns, [this] { keep_reporting(); });
+  machine.process.after(0ns, [this] { tick(); });
 }
 
-void Agent::keep_reporting() {
+void Agent::tick() {
   keep_link();
   if (!migrations_.empty() || machine_.process.now() - reported_at_ >= 600ms) report_soon();
-  machine_.process.after(200ms, [this] { keep_reporting(); });
+  machine_.process.after(200ms, [this] { tick(); });
 }
 
 // It may well find a replica that only believes that it leads.

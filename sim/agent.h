@@ -40,7 +40,7 @@ class Agent {
   };
 
   // agent.cc: the controller's link, orders and reports.
-  void keep_reporting();
+  void tick();
   void keep_link();
   void on_orders(const wire::Orders& orders);
   bool admit(const wire::Orders& orders);

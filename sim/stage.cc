@@ -8,7 +8,7 @@ Mix::Mix(Random& random)
       controllers(random.between(1, 3)),
       roomy(random.percent(80)),
       power_probe(random.percent(70)),
-      bulk_lanes(random.one_of({1, 1, 2, 4})),
+      bulk_lanes(random.one_of({1, 1, 1, 2, 2, 8})),
       warm_percent(random.one_of({0, 50, 100})),
       latency(random.scale(20us, 40ms)),
       page_time(random.scale(200us, 16ms)),
