@@ -26,3 +26,12 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A blocked vCPU added no stall until it ran again, so a pause looked free | the dashboard's stall curve stayed flat through a cut | reports count the waits in progress |
 | A job lost the stall of moves whose source reported the end first | the same curve fell from 30 s to 10 s at a change of leader | a late figure is added to the job |
 | The lab found "no leader" after half a minute of quiet | the browser's test | it no longer reuses connections that a controller has closed as idle |
+| **A job hung for good if its source's agent restarted before the commit.** The order to hand over came before the guest had answered the new agent, was dropped, and was echoed, so it was never sent again | [the simulator](simulator.md), 19 of its first 20,000 seeds | it is repeated until the commit (`DeadEnds.ASourceThatForgets…`) |
+| **A guest with both halves intact was stuck for good** after its live destination was declared dead: the kept image ignored the destination's hellos | the simulator, 5 in 40,000 | the source serves it again (`endings: a_destination_that_was_called_dead_by_mistake_gets_its_pages`) |
+| **A running guest was reported lost** after 5 s, not 60, when the leader that had found the store empty was itself replaced | the simulator, 1 in 200,000 | the store records that it forgot (`DeadEnds.TheNextLeaderTooWaits…`) |
+| A guest on a dead host was never reported lost, and its job never ended, if a timer gave up its parked move | the simulator, 1 in 100,000 | a dead host's guests are reviewed at each watch (`DeadEnds.AGuestOnADeadHost…`) |
+| After a store went back in time, jobs never ended: a move outlived a guest that was being deleted, or that the store called new; a rolling job never emptied a host that the store called empty | the simulator, 6 in 60,000 | such moves end with their guests, and the host is emptied again (`DeadEnds.AMoveEnds…`, `…AHostThatTheStoreCallsEmpty…`) |
+| An old record of an aborted move was shown as completed, because its guest had since moved on | the simulator, 4 in 40,000 | a move whose end nobody can tell is forgotten (`DeadEnds.AnOldRecordOfAnAbortedMove…`) |
+| A warm copy that an agent died while overwriting was passed by the review. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
+| A plain cut needed the full map, if a review had named warm copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
+| A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's mirror of this is tested |

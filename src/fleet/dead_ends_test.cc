@@ -67,15 +67,15 @@ TEST_F(DeadEnds, AHostThatTheStoreCallsEmptyIsEmptiedAgain) {
 
 TEST_F(DeadEnds, AGuestOnADeadHostIsLostOnceItsParkedMoveIsGivenUp) {
   rig.create("other", "r0h0", 512);
-  rig.hosts.pages_per_step = 1;
-  rig.submit("hosts: 'r0h0'");
-  const auto prepared = [&] { return destination.images.size() + rig.hosts["r0h2"].images.size(); };
-  ASSERT_TRUE(rig.run_until([&] { return prepared() == 2; }));
-  rig.hosts.power_off(source);
   destination.cut = rig.hosts["r0h2"].cut = true;
+  rig.submit("hosts: 'r0h0'");
+  rig.run(500ms);
+  rig.hosts.power_off(source);
   rig.run(10s);
-  for (auto& [name, host] : rig.hosts.hosts) host.images.clear();
-  destination.cut = rig.hosts["r0h2"].cut = false;
+  for (ModelHosts::Host* host : {&destination, &rig.hosts["r0h2"]}) {
+    rig.hosts.power_on(*host);  // as a new boot, which takes none of the orders on their way
+    host->cut = false;
+  }
   EXPECT_EQ(rig.finish().vms().lost(), 2u);
 }
 

@@ -1,8 +1,8 @@
 #include "migration/puller.h"
 
 #include <gtest/gtest.h>
-#include "migration/page_server.h"
 
+#include "migration/page_server.h"
 #include "migration/testing/pair.h"
 
 namespace ferry::migration {
