@@ -5,3 +5,8 @@ ferry_configure(ferry-sim PRIVATE
   world.cc
   LINKS ferry_migration ferry_fleet)
 target_include_directories(ferry-sim PRIVATE ${PROJECT_SOURCE_DIR})
+
+add_executable(ferry-storm)
+ferry_configure(ferry-storm PRIVATE scheduler.cc storm/giant.cc storm/link.cc storm/main.cc
+  LINKS ferry_migration)
+target_include_directories(ferry-storm PRIVATE ${PROJECT_SOURCE_DIR})
