@@ -6,7 +6,7 @@ namespace {
 
 constexpr Duration kLeastRedialWait = 20ms;
 constexpr Duration kMostRedialWait = 120ms;
-constexpr uint64_t kWordsInMapPart = 32768;
+constexpr size_t kRangesInMapPart = 2048;
 
 uint64_t wire_bytes(const wire::LaneMessage& message) {
   return wire::kFrameHeaderBytes + message.ByteSizeLong();
@@ -74,6 +74,7 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   *hello.mutable_word() = word();
   hello_stance_ = hello.word().stance();
   *hello.mutable_ledger() = puller_.ledger();
+  if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
   channel_ = Dialing{.give_up_at = now + settings().silence_limit, .bytes = wire_bytes(message)};
 }
 
@@ -91,7 +92,7 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   return send_map_part(now);
 }
 
-// The whole bitmap at once. The source answers its last part.
+// One part a round trip, so that faults, which share the lane, are served all the while.
 Result<> Destination::send_map_part(Time now) {
   auto* map = std::get_if<SendingMap>(&channel_);
   if (map == nullptr) return fail("an answer to no map");
@@ -99,17 +100,13 @@ Result<> Destination::send_map_part(Time now) {
     agree(map->bytes, true, now);
     return {};
   }
-  const uint64_t words = words_for(image_pages());
-  for (uint64_t first = 0; first < words; first += kWordsInMapPart) {
-    wire::LaneMessage& message = send(kUrgentLane, now).message;
-    wire::LaneMessage::MapPart& part = *message.mutable_map_part();
-    const uint64_t end = std::min(first + kWordsInMapPart, words);
-    part.set_first_word(first);
-    part.set_last(end == words);
-    for (uint64_t i = first; i < end; ++i) part.add_words(gate_.held().pages().word(i));
-    map->bytes += wire_bytes(message);
-  }
-  map->sent_to = image_pages();
+  const PageRanges held =
+      gate_.held().pages().present({map->sent_to, image_pages()}, kRangesInMapPart);
+  wire::LaneMessage& message = send(kUrgentLane, now).message;
+  map->sent_to = held.size() < kRangesInMapPart ? image_pages() : held.back().end;
+  message.mutable_map_part()->set_last(map->sent_to == image_pages());
+  encode_ranges(held, *message.mutable_map_part()->mutable_held());
+  map->bytes += wire_bytes(message) + wire::kFrameHeaderBytes;
   return {};
 }
 

@@ -34,7 +34,7 @@ void Destination::on_fault(PageIndex page, Time now) {
 void Destination::pull(Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
   const bool started = phase() == DestinationPhase::kStarted;
-  if (started && agreed != nullptr) {
+  if (started && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
     while (auto fetch = puller_.next_urgent()) {
       *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
     }

@@ -101,11 +101,9 @@ bool PageServer::reconcile(const wire::Ledger& ledger) {
 }
 
 Result<> PageServer::take_map_part(const wire::LaneMessage::MapPart& part) {
-  const uint64_t first = part.first_word();
-  if (first >= words_for(copied_.all().size())) return fail("a map outside the image");
-  const PageRange pages{first * 64, std::min((first + part.words_size()) * 64, copied_.all().end)};
-  const auto word_at = [&](uint64_t i) { return part.words(static_cast<int>(i - first)); };
-  for (const PageRange& range : find_runs(pages, word_at)) mirror_.insert(range);
+  const Result<PageRanges> held = decode_ranges(part.held(), copied_.all().size());
+  if (!held) return fail(held.error());
+  for (const PageRange& range : *held) mirror_.insert(range);
   return {};
 }
 

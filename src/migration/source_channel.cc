@@ -79,7 +79,7 @@ Result<> Source::welcome(Time now) {
   if (const Result<> heard = on_word(hello.word()); !heard) return heard;
   if (phase() != SourcePhase::kOffered && phase() != SourcePhase::kCommitted) return {};
 
-  const bool agreed = server_.reconcile(hello.ledger()) && !resuming_;
+  const bool agreed = server_.reconcile(hello.ledger());
   if (agreed) {
     channel_ = Agreed{};
   } else {
@@ -110,8 +110,7 @@ Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
   }
   if (message.has_map_part() && agreed == nullptr) {
     if (const Result<> taken = server_.take_map_part(message.map_part()); !taken) return taken;
-    if (!message.map_part().last()) return {};
-    channel_ = Agreed{};
+    if (message.map_part().last()) channel_ = Agreed{};
     send(kUrgentLane, now).message.mutable_map_part_taken();
     return {};
   }
