@@ -338,6 +338,18 @@ destination: completed
 )");
 }
 
+TEST_F(Channel, TwoVcpusFaultOnOnePage) {
+  skip_to_the_middle();
+  pair.packets.clear();
+  pair.touch(kPages - 1);
+  pair.touch(kPages - 1);
+  EXPECT_EQ(pair.destination->report(pair.now).blocked_vcpus(), 2);
+  ASSERT_EQ(pair.packets.size(), 1);
+  pair.deliver();
+  pair.deliver();
+  EXPECT_EQ(pair.destination->report(pair.now).blocked_vcpus(), 0);
+}
+
 TEST_F(Channel, ASourceThatCrashedIsSentTheWholeMap) {
   skip_to_the_middle();
   pair.restart(SOURCE);
