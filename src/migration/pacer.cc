@@ -14,6 +14,7 @@ constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps u
 constexpr Duration kShortestRound = 2ms;
 constexpr uint32_t kAnswersInRound = 2;
 constexpr Duration kMemory = 16ms;
+constexpr Duration kStall = 30ms;
 constexpr Duration kSlack = 3ms;
 
 // A slow flow can't help a queue of a few of its own pages; and by tolerating more than a fast
@@ -49,6 +50,9 @@ void Pacer::restart() {
 
 void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   least_round_trip_ = path.least_round_trip;
+  // One long gap is a stall, which says nothing of the link's rate. Two in a row are a slow link.
+  const bool is_late = now - std::exchange(answered_at_, now) > kStall;
+  if (!std::exchange(was_late_, is_late) && is_late) round_.reset();
   if (!round_) round_ = Round{now};
   round_->pages += pages;
   round_->answers += 1;

@@ -59,6 +59,8 @@ class Pacer {
   Duration last_queue_{};
   Duration least_round_trip_{};
   std::optional<Round> round_;
+  Time answered_at_;
+  bool was_late_ = false;
 };
 
 }  // namespace ferry::migration

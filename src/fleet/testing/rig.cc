@@ -63,14 +63,13 @@ void Rig::apply(Effects effects) {
     links_[host.value].orders.push_back(std::move(orders));
   for (auto& [id, reply] : effects.replies) reply_ = std::move(reply);
   for (const Probe& probe : effects.probes) {
+    if (!hosts.hosts.contains(probe.host.value)) continue;
     cell->handle_probe(probe, hosts[probe.host.value].powered ? Power::kOn : Power::kOff, now);
   }
   for (const Patch& patch : effects.patches) {
+    if (!reboots_safe_hosts) break;
     ModelHosts::Host& host = hosts[patch.host.value];
-    if (!reboots_safe_hosts || !host.powered ||
-        host.self.incarnation() != patch.incarnation.value) {
-      continue;
-    }
+    if (!host.powered || host.self.incarnation() != patch.incarnation.value) continue;
     FERRY_CHECK(host.images.empty());
     hosts.power_off(host);
     links_[patch.host.value].power_on_at = now + 5s;

@@ -1,0 +1,49 @@
+#include "migration/pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::migration {
+namespace {
+
+constexpr uint64_t kFetchPages = 4;
+constexpr Duration kLeastRoundTrip = 100us;
+
+class PacerTest : public ::testing::Test {
+ protected:
+  // Answers as fast as the pacer and the link allow. A queue shows while the pacer is the faster.
+  void run(Duration duration, double link_rate) {
+    for (const Time end = now + duration; now < end;) {
+      now += from_seconds(kFetchPages * kPageBytes / std::min(rate(), link_rate));
+      answer(rate() > link_rate ? 5ms : 0ms);
+    }
+  }
+
+  void answer(Duration queue) {
+    pacer.on_answer(kFetchPages, {kLeastRoundTrip + queue, kLeastRoundTrip}, now);
+  }
+
+  double rate() const { return static_cast<double>(pacer.lane_rate(1)); }
+
+  Pacer pacer;
+  Time now{1000s};
+};
+
+TEST_F(PacerTest, AStallTooShortForAPauseIsNotTakenForASlowLink) {
+  run(1s, 25e6);
+  now += 400ms;
+  for (Duration queue = 50ms; queue > 1ms; queue = queue * 3 / 4) {  // TCP's average fades
+    answer(queue);
+    now += 650us;
+  }
+  run(200ms, 25e6);
+  EXPECT_GT(rate(), 12e6);
+}
+
+TEST_F(PacerTest, ALinkThatStaysSlowIsBelieved) {
+  run(1s, 25e6);
+  run(3s, 200e3);
+  EXPECT_LT(rate(), 400e3);
+}
+
+}  // namespace
+}  // namespace ferry::migration
