@@ -33,7 +33,7 @@ class JobKeeper:
             key = {"Idempotency-Key": f"lab-{self._submissions}"}
             status, job = self._api.call("POST", "/v1/jobs", self._request, key)
         else:
-            status, job = self._api.call("GET", f"/v1/jobs/{self._id}")
+            status, job = self._api.call("GET", f"/v1/jobs/{self._id}?limit=100")
         if status in (200, 201):
             self._id = job["id"]
             self._note(job["state"], job=job)
