@@ -55,7 +55,6 @@ void Inbound::retire() {
 
 void Inbound::read_faults() {
   const std::vector<PageIndex> pages = faults_->read_faults();
-  runtime_.vigil.on_fault();
   runtime_.counters.add(Counter::kPageFaults, pages.size());
   step([&](Time now) {
     for (const PageIndex page : pages) core_.on_fault(page, now);

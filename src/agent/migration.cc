@@ -165,8 +165,15 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   if (id.index == migration::kUrgentLane) lane->mark_urgent();
   const auto self = shared_from_this();
   const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
-    if (frame.epoch == id.epoch) return self->on_frame(id, connection, frame);
-    self->step([&](Time now) { self->side().on_bad_frame(id, "another epoch's frame", now); });
+    if (frame.epoch != id.epoch) {
+      self->step([&](Time now) { self->side().on_bad_frame(id, "another epoch's frame", now); });
+      return;
+    }
+    self->on_frame(id, connection, frame);
+    if (id.index == migration::kUrgentLane &&
+        (frame.message.has_fetch() || frame.message.has_pages())) {
+      self->runtime_.vigil.on_fault(connection);
+    }
   };
   const auto on_fault = [self, id](const net::Lane::Fault& fault) {
     self->step([&](Time now) {

@@ -74,8 +74,6 @@ void Outbound::on_frame(LaneId lane, const net::Lane& connection, const wire::Fr
   migration::Pacer::Path path;
   if (lane.index != migration::kUrgentLane) {
     std::tie(path.round_trip, path.least_round_trip) = connection.round_trips();
-  } else if (frame.message.has_fetch()) {
-    runtime_.vigil.on_fault();
   }
   step([&](Time now) { core_.on_frame(lane, frame, now, path); });
 }

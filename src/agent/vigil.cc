@@ -9,31 +9,32 @@ namespace ferry::agent {
 namespace {
 
 constexpr Duration kLongestPoll = 10ms;
-constexpr Duration kLoadInterval = 10ms;
+constexpr Duration kJudgingInterval = 10ms;
+constexpr Duration kShortRoundTrip = 700us;
 
 }  // namespace
 
 Vigil::Vigil(net::Reactor& urgent, int cores)
     : urgent_(urgent), cores_(cores), load_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
-void Vigil::on_fault() {
+void Vigil::on_fault(const net::Lane& lane) {
   const Time now = net::now();
   const Duration gap = std::min(now - std::exchange(last_fault_at_, now), 2 * kLongestPoll);
   usual_gap_ = std::min(usual_gap_, kLongestPoll) * 7 / 8 + gap / 8;
-  if (usual_gap_ < kLongestPoll && has_spare_cores(now)) {
-    urgent_.stay_awake(std::min(4 * usual_gap_, kLongestPoll));
+  if (usual_gap_ >= kLongestPoll) return;
+  if (now - judged_at_ >= kJudgingInterval) {
+    judged_at_ = now;
+    worthwhile_ = lane.round_trips().first < kShortRoundTrip && has_spare_cores();
   }
+  if (worthwhile_) urgent_.stay_awake(std::min(4 * usual_gap_, kLongestPoll));
 }
 
-bool Vigil::has_spare_cores(Time now) {
-  if (now - load_read_at_ < kLoadInterval) return spare_cores_;
-  load_read_at_ = now;
+bool Vigil::has_spare_cores() const {
   std::array<char, 128> text{};
   int runnable = 0;
-  spare_cores_ = ::pread(load_.get(), text.data(), text.size() - 1, 0) > 0 &&
-                 std::sscanf(text.data(), "%*s %*s %*s %d", &runnable) == 1 &&
-                 runnable + 1 < cores_ * 3 / 4;
-  return spare_cores_;
+  return ::pread(load_.get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable) == 1 &&
+         runnable + 1 < cores_ * 3 / 4;
 }
 
 }  // namespace ferry::agent

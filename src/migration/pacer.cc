@@ -34,6 +34,8 @@ constexpr double kDeepestDip = 0.3;
 constexpr double kLeastGrowth = 0.001;
 constexpr double kGrowthOfGrowth = 1.12;
 constexpr double kMostSteadyGrowth = 0.25;
+constexpr double kStepQueue = 2;  // in shortest rounds
+constexpr double kLeastBoldStep = 0.05;
 constexpr double kProbeGrowth = 0.05;
 constexpr uint32_t kDoubtsBeforeProbe = 10;
 constexpr double kFarBelowBest = 0.7;
@@ -64,6 +66,7 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   }
   const double achieved = static_cast<double>(round_->pages * kPageBytes) / to_seconds(elapsed);
   const Duration memory = growth_ == kFirstGrowth ? kShortestRound * 3 / 2 : kMemory;
+  if (achieved_ == 0) achieved_ = achieved;
   achieved_ += (achieved - achieved_) * std::min(to_seconds(elapsed) / to_seconds(memory), 1.0);
   adjust(round_->least_queue, elapsed);
   round_ = Round{now};
@@ -75,17 +78,22 @@ void Pacer::adjust(Duration queue, Duration elapsed) {
   const Duration rise = queue - std::exchange(last_queue_, queue);
   const bool is_long = queue > tolerated + kNoise;
   if (queue <= tolerated || (probing_ && !is_long)) {
-    speed_up();
+    speed_up(elapsed);
   } else if (rise > -queue / 8) {  // or else it is draining already
     is_long ? back_off(queue, std::max(to_seconds(rise) / to_seconds(elapsed), 0.0)) : ease_off();
   }
   rate_ = std::clamp(rate_, kLeastRate, kMostRate);
 }
 
-void Pacer::speed_up() {
+void Pacer::speed_up(Duration elapsed) {
   rate_ = std::max(rate_, std::exchange(rate_once_drained_, 0));
+  // A slow flow hears late, and is one of many: if all of them overshoot by a step for a round, the
+  // queue must still be short. It makes up for that by never taking tiny steps.
+  const double rounds = to_seconds(elapsed) / to_seconds(kShortestRound);
+  const double step = std::min(std::max(growth_, kLeastGrowth * std::min(rounds, 10.0)),
+                               std::max(kStepQueue / rounds, kLeastBoldStep));
   // A rate that is not being used proves nothing about the link.
-  rate_ = std::max(rate_, std::min(rate_ * (1 + growth_), (1 + kFirstGrowth) * achieved_));
+  rate_ = std::max(rate_, std::min(rate_ * (1 + step), (1 + kFirstGrowth) * achieved_));
   if (growth_ < kMostSteadyGrowth) growth_ = std::min(growth_ * kGrowthOfGrowth, kMostSteadyGrowth);
   floor_ = std::max(floor_, kFloorShare * std::min(rate_, achieved_));
   best_ = std::max(best_, achieved_);
@@ -128,7 +136,9 @@ uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
 }
 
 uint64_t Pacer::window_pages() const {
-  return static_cast<uint64_t>(rate_ * to_seconds(kSlack + 2 * least_round_trip_)) / kPageBytes;
+  // Until the rate is borne out, it is the window that keeps a crowd from flooding the link.
+  const double rate = std::min(rate_, 2 * achieved_);
+  return static_cast<uint64_t>(rate * to_seconds(kSlack + 2 * least_round_trip_)) / kPageBytes;
 }
 
 }  // namespace ferry::migration

@@ -42,7 +42,7 @@ class Pacer {
   };
 
   void adjust(Duration queue, Duration elapsed);
-  void speed_up();
+  void speed_up(Duration elapsed);
   void ease_off();
   void back_off(Duration queue, double overshoot);
   void doubt();

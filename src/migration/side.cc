@@ -48,6 +48,12 @@ Effects Side::poll(Time now) {
   return std::exchange(effects_, {});
 }
 
+// A bulk lane is the likelier to lose packets on a full link, and while the urgent one works,
+// waiting for it stalls nobody.
+Time Side::give_up_at(uint32_t lane) const {
+  return lanes_[lane]->heard_at + settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
+}
+
 void Side::watch_lanes(Time now) {
   // If we were not running ourselves, the peer's frames may be waiting unread.
   const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval();
@@ -55,7 +61,7 @@ void Side::watch_lanes(Time now) {
     std::optional<Lane>& lane = lanes_[index];
     if (!lane) continue;
     if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
-    if (now - lane->heard_at >= settings_.silence_limit) return close_channel("silence", now);
+    if (now >= give_up_at(index)) return close_channel("silence", now);
     if (now - lane->sent_at >= heartbeat_interval()) send(index, now).message.mutable_heartbeat();
   }
 }
@@ -63,10 +69,9 @@ void Side::watch_lanes(Time now) {
 Time Side::deadline() const {
   Time first = Time::max();
   if (!open_) return first;
-  for (const std::optional<Lane>& lane : lanes_) {
-    if (!lane) continue;
-    first = std::min(
-        {first, lane->heard_at + settings_.silence_limit, lane->sent_at + heartbeat_interval()});
+  for (uint32_t index = 0; index < kMaxLanes; ++index) {
+    if (!lanes_[index]) continue;
+    first = std::min({first, give_up_at(index), lanes_[index]->sent_at + heartbeat_interval()});
   }
   return first;
 }

@@ -90,6 +90,7 @@ class Side {
   };
 
   Duration heartbeat_interval() const { return settings_.silence_limit / 6; }
+  Time give_up_at(uint32_t lane) const;
   void watch_lanes(Time now);
 
   Record& record_;

@@ -13,7 +13,8 @@ constexpr size_t kMaxQueuedFrames = 1024;
 // A whole frame in one system call, and still small enough to stay in the cache.
 constexpr size_t kWriteBatchBytes = 256 * kKiB;
 constexpr int kExpeditedForwarding = 46 << 2;
-// TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms.
+// TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
+// in a row look like a cut.
 constexpr int kLeastRetransmitTimeoutOption = 45;
 
 void set_option(int socket, int level, int option, int value) {
@@ -31,6 +32,7 @@ void choose_congestion_control(int socket) {
 
 Lane::Lane(Fd socket, const Credentials& credentials, TlsStream::End end) {
   choose_congestion_control(socket.get());
+  set_option(socket.get(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
   stream_.emplace(std::move(socket), credentials, end);
 }
 
@@ -73,9 +75,7 @@ void Lane::break_off(const Fault& fault) {
 }
 
 void Lane::mark_urgent() {
-  if (!stream_) return;
-  set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
-  set_option(stream_->fd(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
+  if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
 }
 
 std::pair<Duration, Duration> Lane::round_trips() const {
