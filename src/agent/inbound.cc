@@ -61,7 +61,7 @@ void Inbound::read_faults() {
   });
 }
 
-void Inbound::on_frame(LaneId lane, const net::Lane& /*connection*/, const wire::Frame& frame) {
+void Inbound::on_frame(LaneId lane, net::Lane& /*connection*/, const wire::Frame& frame) {
   std::optional<migration::Install> install;
   step([&](Time now) { install = core_.on_frame(lane, frame, now); });
   if (!install) return;

@@ -21,8 +21,7 @@ class Inbound final : public Migration {
 
  private:
   migration::Side& side() override { return core_; }
-  void on_frame(migration::LaneId lane, const net::Lane& connection,
-                const wire::Frame& frame) override;
+  void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
   bool command_guest(const migration::Effect& effect) override;
   void carry_out(const migration::Effect& effect) override;
 

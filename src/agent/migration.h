@@ -40,7 +40,7 @@ class Migration : public std::enable_shared_from_this<Migration> {
   Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener);
 
   virtual migration::Side& side() = 0;
-  virtual void on_frame(migration::LaneId lane, const net::Lane& connection,
+  virtual void on_frame(migration::LaneId lane, net::Lane& connection,
                         const wire::Frame& frame) = 0;
   // Under the lock, as their order matters: effects on the guest. True if it was one of them.
   virtual bool command_guest(const migration::Effect& effect) = 0;

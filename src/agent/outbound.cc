@@ -70,10 +70,11 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
   if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
 }
 
-void Outbound::on_frame(LaneId lane, const net::Lane& connection, const wire::Frame& frame) {
+void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& frame) {
   migration::Pacer::Path path;
   if (lane.index != migration::kUrgentLane) {
-    std::tie(path.round_trip, path.least_round_trip) = connection.round_trips();
+    const net::Lane::Statistics tcp = connection.statistics();
+    path = {tcp.round_trip, tcp.least_round_trip, tcp.retransmitted};
   }
   step([&](Time now) { core_.on_frame(lane, frame, now, path); });
 }

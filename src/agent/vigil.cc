@@ -17,14 +17,14 @@ constexpr Duration kShortRoundTrip = 700us;
 Vigil::Vigil(net::Reactor& urgent, int cores)
     : urgent_(urgent), cores_(cores), load_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
-void Vigil::on_fault(const net::Lane& lane) {
+void Vigil::on_fault(net::Lane& lane) {
   const Time now = net::now();
   const Duration gap = std::min(now - std::exchange(last_fault_at_, now), 2 * kLongestPoll);
   usual_gap_ = std::min(usual_gap_, kLongestPoll) * 7 / 8 + gap / 8;
   if (usual_gap_ >= kLongestPoll) return;
   if (now - judged_at_ >= kJudgingInterval) {
     judged_at_ = now;
-    worthwhile_ = lane.round_trips().first < kShortRoundTrip && has_spare_cores();
+    worthwhile_ = lane.statistics().round_trip < kShortRoundTrip && has_spare_cores();
   }
   if (worthwhile_) urgent_.stay_awake(std::min(4 * usual_gap_, kLongestPoll));
 }

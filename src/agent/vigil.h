@@ -13,7 +13,7 @@ class Vigil {
   Vigil(net::Reactor& urgent, int cores);
 
   // A fault's fetch, or its answer, has come on this lane.
-  void on_fault(const net::Lane& lane);
+  void on_fault(net::Lane& lane);
 
  private:
   bool has_spare_cores() const;

@@ -34,8 +34,8 @@ constexpr double kDeepestDip = 0.3;
 constexpr double kLeastGrowth = 0.001;
 constexpr double kGrowthOfGrowth = 1.12;
 constexpr double kMostSteadyGrowth = 0.25;
-constexpr double kStepQueue = 2;  // in shortest rounds
-constexpr double kLeastBoldStep = 0.05;
+constexpr Duration kQueueOfAStep = 2ms;
+constexpr double kIdleGrowthPerSecond = 0.5;
 constexpr double kProbeGrowth = 0.05;
 constexpr uint32_t kDoubtsBeforeProbe = 10;
 constexpr double kFarBelowBest = 0.7;
@@ -58,7 +58,8 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   if (!round_) round_ = Round{now};
   round_->pages += pages;
   round_->answers += 1;
-  round_->least_queue = std::min(round_->least_queue, path.round_trip - path.least_round_trip);
+  round_->least_round_trip = std::min(round_->least_round_trip, path.round_trip);
+  round_->lost_packets |= path.lost_packets;
 
   const Duration elapsed = now - round_->began_at;
   if (elapsed < std::max(kShortestRound, path.round_trip) || round_->answers < kAnswersInRound) {
@@ -68,7 +69,9 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   const Duration memory = growth_ == kFirstGrowth ? kShortestRound * 3 / 2 : kMemory;
   if (achieved_ == 0) achieved_ = achieved;
   achieved_ += (achieved - achieved_) * std::min(to_seconds(elapsed) / to_seconds(memory), 1.0);
-  adjust(round_->least_queue, elapsed);
+  // A latecomer has never seen the path empty, and takes a full queue for its length. Loss tells.
+  const Duration empty_path = round_->lost_packets ? 0ns : path.least_round_trip;
+  adjust(round_->least_round_trip - empty_path, elapsed);
   round_ = Round{now};
 }
 
@@ -78,20 +81,21 @@ void Pacer::adjust(Duration queue, Duration elapsed) {
   const Duration rise = queue - std::exchange(last_queue_, queue);
   const bool is_long = queue > tolerated + kNoise;
   if (queue <= tolerated || (probing_ && !is_long)) {
-    speed_up(elapsed);
+    speed_up(elapsed, queue < tolerated / 3);
   } else if (rise > -queue / 8) {  // or else it is draining already
     is_long ? back_off(queue, std::max(to_seconds(rise) / to_seconds(elapsed), 0.0)) : ease_off();
   }
   rate_ = std::clamp(rate_, kLeastRate, kMostRate);
 }
 
-void Pacer::speed_up(Duration elapsed) {
+void Pacer::speed_up(Duration elapsed, bool is_idle) {
   rate_ = std::max(rate_, std::exchange(rate_once_drained_, 0));
-  // A slow flow hears late, and is one of many: if all of them overshoot by a step for a round, the
-  // queue must still be short. It makes up for that by never taking tiny steps.
-  const double rounds = to_seconds(elapsed) / to_seconds(kShortestRound);
-  const double step = std::min(std::max(growth_, kLeastGrowth * std::min(rounds, 10.0)),
-                               std::max(kStepQueue / rounds, kLeastBoldStep));
+  // A slow flow hears late, and is one of many: if all of them overshoot by a step for a whole
+  // round, the queue must still be short. But it has few rounds, so on an idle path its steps are
+  // not tiny.
+  const double seconds = to_seconds(elapsed);
+  const double least_step = seconds * (is_idle ? kIdleGrowthPerSecond : kIdleGrowthPerSecond / 8);
+  const double step = std::max(least_step, std::min(growth_, to_seconds(kQueueOfAStep) / seconds));
   // A rate that is not being used proves nothing about the link.
   rate_ = std::max(rate_, std::min(rate_ * (1 + step), (1 + kFirstGrowth) * achieved_));
   if (growth_ < kMostSteadyGrowth) growth_ = std::min(growth_ * kGrowthOfGrowth, kMostSteadyGrowth);

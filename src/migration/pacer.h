@@ -17,6 +17,7 @@ class Pacer {
   struct Path {
     Duration round_trip{};
     Duration least_round_trip{};
+    bool lost_packets = false;  // since the last look
   };
 
   // A fetch of this many non-zero pages is being answered on such a path.
@@ -38,11 +39,12 @@ class Pacer {
     Time began_at;
     uint64_t pages = 0;
     uint32_t answers = 0;
-    Duration least_queue = Duration::max();
+    Duration least_round_trip = Duration::max();
+    bool lost_packets = false;
   };
 
   void adjust(Duration queue, Duration elapsed);
-  void speed_up(Duration elapsed);
+  void speed_up(Duration elapsed, bool is_idle);
   void ease_off();
   void back_off(Duration queue, double overshoot);
   void doubt();

@@ -78,11 +78,12 @@ void Lane::mark_urgent() {
   if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
 }
 
-std::pair<Duration, Duration> Lane::round_trips() const {
+Lane::Statistics Lane::statistics() {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
-  return {info.tcpi_rtt * 1us, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us};
+  return {info.tcpi_rtt * 1us, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us,
+          std::exchange(retransmissions_, info.tcpi_total_retrans) != info.tcpi_total_retrans};
 }
 
 void Lane::pace(uint64_t bytes_per_s) {

@@ -43,8 +43,12 @@ class Lane : public std::enable_shared_from_this<Lane> {
   const Identity& peer() const { return peer_; }
   // For switches that have priorities.
   void mark_urgent();
-  // The round trip lately and at best, by the kernel's measure.
-  std::pair<Duration, Duration> round_trips() const;
+  struct Statistics {
+    Duration round_trip;
+    Duration least_round_trip;
+    bool retransmitted;  // since the last call
+  };
+  Statistics statistics();
   // Has the kernel spread what is sent evenly, at this rate.
   void pace(uint64_t bytes_per_s);
 
@@ -71,6 +75,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   std::deque<Outgoing> queue_;
   size_t next_span_ = 0;  // in the first queued frame
+  uint32_t retransmissions_ = 0;
   uint64_t pace_ = 0;
   bool sending_ = true;
   bool awaits_room_ = false;
