@@ -25,16 +25,16 @@ def fuzz(program, seconds):
         folder.mkdir(parents=True, exist_ok=True)
     flags = {
         "max_total_time": seconds,
-        "max_len": 2048,
+        "max_len": 512 if name in SCRIPTED else 256,
+        "len_control": 0 if name in SCRIPTED else 100,
         "timeout": 30,
         "dict": HERE / "words.dict",
         "artifact_prefix": findings / f"{name}-",
         "print_final_stats": 1,
         "print_funcs": 0,
     }
-    if name in SCRIPTED:
-        flags |= {"len_control": 0, "max_len": 512}
-    command = [program, corpus, *(f"-{flag}={value}" for flag, value in flags.items())]
+    command = [program, corpus, *HERE.glob(f"found/{name}")]
+    command += [f"-{flag}={value}" for flag, value in flags.items()]
     done = subprocess.run(APART.get(name, []) + command, capture_output=True, env=ENVIRONMENT)
     log = done.stderr.decode(errors="replace")
     inputs, edges = (

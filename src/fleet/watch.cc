@@ -94,8 +94,9 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
       return abort_migration(inventory, migration, host->record.name() + " went silent");
     }
   }
-  const Duration allowance = inventory.settings.stuck_prepare +
-                             from_seconds(3 * to_bytes(migration.spec().vm().pages()) / kGiB);
+  // The size is a host's word, and may be too large to count in nanoseconds.
+  const double gib = std::min(to_bytes(migration.spec().vm().pages()) / kGiB, 1e4);
+  const Duration allowance = inventory.settings.stuck_prepare + from_seconds(3 * gib);
   // Patience grows, so that hosts which are merely slow get there in the end.
   if (stuck > allowance * (1 + inventory.vms.at(migration.vm()).failed_moves)) {
     abort_migration(inventory, migration, "the hosts did not reach each other in time");
