@@ -16,6 +16,7 @@ class Outage:
     healed: float  # the moment from which the resume is timed
     over: float  # by when the lab knew it to have healed
     needs_new_epoch: bool  # the old channel is useless, but its last bytes may still be installed
+    thaws: float = math.inf  # a hang's end, which a channel that nobody gave up outlives
 
 
 class Recovery:
@@ -60,7 +61,8 @@ class Recovery:
 
     def _outage(self, fault):
         if fault.do in ("hang", "reset"):
-            return Outage(fault.began, fault.began, fault.landed, True)
+            thaws = fault.ending if fault.do == "hang" else math.inf
+            return Outage(fault.began, fault.began, fault.landed, True, thaws)
         healed = fault.ending
         if fault.do in ("power_off", "kill_guest"):
             healed = math.inf  # one of its two images is gone, so nothing resumes
@@ -100,6 +102,11 @@ class Recovery:
             used = self.migration.of("started", "flowing", "reconciled")
             old_epoch = max((l["epoch"] for l in used if l["time"] <= outage.over), default=-1)
         times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
+        given_up = [l["time"] for l in self.migration.of("paused") if l["epoch"] >= old_epoch]
+        trusted_until = min(given_up, default=math.inf) - _NOTICE_S
+        times += [
+            l["time"] for l in installs if max(since, outage.thaws) <= l["time"] < trusted_until
+        ]
         return min([*times, self.migration.closed])
 
     def _blocked(self):

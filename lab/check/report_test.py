@@ -118,6 +118,20 @@ def test_a_hang_is_timed_from_its_start_to_a_new_epoch(story):
     assert_broken(story.finish(114, epoch=2), 4, "11.0 s after")
 
 
+def test_a_hang_too_short_for_a_pause_is_timed_to_the_next_page(story):
+    story.fault("hang", "r0", 102, 102.4)
+    story.log(102.02, "progress", data_pages=10, data_pages_arrived=5)
+    story.log(102.5, "flowing")
+    assert story.finish(130)["resume_s"]["max"] == approx(0.5)
+
+
+def test_the_last_bytes_of_a_hung_channel_that_is_given_up_are_no_resume(story):
+    story.fault("hang", "r0", 102, 103.4)
+    story.log(103.45, "flowing")
+    story.resume(103.5, 113)
+    assert_broken(story.finish(114, epoch=2), 4, "11.0 s after")
+
+
 def test_a_crash_is_timed_from_the_new_agent(story):
     story.fault("crash", SOURCE, 102, 104)
     story.log(104.5, "up", role="source")
