@@ -124,6 +124,7 @@ struct Migration {
   Stamp committed_at = 0;  // when we learned so
   std::string abort_reason;
   Time last_healthy_at;
+  double most_gib_being_reserved = 0;  // by its destination, while it prepared
   Time ended_at;
 
   Time sampled_at;

@@ -76,6 +76,17 @@ void take_census(Inventory& inventory) {
   for (const VmId& id : hearsay) review(inventory, id);
 }
 
+double gib_being_reserved(const Inventory& inventory, const Host& destination) {
+  double gib = 0;
+  for (const MigrationId& id : destination.migrations) {
+    const Migration& migration = inventory.migrations.at(id);
+    if (migration.destination.host != &destination || migration.committed()) continue;
+    gib += to_bytes(migration.spec().vm().pages()) / kGiB;
+  }
+  // Sizes are a host's word, and may be too large to count in nanoseconds.
+  return std::min(gib, 1e4);
+}
+
 // Agents never time a migration out. Before the commit, giving up costs only what was prepared.
 void watch_prepare(Inventory& inventory, Migration& migration) {
   const Migration::Side& source = migration.source;
@@ -94,8 +105,9 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
       return abort_migration(inventory, migration, host->record.name() + " went silent");
     }
   }
-  // The size is a host's word, and may be too large to count in nanoseconds.
-  const double gib = std::min(to_bytes(migration.spec().vm().pages()) / kGiB, 1e4);
+  // A destination reserves memory for one guest after another, and this may be the last.
+  double& gib = migration.most_gib_being_reserved;
+  gib = std::max(gib, gib_being_reserved(inventory, *migration.destination.host));
   const Duration allowance = inventory.settings.stuck_prepare + from_seconds(3 * gib);
   // Patience grows, so that hosts which are merely slow get there in the end.
   if (stuck > allowance * (1 + inventory.vms.at(migration.vm()).failed_moves)) {
