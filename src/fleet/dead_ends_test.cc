@@ -1,4 +1,5 @@
-// Ways in which the simulator once got a job or a guest stuck, or the API wrong (journal/bugs-found.md).
+// Ways in which the simulator once got a job or a guest stuck, or the API wrong
+// (journal/bugs-found.md).
 #include <gtest/gtest.h>
 
 #include "fleet/testing/rig.h"

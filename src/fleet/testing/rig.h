@@ -44,7 +44,7 @@ class Rig {
   ModelHosts hosts;
   Store store;
   bool store_answers = true;
-  bool hosts_may_lie = false;  // so a reign may end without another leader
+  bool hosts_may_lie = false;      // so a reign may end without another leader
   bool reboots_safe_hosts = true;  // as an operator would in a rolling job, to patch level "new"
   std::unique_ptr<Cell> cell;
   std::vector<api::Event> events;
