@@ -1,0 +1,1 @@
+"""An independent check of what the documents promise; see README.md."""
