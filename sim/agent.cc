@@ -1,6 +1,7 @@
 #include "sim/agent.h"
 
 #include "sim/world.h"
+#include "wire/roster.h"
 
 namespace ferry::sim {
 
@@ -56,6 +57,7 @@ void Agent::report_soon() {
 
 wire::Report Agent::report() {
   wire::Report report = machine_.state;
+  *report.mutable_roster() = for_peer(machine_.state.roster(), known_to_leader_);
   for (const auto& [key, tenant] : guests_) {
     wire::GuestReport& entry = *report.add_guests();
     *entry.mutable_spec() = tenant.guest->spec;
@@ -100,6 +102,8 @@ bool Agent::admit(const wire::Orders& orders) {
   state.set_highest_term(orders.term());
   if (orders.sequence() < state.orders_sequence()) return false;
   state.set_orders_sequence(orders.sequence());
+  known_to_leader_ = orders.roster().size();
+  if (extends(orders.roster(), state.roster())) *state.mutable_roster() = orders.roster();
   return true;
 }
 

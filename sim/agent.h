@@ -74,6 +74,7 @@ class Agent {
   std::map<std::string, Migration*> migrations_;
   std::set<std::string> acknowledged_;
   bool draining_ = false;
+  uint32_t known_to_leader_ = 0;
 
   // Kept to the end, so that late tasks find them.
   std::deque<ControlBlock> guestless_blocks_;

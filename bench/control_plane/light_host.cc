@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/roster.h"
+
 namespace ferry::bench {
 namespace {
 
@@ -42,6 +44,7 @@ void LightHost::patch() {
   draining_ = false;
   state_.set_cordoned(false);
   state_.set_safe_to_reboot(false);
+  state_.clear_roster();
   state_.set_highest_term(0);
   state_.set_orders_sequence(0);
   state_.set_patch_level(state_.patch_level() + "+");
@@ -57,6 +60,8 @@ void LightHost::obey(const wire::Orders& orders) {
   }
   state_.set_highest_term(orders.term());
   state_.set_orders_sequence(orders.sequence());
+  known_to_leader_ = orders.roster().size();
+  if (extends(orders.roster(), state_.roster())) *state_.mutable_roster() = orders.roster();
   for (const std::string& id : orders.acknowledged_outcomes()) outcomes_.erase(id);
   if (orders.service() != wire::Orders::UNCHANGED) {
     draining_ = orders.service() == wire::Orders::DRAINING;
@@ -188,6 +193,7 @@ void LightHost::report() {
   if (!link_) return;
   if (draining_ && guests_.empty() && migrations_.empty()) state_.set_safe_to_reboot(true);
   wire::Report report = state_;
+  *report.mutable_roster() = for_peer(state_.roster(), known_to_leader_);
   for (const auto& [vm, guest] : guests_) *report.add_guests() = guest;
   for (const auto& [id, migration] : migrations_) *report.add_migrations() = migration.report;
   for (const auto& [id, outcome] : outcomes_) *report.add_outcomes() = outcome;

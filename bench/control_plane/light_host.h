@@ -61,6 +61,7 @@ class LightHost {
   std::map<std::string, Migration> migrations_;
   std::map<std::string, wire::Outcome> outcomes_;
   bool draining_ = false;
+  uint32_t known_to_leader_ = 0;
   bool report_due_ = false;
   int ticks_since_report_ = 0;
   std::unique_ptr<net::ControllerLink> link_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/files.h"
+#include "wire/roster.h"
 
 namespace ferry::agent {
 
@@ -33,6 +34,7 @@ Result<HostState> HostState::open(Runtime& runtime) {
   }
   state.set_host(runtime.name.value);
   state.set_rack(options.rack);
+  if (state.cell() != options.cell) state.clear_roster();
   state.set_cell(options.cell);
   state.set_address(options.listen);
   state.set_orders_sequence(0);
@@ -66,7 +68,17 @@ Result<> HostState::admit(const wire::Orders& orders) {
     return fail("can't record the term");
   if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
   state_.set_orders_sequence(orders.sequence());
+  known_to_leader_ = orders.roster().size();
+  if (extends(orders.roster(), state_.roster())) {
+    change([&](wire::Report& state) { *state.mutable_roster() = orders.roster(); });
+  }
   return {};
+}
+
+wire::Report HostState::report() const {
+  wire::Report report = state_;
+  *report.mutable_roster() = for_peer(state_.roster(), known_to_leader_);
+  return report;
 }
 
 void HostState::set_service(wire::Orders::Service service) {

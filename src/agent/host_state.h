@@ -4,8 +4,8 @@
 
 namespace ferry::agent {
 
-// What lasts for one boot of the host: its incarnation, the highest term seen, and its service.
-// Kept in the run folder, which is also locked against a second agent.
+// What lasts for one boot of the host: its incarnation, the highest term seen, its service and
+// its cell's roster. Kept in the run folder, which is also locked against a second agent.
 class HostState {
  public:
   static Result<HostState> open(Runtime& runtime);
@@ -17,7 +17,7 @@ class HostState {
   void note_empty();
 
   // The part of a report that this knows.
-  const wire::Report& report() const { return state_; }
+  wire::Report report() const;
 
  private:
   HostState(Runtime& runtime, Fd lock) : runtime_(runtime), lock_(std::move(lock)) {}
@@ -27,6 +27,7 @@ class HostState {
   Fd lock_;
   wire::Report state_;
   bool draining_ = false;
+  uint32_t known_to_leader_ = 0;  // the size of its roster
 };
 
 }  // namespace ferry::agent

@@ -4,6 +4,7 @@
 #include "fleet/jobs.h"
 #include "fleet/progress.h"
 #include "fleet/verdicts.h"
+#include "wire/roster.h"
 
 namespace ferry::fleet {
 namespace {
@@ -318,6 +319,10 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
   if (host.as_of >= host.lift_stamp && !report.cordoned()) host.lift_cordon = false;
   inventory.changed |= first || differs_for_planner(host.report, report);
 
+  if (extends(report.roster(), inventory.roster)) {
+    inventory.roster = report.roster();
+    inventory.census_done = false;
+  }
   Adoption(inventory, host).replace_report(report);
   if (first) join_covering_job(inventory, host);
 }

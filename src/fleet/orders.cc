@@ -1,6 +1,7 @@
 #include "fleet/orders.h"
 
 #include "fleet/verdicts.h"
+#include "wire/roster.h"
 
 namespace ferry::fleet {
 namespace {
@@ -84,10 +85,12 @@ Orders orders_for(Inventory& inventory, const Host& host) {
   Orders orders;
   orders.set_term(inventory.reign.term.value);
   orders.set_incarnation(host.claimed.value);
+  orders.mutable_roster()->set_size(inventory.roster.size());
   // Until we know what this boot of the host has, we ask only for an echo.
   if (!host.heard() || host.dead() || host.claimed.value != host.record.incarnation())
     return orders;
 
+  *orders.mutable_roster() = for_peer(inventory.roster, host.report.roster().size());
   orders.set_service(service_for(inventory, host));
   add_guests(inventory, host, orders);
   for (const MigrationId& id : host.migrations) {

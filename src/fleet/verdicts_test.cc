@@ -162,6 +162,42 @@ TEST_F(Verdicts, AnOldStoreNeitherLosesNorCopiesAGuestThatMovedToASilentHost) {
   EXPECT_EQ(rig.hosts.creations.at("vm"), 1);
 }
 
+// All that the new store hears of the guest is a frozen image, whose destination has nothing.
+class VerdictsOnAForgottenHost : public Verdicts {
+ protected:
+  VerdictsOnAForgottenHost() {
+    rig.run(2s);
+    move_until(Guest::SPLIT);
+    rig.await("vm", Guest::RUNNING);
+    source.cut = true;
+    rig.finish();
+    rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
+    rig.finish("onward");
+    rig.run(1s);
+    rig.hosts.power_off(destination);
+    rig.hosts.power_on(destination);
+    third.cut = true;
+    rig.store.clear();
+    rig.elect();
+    source.cut = false;
+  }
+
+  ModelHosts::Host& third = rig.hosts["r0h2"];
+};
+
+TEST_F(VerdictsOnAForgottenHost, ItsSilenceLosesNothingHoweverLong) {
+  EXPECT_FALSE(becomes(api::Vm::lost, 600s));
+  rig.elect();
+  EXPECT_FALSE(becomes(api::Vm::lost, 600s));
+  third.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(VerdictsOnAForgottenHost, ItsDeathIsStillFoundOut) {
+  rig.hosts.power_off(third);
+  EXPECT_TRUE(becomes(api::Vm::lost, 100s));
+}
+
 TEST_F(Verdicts, AStoredDeletionDestroysNothing) {
   rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::DELETING);
   rig.elect();

@@ -1,5 +1,7 @@
 #include "fleet/watch.h"
 
+#include <sstream>
+
 #include "fleet/adoption.h"
 #include "fleet/events.h"
 #include "fleet/progress.h"
@@ -48,6 +50,27 @@ void check_own_hearing(Inventory& inventory) {
   inventory.hard_of_hearing = with_gaps_less_without > 0;
 }
 
+// Not for every host that appears, since each new roster goes to all of them.
+void update_roster(Inventory& inventory) {
+  if (inventory.hosts.size() <= inventory.roster.size() || inventory.now < inventory.roster_due_at)
+    return;
+  inventory.roster_due_at = inventory.now + inventory.settings.roster_interval;
+  std::string names;
+  for (const auto& [id, host] : inventory.hosts) names += id.value + ' ';
+  inventory.roster.set_size(static_cast<uint32_t>(inventory.hosts.size()));
+  inventory.roster.set_names(std::move(names));
+}
+
+// Those that the store has forgotten are then waited for, probed and declared dead like any other.
+bool recall_hosts(Inventory& inventory) {
+  const size_t known = inventory.hosts.size();
+  std::istringstream names(inventory.roster.names());
+  for (std::string name; names >> name;) {
+    if (is_valid_name(name)) inventory.host(name);
+  }
+  return inventory.hosts.size() > known;
+}
+
 void take_census(Inventory& inventory) {
   if (inventory.census_done && inventory.ready) return;
   const Settings& settings = inventory.settings;
@@ -62,7 +85,7 @@ void take_census(Inventory& inventory) {
 
   const Duration patience =
       inventory.store_forgot ? settings.amnesia_census_time : settings.census_time;
-  if (!all_heard || waited < patience || inventory.census_done) return;
+  if (!all_heard || waited < patience || inventory.census_done || recall_hosts(inventory)) return;
   inventory.census_done = true;
   for (auto& [id, host] : inventory.hosts) {
     if (!host.record.relearned()) continue;
@@ -134,6 +157,7 @@ void forget_old_records(Inventory& inventory) {
 }  // namespace
 
 void keep_watch(Inventory& inventory) {
+  update_roster(inventory);
   take_census(inventory);
   check_own_hearing(inventory);
   for (auto& [id, host] : inventory.hosts) watch_host(inventory, host);

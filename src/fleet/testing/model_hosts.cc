@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/roster.h"
+
 namespace ferry::fleet::testing {
 namespace {
 
@@ -57,6 +59,8 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
   }
   self.set_highest_term(orders.term());
   self.set_orders_sequence(orders.sequence());
+  host.known_to_leader = orders.roster().size();
+  if (extends(orders.roster(), self.roster())) *self.mutable_roster() = orders.roster();
   if (orders.service() != wire::Orders::UNCHANGED) {
     self.set_cordoned(orders.service() != wire::Orders::IN_SERVICE);
     host.draining = orders.service() == wire::Orders::DRAINING;
@@ -184,6 +188,7 @@ void ModelHosts::step() {
 
 wire::Report ModelHosts::report(const Host& host) const {
   wire::Report report = host.self;
+  *report.mutable_roster() = for_peer(host.self.roster(), host.known_to_leader);
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;
     if (image.inbound) *report.add_migrations() = *image.inbound;
@@ -203,6 +208,7 @@ void ModelHosts::power_on(Host& host) {
   host.self.set_incarnation(++serial_);
   host.self.clear_highest_term();
   host.self.clear_orders_sequence();
+  host.self.clear_roster();
   host.self.clear_cordoned();
   host.self.clear_safe_to_reboot();
 }
