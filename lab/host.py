@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 
 from lab import sandbox, system
 from lab.machine import Machine
@@ -40,9 +41,11 @@ class Host(Machine):
 
     def record_counters(self):
         """An agent's counters die with it."""
+        asked = time.time()
         if self.process and self.undisturbed and (report := self.ask(timeout_s=1)):
             counters = {name: int(value) for name, value in report["counters"].items()}
-            self._records.add("counters", host=self.name, pid=self.process.pid, counters=counters)
+            whose = {"host": self.name, "pid": self.process.pid}
+            self._records.add("counters", time=asked, counters=counters, **whose)
 
     def ask(self, orders=None, timeout_s=10):
         """Gives Orders over the local socket and returns the Report, or None if none comes."""

@@ -76,6 +76,9 @@ class History:
     def agent_up(self, host, after):
         return min((t for h, t in self._agent_starts if h == host and t >= after), default=math.inf)
 
+    def agent_started(self, host, before):
+        return max((t for h, t in self._agent_starts if h == host and t <= before), default=0)
+
     def flight(self, migration):
         """When it was in flight. That is over once either image is gone, even if nobody says so."""
         deaths = [

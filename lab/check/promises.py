@@ -1,5 +1,7 @@
 """The five promises of docs/design.md. Each check yields a sentence for each breach."""
 
+import collections
+
 from lab.check import losses
 from lab.check.recovery import RESUME_LIMIT_S
 
@@ -36,8 +38,11 @@ def old_epochs_deliver_nothing(history, _):
     """A page that slipped through would also break the replay; this catches it by its epoch."""
     for migration in history.migrations:
         fence, agreed = 0, 1  # faults are served while a full map is still on its way
-        for line in migration.of("started", "flowing", "reconciled"):
+        for line in migration.of("started", "flowing", "reconciled", "paused"):
             event, epoch = line["event"], line["epoch"]
+            if event == "paused":
+                agreed = max(agreed, epoch if line["role"] == "destination" else 0)
+                continue
             if epoch < fence:
                 yield f"{migration.vm} was {event} in epoch {epoch}, after epoch {fence} had begun"
             elif event == "reconciled" and epoch <= agreed:
@@ -45,13 +50,27 @@ def old_epochs_deliver_nothing(history, _):
             fence = max(fence, epoch)
             if event == "reconciled":
                 agreed = fence
-    rejecting = {line["host"] for m in history.migrations for line in m.of("stale_frame")}
+    yield from _uncounted_frames(history)
+
+
+def _uncounted_frames(history):
+    """An agent's counter must cover every frame that it had rejected when it was asked."""
+    rejected = collections.defaultdict(list)
+    for migration in history.migrations:
+        for line in migration.of("stale_frame"):
+            rejected[line["host"]].append(line["time"])
     counters = history.read("counters")
-    counting = {line["host"] for line in counters if line["counters"].get("stale_frames_rejected")}
     # An agent that is killed while frozen, or together with its lab, takes its counters with it.
     unasked = {host for fault in history.faults if fault.hides_counters for host in fault.machines}
-    for host in sorted(rejecting - counting - unasked):
-        yield f"{host} rejected frames of an old epoch without counting them"
+    for host, times in sorted(rejected.items()):
+        readings = [line for line in counters if line["host"] == host]
+        behind = not readings and host not in unasked
+        for line in readings:
+            since = history.agent_started(host, before=line["time"])
+            due = sum(since <= time < line["time"] for time in times)
+            behind |= line["counters"].get("stale_frames_rejected", 0) < due
+        if behind:
+            yield f"{host} rejected frames of an old epoch without counting them"
 
 
 def transfer_resumes(_, recoveries):

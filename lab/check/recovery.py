@@ -100,7 +100,15 @@ class Recovery:
         old_epoch = -1
         if outage.needs_new_epoch:
             used = self.migration.of("started", "flowing", "reconciled")
-            old_epoch = max((l["epoch"] for l in used if l["time"] <= outage.over), default=-1)
+            # A fault takes a while to land, and a resume can be quicker. An epoch of that while
+            # was not hit if it still delivers long afterwards, or to the end.
+            spared = {
+                l["epoch"]
+                for l in installs
+                if l["time"] > outage.over + _NOTICE_S or l["event"] == "finished"
+            } - {l["epoch"] for l in used if l["time"] <= outage.began}
+            hit = (l["epoch"] for l in used if l["time"] <= outage.over)
+            old_epoch = max((epoch for epoch in hit if epoch not in spared), default=-1)
         times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
         given_up = [l["time"] for l in self.migration.of("paused") if l["epoch"] >= old_epoch]
         trusted_until = min(given_up, default=math.inf) - _NOTICE_S

@@ -89,6 +89,12 @@ def test_an_epoch_that_is_used_twice(story, epochs):
     assert_broken(story.finish(105, epoch=2), 3, "used before")
 
 
+def test_an_epoch_that_was_given_up_before_it_was_agreed(story):
+    for time, event in enumerate(["flowing", "paused", "reconciled"], 102):
+        story.log(time, event, epoch=2, bytes=100)
+    assert_broken(story.finish(105, epoch=2), 3, "used before")
+
+
 def test_pages_may_flow_before_a_full_map_is_agreed(story):
     story.log(103, "flowing", epoch=2)
     story.log(103.1, "reconciled", epoch=2, bytes=100)
@@ -100,10 +106,30 @@ def test_stale_frames_that_are_not_counted(story):
     assert_broken(story.finish(105, epoch=2), 3, "without counting")
 
 
+@pytest.mark.parametrize("asked, counted, ok", [(102.5, 1, True), (104, 1, False), (104, 2, True)])
+def test_a_counter_covers_what_was_rejected_before_it_was_read(story, asked, counted, ok):
+    for time in (102, 103):
+        story.log(time, "stale_frame", epoch=2, frame_epoch=1)
+    counters = {"stale_frames_rejected": counted}
+    story.records.add("counters", time=asked, host=DESTINATION, pid=1, counters=counters)
+    assert story.finish(105, epoch=2)["ok"] == ok
+
+
 def test_a_slow_resume(story):
     story.fault("cut", "r1", 102, 105)
     story.resume(103, 115.1)
     assert_broken(story.finish(116, epoch=2), 4, "10.1 s after")
+
+
+@pytest.mark.parametrize("was_hit_too", [False, True])
+def test_a_resume_while_a_reset_is_still_landing(story, was_hit_too):
+    story.fault("reset", "r1", 102, 102.01)
+    story.log(102.001, "paused")
+    story.log(102.005, "reconciled", epoch=2, bytes=100)
+    story.log(102.006, "flowing", epoch=2)
+    if was_hit_too:
+        story.resume(112, 113, epoch=3)
+    assert story.finish(120, epoch=2 + was_hit_too)["ok"] != was_hit_too
 
 
 def test_no_resume_at_all(story):

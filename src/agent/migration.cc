@@ -150,11 +150,11 @@ void Migration::write_note(const migration::Note& note) {
   LogFields fields = log_fields();
   fields.emplace_back("epoch", note.epoch);
   fields.insert(fields.end(), note.fields.begin(), note.fields.end());
-  log_info(note.event, fields);
-
+  // Counted first, so that a counter is never behind the log.
   if (note.event == "paused") runtime_.counters.add(Counter::kPauses);
   if (note.event == "bad_frame") runtime_.counters.add(Counter::kBadFrames);
   if (note.event == "stale_frame") runtime_.counters.add(Counter::kStaleFramesRejected);
+  log_info(note.event, fields);
   if (note.event != "progress" && note.event != "flowing" && note.event != "stale_frame") {
     listener_.on_change();
   }
@@ -197,8 +197,8 @@ void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::L
         if (self && self->step([&](Time) { self->side().count_stale_frame(epoch); })) return;
         LogFields line = fields;
         line.emplace_back("frame_epoch", epoch);
-        log_info("stale_frame", line);
         runtime.counters.add(Counter::kStaleFramesRejected);
+        log_info("stale_frame", line);
       });
   lane->stop_sending();
 }

@@ -1,0 +1,40 @@
+# Replaced checks
+
+A fault test that is itself wrong may be replaced only by one as strict, and someone who did not make
+the change must review it. These are the reviews, by the author of [the audit](../audit/README.md).
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Promise 3 reads only lines that have an epoch (`6e4bd95`) | yes, it crashed | yes, the same rule |
+| Pages may flow before `reconciled` in one epoch (`01f13a7`) | yes: faults are served during a full map | **no; mended.** An epoch that was given up in the middle of its map could be used again unnoticed. The destination's pause now uses an epoch up |
+| Promise 1 allows the measured doubt between two clocks (`049ff54`) | for merged runs, yes | yes. It is 0 on one machine, and the steps must still match exactly |
+| A power loss from outside excuses uncollected counters (`049ff54`) | yes: nobody could have read them | yes, only merged runs have such a fault |
+| A roll may end without a host that keeps a lost guest's image (`b0f21b2`) | yes: the design forbids rebooting it | yes: it must hold nothing else, and be named |
+| `percent_of_migrations` takes paths until the share is hit (`c3c703c`) | yes, it hit far more than the format says | it is a lighter fault, but the one that the format defines. The heavier one had passed, so it hides no failure. Figures of `main-job`, `odd-faults` and `in-flight-2000` from before and after can't be compared |
+| `slow` gives the link a new queue (`78889c9`) | yes, it could block a link for good | yes: the same rate and limit, and it now drops what was queued too |
+| A kept image is served again, in the agent and in Spin (`2807bff`) | the design changed, not a check | yes: no property or test was dropped, the planted bug is caught by the same property, and only the receiver of the commit can reopen |
+| The late frame waits for the destination's pause (`2f91694`) | yes: the frame was not always stale | yes, it only adds a demand |
+| The emptied-store test names hosts, not their rack (`32297ba`) | yes: a rack's job stays open for 60 s by design | yes: the same limit, old disks as well, and the rack has a test of its own |
+
+## Replaced by the reviewer
+These still need a review by someone else.
+
+**"Rejected frames without counting them"**, in one `main-job` run, was a race in the check. A hang on
+r1h2 ended at 54.4 s and the lab patched that host at 54.5 s. The lab reads an agent's counters, then
+unplugs it, then kills it, so frames that wake in between are logged after the last reading. That run's
+records were not kept: this rests on its narration, and on the agent, where every such line of the log has
+its count beside it. The old check wanted any count above zero. The new one wants each reading to cover
+*every* frame logged before it was asked for, and the agent now counts before it logs.
+
+**A resume inside a reset.** `foul-weather` in warm mode failed with "had not resumed 20.9 s after". The
+logs show pages flowing 0.2 s after that reset began, while the lab was still resetting other hosts. The
+check took the new epoch for the one that was hit, and waited for another. Now an epoch that first shows
+while a fault is landing counts as new if it still delivers 3 s later, or to the end. The limit is the
+same, and a test shows that an epoch which was hit too is still caught. The same record was judged
+again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
+
+**Two of the audit's own checks** asked for more than is promised, in its first runs. One took "safe to
+reboot", said 10 to 40 ms after a host had come back, for a word on the new boot, though the answer named
+the old one. It now holds each word to its own boot, and still wants the host empty at that moment. The
+other took a pause for the fence, though installs under way may end after it (here within 1 ms), before the
+next epoch is recorded. It now fences at the first sign of a later epoch.
