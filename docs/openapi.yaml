@@ -299,7 +299,7 @@ components:
         cell: {type: string}
         state: {type: string, enum: [in_service, cordoned, draining, safe_to_reboot, patching, unreachable, dead, quarantined]}
         reachable: {type: boolean}
-        safe_to_reboot: {type: boolean, description: The latched verdict of its own agent}
+        safe_to_reboot: {type: boolean, description: "The latched verdict of its own agent, on this `incarnation`"}
         patched: {type: boolean, description: A rolling job has finished with it}
         patch_level: {type: string}
         incarnation: {type: string}

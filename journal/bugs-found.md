@@ -37,3 +37,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's mirror of this is tested |
 | **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../docs/chaos.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
 | A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`fuzz/found/outcomes/absurd-size`) |
+| **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
+| The runbook called a declared loss final, though a guest whose host comes back is reported running again | the audit's reading of the documents | the runbook says so |

@@ -55,13 +55,13 @@ def memory_is_right(record):
 
 
 def only_the_current_epoch_delivers(record):
+    """Installs under way may end after a pause, but not once a later epoch has shown itself."""
     for migration, lines in record.moves.items():
         newest = 0
         for line in (line for line in lines if line["role"] == "destination"):
             if line["event"] == "flowing":
                 yield line["epoch"] >= newest, f"{migration}: pages came in epoch {line['epoch']}"
-            if line["event"] in ("flowing", "reconciled", "paused"):
-                newest = max(newest, line["epoch"] + (line["event"] == "paused"))
+            newest = max(newest, line.get("epoch", 0))
 
 
 def transfer_resumes_in_time(record):

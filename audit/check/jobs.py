@@ -37,7 +37,7 @@ def a_key_gives_one_job(record):
         if first and (call.sent > first.got or call.status == 201):
             same = call.status == 201 and call.answer["id"] == first.answer["id"]
             held = same if call.body == first.body else call.status == 409
-            yield held, f"{told(call)} {call.status} {call.answer.get('error')} for {call.key} again"
+            yield held, f"{told(call)} {call.status} for {call.key} again: {call.answer}"
         elif call.status == 201:
             firsts[key] = call
     jobs = collections.defaultdict(set)
