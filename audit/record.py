@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 # A request that got no answer may take effect later, as when a frozen controller wakes.
 DOUBT_S = 20
+_DYING_S = 1  # a process is listed for a moment after its SIGKILL
 
 
 def _lines(path):
@@ -125,7 +126,7 @@ class Record:
             deadly = fault.do == "power_off" or [process.host, process.vm] in vars(fault).get(
                 "killed", []
             )
-            if deadly and fault.time <= gone and fault.done >= seen[-1]:
+            if deadly and fault.time <= gone and fault.done + _DYING_S >= seen[-1]:
                 return fault.time
         return None
 
