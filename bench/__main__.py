@@ -4,14 +4,16 @@ import argparse
 import datetime
 import os
 import re
+import shutil
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench import document, ferry, plots, results
 from bench.cases import CASES, SYSTEMS, Trial
-from lab import system
+from lab import placement, system
 
 
 def _parse():
@@ -23,6 +25,7 @@ def _parse():
     add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
     add("--first", default=ferry.FIRST_WORKING_VERSION, help="its commit, or its programs' folder")
     add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
+    add("--touch-memory", action="store_true", help="first use most free memory once, in a new VM")
     add("--commit", help="this tree's, if it is no git checkout")
     add("--results", type=Path, metavar="FILE", help="add to this file, and leave the docs alone")
     add("--write", action="store_true", help="run nothing: only rewrite the tables and plots")
@@ -60,9 +63,22 @@ def _circumstances(options):
     }
 
 
+def _touch_memory():
+    """A new VM pays seconds for each GiB's first use, which would be charged to the first run."""
+    free = min(shutil.disk_usage("/dev/shm").free, placement.memory_available_mib() * 2**20)
+    each = str(int(0.85 * free / os.cpu_count()))
+    files = [tempfile.TemporaryFile(dir="/dev/shm") for _ in range(os.cpu_count())]
+    for writer in [subprocess.Popen(["head", "-c", each, "/dev/zero"], stdout=f) for f in files]:
+        writer.wait()
+    for file in files:
+        file.close()
+
+
 def _measure(options):
     """Returns whether every run held."""
     trials, circumstances = _trials(options), _circumstances(options)
+    if options.touch_memory:
+        _touch_memory()
     held = True
     with ThreadPoolExecutor(len(trials) or 1) as pool:
         for trial, found in zip(trials, (pool.map if options.together else map)(Trial.run, trials)):

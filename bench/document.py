@@ -58,6 +58,8 @@ def _case(results, case):
     rows = [[f"`{f}`", *(cell(name, f) for name in names)] for f in case.figures.split()]
     held = (f"{sum(not r['violations'] for r in runs[n])} of {len(runs[n])}" for n in names)
     rows.append(["runs that held", *held])
+    alone = ("yes" if all(r["alone"] == "1" for r in runs[n]) else "no" for n in names)
+    rows.append(["alone on the machine", *alone])
     rows.append(["measured at", *(runs[name][0]["commit"] for name in names)])
     return _table(["median (worst)", *(SYSTEMS[name][0] for name in names)], rows)
 
