@@ -93,6 +93,22 @@ class Patcher:
         power_on()
 
 
+class Inspector:
+    """Records what a host really holds, when an evacuation first has it called safe to reboot."""
+
+    def __init__(self, deployment):
+        self._deployment = deployment
+        self._seen = set()
+
+    def step(self):
+        for listed in self._deployment.api.items("/v1/hosts", _MAYBE_SAFE) or []:
+            host = self._deployment.hosts.get(listed["id"])
+            if host and listed["safe_to_reboot"] and host.name not in self._seen:
+                self._seen.add(host.name)
+                guests = [vm for vm, _, _ in host.guests()]
+                self._deployment.records.add("emptied", host=host.name, guests=guests)
+
+
 class StoreKeeper:
     """Starts a new store once the machines are back, if a majority of the disks are gone."""
 

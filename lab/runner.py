@@ -9,7 +9,7 @@ from lab import credentials, director
 from lab.chores import Chores
 from lab.deployment import Deployment
 from lab.observer import Observer
-from lab.runbook import JobKeeper, Patcher, StoreKeeper
+from lab.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
 # For the last words of a migration, and for a death to be noticed, once every fault has ended.
 SETTLE_S = 30
@@ -128,6 +128,8 @@ class Runner(BaseRunner):
         self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
         if job.kind == "rolling":
             self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
+        else:
+            self._chores.every(max(0.5, len(fleet.hosts) / 100), Inspector(fleet).step)
 
     def _follow_job(self):
         self._job.step()

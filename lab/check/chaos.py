@@ -89,9 +89,6 @@ def _jobs(history):
 
 
 def _answers(history):
-    for line in history.read("emptied"):
-        if needed := sorted(set(line["guests"]) - set(history.reported_lost)):
-            yield f"{line['host']} was called safe to reboot while it held {', '.join(needed)}"
     for call in history.read("calls"):
         if call["status"] not in (None, 200, 201, 202, 404, 409, 422, 503):
             yield f"{call['method']} {call['path']} gave {call['status']}: {call['answer']}"

@@ -7,7 +7,7 @@ from lab.check.figures import peak
 
 
 def breaches(history, figures):
-    for check in (_programs, _job, _hosts, _api, _placement, _ceilings, _faults):
+    for check in (_programs, _job, _safe_hosts, _hosts, _api, _placement, _ceilings, _faults):
         yield from check(history)
     yield from _expectations(history.plan.scenario.expect, figures)
 
@@ -38,12 +38,15 @@ def _keeps_a_lost_guest(history, host):
     return held and held <= set(history.reported_lost) and named
 
 
+def _safe_hosts(history):
+    for line in history.read("patches") + history.read("emptied"):
+        if needed := sorted(set(line["guests"]) - set(history.reported_lost)):
+            yield f"{line['host']} was called safe to reboot while it held {', '.join(needed)}"
+
+
 def _hosts(history):
     plan, job = history.plan, history.plan.scenario.job
     patches = history.read("patches")
-    for patch in patches:
-        if needed := sorted(set(patch["guests"]) - set(history.reported_lost)):
-            yield f"{patch['host']} was called safe to reboot while it held {', '.join(needed)}"
     most_down = peak((patch["began"], patch["time"]) for patch in patches)
     if job.max_hosts_down and most_down > job.max_hosts_down:
         yield f"{most_down} hosts were down for patching at once"
@@ -139,4 +142,4 @@ def _expectations(expect, figures):
                 yield f"{path} is {value}, and should be {words} {limit}"
 
 
-OF_ANY_RUN = (_programs, _api, _placement)
+OF_ANY_RUN = (_programs, _api, _placement, _safe_hosts)
