@@ -296,7 +296,11 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
     inventory.outbox.superseded_by = term;
     return;
   }
-  if (!host.in_store && !host.heard() && term.value > 0 && !our_term) {
+  // A reboot wipes its term, but its disk may still tell of an earlier leader's work.
+  const auto of_a_job = [](const Outcome& outcome) { return !outcome.migration().job().empty(); };
+  const bool was_led =
+      (term.value > 0 && !our_term) || std::ranges::any_of(report.outcomes(), of_a_job);
+  if (!host.in_store && !host.heard() && was_led) {
     inventory.store_forgot = true;
     host.record.set_relearned(true);
     inventory.save(host);

@@ -80,18 +80,40 @@ TEST_F(DeadEnds, AGuestOnADeadHostIsLostOnceItsParkedMoveIsGivenUp) {
   EXPECT_EQ(rig.finish().vms().lost(), 2u);
 }
 
-TEST_F(DeadEnds, TheNextLeaderTooWaitsForHostsThatTheStoreForgot) {
-  const records::Record old = rig.store.at("vm/vm");
-  move_to("r0h1", "job");
-  rig.finish();
+// The guest has moved to a host that is now silent, and that neither the store nor a roster names.
+class AfterAmnesia : public DeadEnds {
+ protected:
+  AfterAmnesia() {
+    const records::Record old = rig.store.at("vm/vm");
+    move_to("r0h1", "job");
+    rig.finish();
+    rig.run(1s);
+    destination.cut = true;
+    rig.store = {{"vm/vm", old}};
+    for (auto& [name, host] : rig.hosts.hosts) host.self.clear_roster();
+    rig.elect();
+  }
+
+  void TearDown() override {
+    rig.run(30s);
+    EXPECT_NE(rig.vm("vm").state(), api::Vm::lost);
+  }
+};
+
+TEST_F(AfterAmnesia, TheNextLeaderTooWaitsForHostsThatTheStoreForgot) {
   rig.run(1s);
-  destination.cut = true;
-  rig.store = {{"vm/vm", old}};
+  for (auto& [name, host] : rig.hosts.hosts) host.self.clear_roster();
   rig.elect();
+}
+
+TEST_F(AfterAmnesia, TimeInWhichTheLeaderWasFrozenIsNoWait) {
   rig.run(1s);
-  rig.elect();
-  rig.run(30s);
-  EXPECT_NE(rig.vm("vm").state(), api::Vm::lost);
+  rig.now += 100s;
+}
+
+TEST_F(AfterAmnesia, AnOldOutcomeShowsThatRebootedHostsAreNotNew) {
+  for (auto& [name, host] : rig.hosts.hosts) host.self.clear_highest_term();
+  source.self.add_outcomes()->mutable_migration()->set_job("job");
 }
 
 TEST_F(DeadEnds, AnOldRecordOfAnAbortedMoveIsNotCalledCompleted) {
