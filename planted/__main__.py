@@ -16,7 +16,7 @@ SCRATCH = ROOT / "build" / "planted"
 TREE = SCRATCH / "tree"
 BUILD = TREE / "build" / "release"
 JOBS = os.environ.get("JOBS", str(os.cpu_count()))
-SEEDS = "100000"
+SEEDS = "300000"  # the rarest bug shows about once in 20,000
 
 
 def make_tree(bug):
@@ -66,7 +66,8 @@ def run_lab(programs, mode):
     run = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True)
     if run.returncode not in (0, 1):
         raise RuntimeError(f"the lab could not run: {run.stderr}")
-    return next(iter(json.loads(report.read_text())["violations"]), None)
+    objections = json.loads(report.read_text())["violations"]
+    return objections[0].partition(":")[0] if objections else None
 
 
 def set_programs_aside(bug):
