@@ -21,9 +21,9 @@ _PLOTS = {
         ("main-job", "job_s", "The whole job, s"),
     ],
     "one-guest": [
-        ("one-guest-10g", "split_s.mean", "10 Gbit/s: time for 1 GiB, s"),
+        ("one-guest-10g", "split_s.mean", "10 Gbit/s: split for 1 GiB, s"),
         ("one-guest-10g", "fault_wait_us.p99", "10 Gbit/s: fault wait p99, µs"),
-        ("one-guest-uncapped", "split_s.mean", "No cap: time for 1 GiB, s"),
+        ("one-guest-uncapped", "split_s.mean", "No cap: split for 1 GiB, s"),
         ("one-guest-uncapped", "agent_cpu_s_per_gib", "No cap: CPU for 1 GiB, s"),
     ],
     "recovery": [
@@ -56,5 +56,6 @@ def _draw(axes, kept, case, figure, title):
     axes.set_yticks(range(len(measured)), [SYSTEMS[name][0] for name in measured])
     axes.set_title(title, loc="left", fontweight="bold")
     axes.margins(x=0.15)
+    axes.locator_params(axis="x", nbins=5)
     axes.invert_yaxis()
     axes.spines[["top", "right"]].set_visible(False)
