@@ -119,7 +119,12 @@ api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
   if (!vm.migrations.empty()) return api::Vm::migrating;
   const Host& host = inventory.hosts.at(HostId(vm.record.host()));
   const Copy* copy = vm.copy_on(host, vm.record.generation());
-  const bool runs = copy && copy->state == wire::GuestReport::RUNNING && inventory.reachable(host);
+  if (copy == nullptr || !inventory.reachable(host)) return api::Vm::unknown;
+  // The source's word that a move has completed can overtake the destination's report.
+  const bool just_arrived =
+      (copy->state == wire::GuestReport::SPLIT || copy->state == wire::GuestReport::INCOMING) &&
+      vm.whole_generation >= vm.record.generation();
+  const bool runs = copy->state == wire::GuestReport::RUNNING || just_arrived;
   return runs ? api::Vm::running : api::Vm::unknown;
 }
 
