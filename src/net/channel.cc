@@ -40,29 +40,22 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   TlsChannel(EventLoop& loop, const Credentials& credentials, Fd socket, Handlers handlers)
       : loop_(loop),
         socket_(loop.context(), socket.release()),
-        ssl_(SSL_new(credentials.context().get()), SSL_free),
+        context_(credentials.context()),
         timer_(loop),
         handlers_(std::move(handlers)) {
     // A reset on close, so that the kernel doesn't deliver stale frames after a cut.
     const linger at_once{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_.native_handle(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
-    SSL_set_fd(ssl_.get(), socket_.native_handle());
-    SSL_set_read_ahead(ssl_.get(), 1);
-    SSL_set_mode(ssl_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                 SSL_MODE_RELEASE_BUFFERS);
   }
 
   void start_as_client() {
     if (closed()) return;
-    SSL_set_connect_state(ssl_.get());
+    is_client_ = true;
     timer_.after(kConnectLimit, [this] { finish("no answer"); });
     socket_.async_wait(Socket::wait_write, [self = shared_from_this()](auto) { self->start(); });
   }
 
-  void start_as_server() {
-    SSL_set_accept_state(ssl_.get());
-    start();
-  }
+  void start_as_server() { start(); }
 
   void send(std::string frame) override {
     loop_.dispatch([self = shared_from_this(), frame = std::move(frame)] {
@@ -97,8 +90,19 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     loop_.post_chore([self = shared_from_this()] { self->shake_hands(); });
   }
 
+  // Not before it is needed: in a flood, most attempts never get this far.
+  void set_up_tls() {
+    ssl_.reset(SSL_new(context_.get()));
+    is_client_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    SSL_set_fd(ssl_.get(), socket_.native_handle());
+    SSL_set_read_ahead(ssl_.get(), 1);
+    SSL_set_mode(ssl_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                 SSL_MODE_RELEASE_BUFFERS);
+  }
+
   void shake_hands() {
     if (closed()) return;
+    if (!ssl_) set_up_tls();
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_.get());
     if (result != 1) return retry(result, &TlsChannel::shake_hands_later);
@@ -202,9 +206,11 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 
   EventLoop& loop_;
   Socket socket_;
-  const std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  const std::shared_ptr<SSL_CTX> context_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
   Timer timer_;
   const Handlers handlers_;
+  bool is_client_ = false;
   bool open_ = false;
   int silent_beats_ = 0;
   std::string received_;

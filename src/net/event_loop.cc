@@ -9,23 +9,36 @@
 #include <future>
 #include <random>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace ferry::net {
 
 namespace asio = boost::asio;
 
+constexpr Duration kChoresAtOnce = 20ms;
+
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::vector<Task> chores;
+  bool chores_posted = false;
   std::thread thread;
 
-  void do_chore() {
-    const Task chore = std::move(chores.back());
-    chores.pop_back();
-    if (!chores.empty()) asio::post(context, [this] { do_chore(); });
-    chore();
+  void post_chores() {
+    if (chores.empty() || std::exchange(chores_posted, true)) return;
+    asio::post(context, [this] { do_chores(); });
+  }
+
+  void do_chores() {
+    const Time end = std::chrono::steady_clock::now() + kChoresAtOnce;
+    while (!chores.empty() && std::chrono::steady_clock::now() < end) {
+      const Task chore = std::move(chores.back());
+      chores.pop_back();
+      chore();
+    }
+    chores_posted = false;
+    post_chores();
   }
 };
 
@@ -58,8 +71,8 @@ void EventLoop::run_and_wait(const Task& task) {
 }
 
 void EventLoop::post_chore(Task task) {
-  if (state_->chores.empty()) post([this] { state_->do_chore(); });
   state_->chores.push_back(std::move(task));
+  state_->post_chores();
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

@@ -25,8 +25,8 @@ class EventLoop {
   void dispatch(Task task);
   void run_and_wait(const Task& task);
 
-  // For work that is dear and can wait, from the loop's own thread. Everything else that is ready
-  // runs between two such tasks. The newest goes first: in a flood, the oldest have been given up.
+  // For work that is dear and can wait, from the loop's own thread. It takes turns with
+  // everything else. The newest goes first: in a flood, the oldest have been given up.
   void post_chore(Task task);
 
   boost::asio::io_context& context();

@@ -17,7 +17,6 @@ using Endpoint = asio::ip::tcp::endpoint;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kBacklog = 4096;
-constexpr int kAcceptsAtOnce = 64;
 constexpr Duration kPauseWithoutDescriptors = 200ms;
 
 Result<Endpoint> parse(const std::string& address) {
@@ -89,7 +88,7 @@ class Listener::State : public std::enable_shared_from_this<State> {
 
  private:
   void accept() {
-    for (int count = 0; count < kAcceptsAtOnce; ++count) {
+    for (int count = 0; count < kBacklog; ++count) {
       Fd socket(accept4(acceptor.native_handle(), nullptr, nullptr, kSocketFlags));
       if (socket) {
         on_accept_(std::move(socket));
