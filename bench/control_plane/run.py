@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
@@ -52,7 +53,7 @@ class Bench:
         self.hosts_in_cell = options.hosts // options.cells
         self.hosts = [f"{cell}h{n}" for cell in self.cells for n in range(self.hosts_in_cell)]
         self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
-        self.in_flight = options.in_flight or len(self.hosts) // 3
+        self.in_flight = options.in_flight or min(len(self.hosts) // 3, 2000)
         patch = f'echo >>"{folder}/$FERRY_CELL.pipe"'
         flags = ["--max-in-flight", self.in_flight, "--patch-command", patch]
         self.plane = ControlPlane(folder, self.hosts, flags=flags)
@@ -130,6 +131,8 @@ class Bench:
         body = []
         seconds = [stopwatch(ask) for _ in range(3)]
         plan = json.loads(body[-1])
+        if "error" in plan:
+            return {"seconds": seconds} | plan
         return {"seconds": seconds, "fits": plan["fits"], "moves": len(plan["moves"])}
 
     def read_until(self, deadline, controller, job, times, failures):
@@ -191,7 +194,7 @@ class Bench:
         terms = {name: cell["term"] for name, cell in cells.items() if cell["leader"] == victim}
         api = self.plane.client(next(name for name in self.plane.addresses if name != victim))
         moves = api.items("/v1/migrations", "limit=10000&active=true")
-        orphans = {move["id"] for move in moves if move["cell"] in terms}
+        orphans = {move["id"]: move["state"] for move in moves if move["cell"] in terms}
         self.note_memory()
         self.plane.kill(victim)
         seconds = stopwatch(lambda: self.wait_until_known(api, terms))
@@ -205,7 +208,7 @@ class Bench:
             "seconds": seconds,
             "cells": len(terms),
             "migrations": len(orphans),
-            "not_adopted": len(orphans - found),
+            "not_adopted": Counter(orphans[name] for name in orphans.keys() - found),
         }
 
     def empty_the_store(self) -> dict:
@@ -261,7 +264,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=6000)
     parser.add_argument("--cells", type=int, default=12)
-    parser.add_argument("--in-flight", type=int, help="by default one for every three hosts")
+    parser.add_argument("--in-flight", type=int, help="by default hosts / 3, up to 2,000")
     parser.add_argument("--transfer-s", type=float, default=3, help="a migration's mean length")
     parser.add_argument("--window-s", type=float, default=15, help="how long load is measured")
     parser.add_argument("--finish", action="store_true", help="then patch the rest of the fleet")
