@@ -8,8 +8,10 @@ killed leader. Part of that was the benchmark's own. A light host took a repeate
 migration and erased a running guest; all of a cell's hosts shook hands on one thread; and all our
 processes shared one scheduling group, and so one small share of the machine.
 
-**Handshakes.** The rest was a loop: a thread busy with handshakes sent no heartbeats, its open
-connections timed out, and they all dialled again. Handshakes are now chores that take turns with other
+**Handshakes.** Hosts went unreachable 19,772 times in one run, and a sixth of the profile was
+cryptography. We read that as a loop: a thread busy with handshakes sends no heartbeats, its open
+connections time out, and they all dial again. It was fixed together with the scheduling, so we can't
+say which mattered more. Handshakes are now chores that take turns with other
 work, newest first, since in a flood the oldest have been given up. At 24,000 hosts the fleet still
 did not come up. We then accepted the whole backlog at once, set up TLS only when a socket's turn came,
 and gave chores 20 ms a turn instead of one step. That did not bring it up either, on a busier machine,
