@@ -15,6 +15,8 @@ the change must review it. These are the reviews, by the author of [the audit](.
 | A kept image is served again, in the agent and in Spin (`2807bff`) | the design changed, not a check | yes: no property or test was dropped, the planted bug is caught by the same property, and only the receiver of the commit can reopen |
 | The late frame waits for the destination's pause (`2f91694`) | yes: the frame was not always stale | yes, it only adds a demand |
 | The emptied-store test names hosts, not their rack (`32297ba`) | yes: a rack's job stays open for 60 s by design | yes: the same limit, old disks as well, and the rack has a test of its own |
+| A hang that the channel outlives is timed to its next page (`a6ff4da`) | yes: a hang below the silence limit needs no new epoch | yes: it is still timed from the hang's start, and the last bytes of a channel that is then given up don't count |
+| Chaos keeps a tenth of the history, and spares hosts in both cells (`0d13e4e`) | yes: a bounded history that was still filling looked like a leak | yes for leaks, with the same limits. Growth up to the default bounds is no longer exercised there |
 
 ## Replaced by the reviewer
 These still need a review by someone else.
@@ -33,8 +35,10 @@ while a fault is landing counts as new if it still delivers 3 s later, or to the
 same, and a test shows that an epoch which was hit too is still caught. The same record was judged
 again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
 
-**Two of the audit's own checks** asked for more than is promised, in its first runs. One took "safe to
+**Three of the audit's own checks** were wrong in its first runs, whose records were judged again. One took "safe to
 reboot", said 10 to 40 ms after a host had come back, for a word on the new boot, though the answer named
-the old one. It now holds each word to its own boot, and still wants the host empty at that moment. The
-other took a pause for the fence, though installs under way may end after it (here within 1 ms), before the
+the old one. It now holds each word to its own boot, and still wants the host empty at that moment.
+One took a pause for the fence, though installs under way may end after it (here within 1 ms), before the
 next epoch is recorded. It now fences at the first sign of a later epoch.
+One found no cause for a loss, because the process that `kill_guest` named was still listed a few
+milliseconds after its SIGKILL. It now allows a second for dying; the fault must still have hit that process.

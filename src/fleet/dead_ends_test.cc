@@ -50,6 +50,22 @@ TEST_F(DeadEnds, AMoveEndsWithAGuestThatTheStoreCallsNew) {
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
 }
 
+TEST_F(DeadEnds, AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost) {
+  Store old = rig.store;
+  old.at("vm/vm").mutable_vm()->set_life(records::Vm::CREATING);
+  move_to("r0h1", "job");
+  rig.await("vm", Guest::SPLIT);
+  rig.hosts.power_off(destination);
+  rig.await("vm", Guest::KEPT);
+  rig.run(1s);
+  rig.store = old;
+  rig.elect();
+  rig.run(10s);
+  rig.submit("hosts: 'r0h0'", "drain");
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
+  EXPECT_EQ(rig.finish("drain").state(), api::Job::completed);
+}
+
 TEST_F(DeadEnds, AMoveEndsWithAGuestThatIsBeingDeleted) {
   lose_under_a_new_leader(records::Vm::DELETING);
   EXPECT_EQ(rig.finish().state(), api::Job::completed);

@@ -112,7 +112,7 @@ void lose(Inventory& inventory, Vm& vm) {
   const Host& host = inventory.host(vm.record.host());
   const std::string reason = vm.death.empty() ? why_gone(host, vm.record.incarnation()) : vm.death;
   // An old record may call a guest new that has long been running.
-  if (vm.record.life() == Life::CREATING && vm.migrations.empty()) {
+  if (vm.record.life() == Life::CREATING && vm.migrations.empty() && vm.copies.empty()) {
     return set_life(inventory, vm, Life::FAILED, reason);
   }
 
