@@ -18,7 +18,7 @@ guest and a forgetful agent within one second. It got a fault of its own, and no
 in 20,000.
 
 **What it found** is in [bugs-found.md](bugs-found.md). We expected trouble in the handover and the
-fence, and found none there. Most bugs were in the controller, were failures to *finish*, and showed
+fence, and found none there; but a redial that never came took 400,000 seeds to show. Most bugs were in the controller, were failures to *finish*, and showed
 only because each run heals and then demands an end. Four checks were wrong at first, and were
 corrected: a destination may start, finish and complete in one step; a second control block may abort
 though the first had started; the last job must be submitted again if its leader falls; and a move

@@ -31,6 +31,12 @@ void Destination::keep_channel(Time now) {
     close_channel("no answer", now);
     channel_ = Down{now};
   }
+  // Giving up comes before dialling: nothing would bring another poll once the channel is down.
+  if (const auto* agreed = std::get_if<Agreed>(&channel_); agreed && now >= agreed->lanes_due_at) {
+    for (uint32_t lane = 1; lane < lanes_; ++lane) {
+      if (!has_lane(lane)) close_channel("a bulk lane did not connect", now);
+    }
+  }
   if (const auto* down = std::get_if<Down>(&channel_)) {
     // The fence waits for installs in progress, so nothing checked before it lands after it.
     if (now < down->dial_at || !gate_.idle()) return;
@@ -44,11 +50,6 @@ void Destination::keep_channel(Time now) {
     emit(Dial{{epoch(), kUrgentLane}});
   }
   if (auto* agreed = std::get_if<Agreed>(&channel_)) {
-    for (uint32_t lane = 1; lane < lanes_; ++lane) {
-      if (!has_lane(lane) && now >= agreed->lanes_due_at) {
-        return close_channel("a bulk lane did not connect", now);
-      }
-    }
     const wire::Word current = word();
     if (current.stance() == agreed->told) return;
     if (current.stance() == wire::STANCE_FINISHED && !passes(HoldPoint::kFinish)) return;
