@@ -30,7 +30,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A job hung for good if its source's agent restarted before the commit.** The order to hand over came before the guest had answered the new agent, was dropped, and was echoed, so it was never sent again | [the simulator](simulator.md), 19 of its first 20,000 seeds | it is repeated until the commit (`DeadEnds.ASourceThatForgets…`) |
 | **A guest with both halves intact was stuck for good** after its live destination was declared dead: the kept image ignored the destination's hellos | the simulator, 5 in 40,000 | the source serves it again (`endings: a_destination_that_was_called_dead_by_mistake_gets_its_pages`) |
 | **A running guest was reported lost** after 5 s, not 60, when the leader that had found the store empty was itself replaced | the simulator, 1 in 200,000 | the store records that it forgot (`AfterAmnesia.TheNextLeaderTooWaits…`) |
-| The same, with no wait at all, if the leader had been frozen or its clock jumped; and after 5 s, if every host that answered had rebooted | the simulator, 3 in 200,000 | frozen time is no wait, and an old outcome shows that the store forgot (`AfterAmnesia.…`) |
+| The same, with no wait at all, if the leader had been frozen or its clock jumped; or if no host answered in its first minute; and after 5 s, if every host that answered had rebooted | the simulator, 4 in 540,000 | the wait begins with the first sign that the store forgot, an old outcome is such a sign, and frozen time is no wait (`AfterAmnesia.…`) |
 | The lab looked into a host that was called safe to reboot only in rolling jobs | the planted bug `safe-too-soon` passed it | it now does in evacuations too |
 | A guest on a dead host was never reported lost, and its job never ended, if a timer gave up its parked move | the simulator, 1 in 100,000 | a dead host's guests are reviewed at each watch (`DeadEnds.AGuestOnADeadHost…`) |
 | After a store went back in time, jobs never ended: a move outlived a guest that was being deleted, or that the store called new; a rolling job never emptied a host that the store called empty | the simulator, 6 in 60,000 | such moves end with their guests, and the host is emptied again (`DeadEnds.AMoveEnds…`, `…AHostThatTheStoreCallsEmpty…`) |

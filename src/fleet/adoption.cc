@@ -301,7 +301,9 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
   const bool was_led =
       (term.value > 0 && !our_term) || std::ranges::any_of(report.outcomes(), of_a_job);
   if (!host.in_store && !host.heard() && was_led) {
-    inventory.store_forgot = true;
+    if (!std::exchange(inventory.store_forgot, true)) {
+      inventory.not_waiting = inventory.now - inventory.reign.start;
+    }
     host.record.set_relearned(true);
     inventory.save(host);
   }

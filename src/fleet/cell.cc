@@ -87,7 +87,7 @@ struct Cell::Parts {
   Inventory& at(Time now) {
     const Duration gap = now - inventory.now;
     if (gap > kOwnStall) {
-      inventory.frozen_for += gap;
+      inventory.not_waiting += gap;
       for (auto& [id, host] : inventory.hosts) host.heard_at += gap;
       for (const MigrationId& id : inventory.in_flight) {
         inventory.migrations.at(id).last_healthy_at += gap;

@@ -127,6 +127,12 @@ TEST_F(AfterAmnesia, TimeInWhichTheLeaderWasFrozenIsNoWait) {
   rig.now += 100s;
 }
 
+TEST_F(AfterAmnesia, TheWaitBeginsWithTheFirstSignOfIt) {
+  source.cut = rig.hosts["r0h2"].cut = true;
+  rig.run(100s);
+  source.cut = false;
+}
+
 TEST_F(AfterAmnesia, AnOldOutcomeShowsThatRebootedHostsAreNotNew) {
   for (auto& [name, host] : rig.hosts.hosts) host.self.clear_highest_term();
   source.self.add_outcomes()->mutable_migration()->set_job("job");

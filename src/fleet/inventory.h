@@ -183,7 +183,8 @@ class Inventory {
   bool census_done = false;  // every host has been heard in this term, or is proven dead
   wire::Roster roster;       // the longest that we or any host have
   Time roster_due_at;
-  Duration frozen_for{};  // in all; no host could have been heard meanwhile
+  // Not counted as waiting for unknown hosts: while we were frozen, or saw no sign of amnesia.
+  Duration not_waiting{};
   bool store_forgot = false;
   bool hard_of_hearing = false;  // most hosts have had gaps lately, so the fault is likely ours
   bool changed = true;           // since the planner last ran

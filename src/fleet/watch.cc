@@ -84,7 +84,7 @@ void take_census(Inventory& inventory) {
   inventory.ready |= (all_heard && store_seems_whole) || waited >= settings.settle_time;
 
   const Duration patience =
-      inventory.frozen_for +
+      inventory.not_waiting +
       (inventory.store_forgot ? settings.amnesia_census_time : settings.census_time);
   if (!all_heard || waited < patience || inventory.census_done || recall_hosts(inventory)) return;
   inventory.census_done = true;
