@@ -43,3 +43,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
 | The runbook called a declared loss final, though a guest whose host comes back is reported running again | the audit's reading of the documents | the runbook says so |
 | After a store went back to before a guest had booted, that guest, lost since, was called `failed`, and a job on the host that kept its image never ended | the simulator, 1 seed in 6,000; `DeadEnds.AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost` | an image shows that it ran |
+| Jobs of one millisecond were listed by id, and not oldest first | the audit's `pages_are_in_order`, which is its test | the cursor has the whole time |

@@ -35,10 +35,12 @@ while a fault is landing counts as new if it still delivers 3 s later, or to the
 same, and a test shows that an epoch which was hit too is still caught. The same record was judged
 again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
 
-**Three of the audit's own checks** were wrong in its first runs, whose records were judged again. One took "safe to
-reboot", said 10 to 40 ms after a host had come back, for a word on the new boot, though the answer named
-the old one. It now holds each word to its own boot, and still wants the host empty at that moment.
-One took a pause for the fence, though installs under way may end after it (here within 1 ms), before the
-next epoch is recorded. It now fences at the first sign of a later epoch.
-One found no cause for a loss, because the process that `kill_guest` named was still listed a few
-milliseconds after its SIGKILL. It now allows a second for dying; the fault must still have hit that process.
+**The audit's own checks** were wrong five times in its first runs. Those records were judged again.
+
+| the old check | what the record showed | the new check |
+| --- | --- | --- |
+| took "safe to reboot" for a word on the new boot | it came 10 to 40 ms after the host was back, and named the old one | holds each word to its own boot, and still wants the host empty at that moment |
+| then gave a word to the boot before, if the request that first showed its boot was slow | the host was empty from the answer on | dates a boot by that answer, which is stricter |
+| took a pause for the fence | installs under way ended within 1 ms, before the next epoch, as the protocol allows | fences at the first sign of a later epoch |
+| found no cause for a loss | the process that `kill_guest` named was still listed just after its SIGKILL | allows a second for dying; the fault must still have hit that process |
+| forbade `creating` and `failed` for a lost guest | the whole store had gone back to its creation, a case that fleet.md describes | allows them after a lost store only; never `running` |

@@ -7,6 +7,7 @@ import math
 from audit.check.order import told
 
 RESUME_S = 10
+_FROM_AN_OLD_STORE = ("creating", "failed", "unknown", "presumed_lost")
 
 
 def first_losses(record):
@@ -117,7 +118,7 @@ def lost_is_final(record):
         for call, item in sightings[vm]:
             if call.sent > first.got:
                 forgot = record.era(call) != record.era(first)
-                allowed = ("lost", "deleting", *(("unknown", "presumed_lost") if forgot else ()))
+                allowed = ("lost", "deleting", *(_FROM_AN_OLD_STORE if forgot else ()))
                 yield item["state"] in allowed, f"{told(call)} that lost {vm} was {item['state']}"
 
 

@@ -28,12 +28,12 @@ def safe_to_reboot_is_true_and_latched(record):
     boots = {}
     for host, sightings in record.sightings("hosts").items():
         for call, item in sightings:
-            boots.setdefault((host, item.get("incarnation")), call.sent)
+            boots.setdefault((host, item.get("incarnation")), call.got)
     for item, sent, got in _safe_claims(record):
         host, booted = item["id"], boots.get((item["id"], item["incarnation"]), sent)
-        reboots = [f.healed for f in record.faults_on(host) if f.do == "power_off"]
+        reboots = [f for f in record.faults_on(host) if f.do == "power_off" and f.done > booted]
         reopened = min((c.sent for c in uncordons[host] if c.settled > sent), default=math.inf)
-        until = min([reopened, *(time for time in reboots if time > booted)])
+        until = min([reopened, *(reboot.healed for reboot in reboots)])
         during = record.samples[bisect.bisect(starts, got) : bisect.bisect(starts, until)]
         during = [sample for sample in during if sample.time < until]
         if got < reopened:

@@ -52,7 +52,7 @@ void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
 
 // Sorts by age, and still marks a place in the list once the job is forgotten.
 std::string cursor_of(const api::Job& job) {
-  return fmt::format("{:014.0f}-{}", job.created_at() * 1000, job.id());
+  return fmt::format("{:019.7f}-{}", job.created_at(), job.id());
 }
 
 }  // namespace
