@@ -27,6 +27,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A job lost the stall of moves whose source reported the end first | the same curve fell from 30 s to 10 s at a change of leader | a late figure is added to the job |
 | The lab found "no leader" after half a minute of quiet | the browser's test | it no longer reuses connections that a controller has closed as idle |
 | **A destination whose bulk lane didn't connect gave up its channel and never dialled again**, if its vCPUs were all blocked and nothing else arrived. It set no timer, so promise 4 was broken | [the simulator](simulator.md), 1 in 400,000 | it dials in the same step (`DestinationChannel.DialsAgainAtOnce…`) |
+| **A host with a running guest was called safe, and its patch command run.** It had been uncordoned and at once given a new job, which made the leader trust a report from before the uncordon | the simulator, 1 in 600,000 | the report must echo that order (`DeadEnds.AHostIsNotSafeWhile…`) |
 | **A job hung for good if its source's agent restarted before the commit.** The order to hand over came before the guest had answered the new agent, was dropped, and was echoed, so it was never sent again | [the simulator](simulator.md), 19 of its first 20,000 seeds | it is repeated until the commit (`DeadEnds.ASourceThatForgets…`) |
 | **A guest with both halves intact was stuck for good** after its live destination was declared dead: the kept image ignored the destination's hellos | the simulator, 5 in 40,000 | the source serves it again (`endings: a_destination_that_was_called_dead_by_mistake_gets_its_pages`) |
 | **A running guest was reported lost** after 5 s, not 60, when the leader that had found the store empty was itself replaced | the simulator, 1 in 200,000 | the store records that it forgot (`AfterAmnesia.TheNextLeaderTooWaits…`) |

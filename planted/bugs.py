@@ -213,8 +213,8 @@ BUGS = [
         [
             fleet(
                 "views.cc",
-                "|| !host.report.safe_to_reboot() ||",
-                "|| !host.report.cordoned() || !host.vms.empty() ||",
+                "|| !host.says_safe()",
+                "|| !host.report.cordoned() || !host.vms.empty()",
             )
         ],
         "postcopy",

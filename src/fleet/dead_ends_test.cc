@@ -138,6 +138,19 @@ TEST_F(AfterAmnesia, AnOldOutcomeShowsThatRebootedHostsAreNotNew) {
   source.self.add_outcomes()->mutable_migration()->set_job("job");
 }
 
+TEST_F(DeadEnds, AHostIsNotSafeWhileAnOrderToReopenItMayBeOnItsWay) {
+  rig.submit("hosts: 'r0h1'", "empty");
+  rig.finish("empty");
+  ASSERT_TRUE(rig.host("r0h1").safe_to_reboot());
+  destination.cut = true;
+  rig.command("uncordon_host: 'r0h1'");
+  rig.submit("hosts: 'r0h1'", "again");
+  EXPECT_FALSE(rig.host("r0h1").safe_to_reboot());
+  destination.cut = false;
+  EXPECT_EQ(rig.finish("again").state(), api::Job::completed);
+  EXPECT_TRUE(rig.host("r0h1").safe_to_reboot());
+}
+
 TEST_F(DeadEnds, AnOldRecordOfAnAbortedMoveIsNotCalledCompleted) {
   destination.refuses = true;
   move_to("r0h1", "refused");

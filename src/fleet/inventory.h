@@ -64,6 +64,8 @@ struct Host {
   HostId id() const { return HostId(record.name()); }
   bool heard() const { return as_of > 0; }
   bool dead() const { return proven_off || record.declared_dead(); }
+  // Its word counts only if no order that would take it back can still be on its way.
+  bool says_safe() const { return report.safe_to_reboot() && !lift_cordon && as_of >= lift_stamp; }
   // That boot is over, and its memory with it.
   bool lost_boot(uint64_t incarnation) const {
     return dead() || (heard() && record.incarnation() != incarnation);

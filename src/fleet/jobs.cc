@@ -50,8 +50,7 @@ std::string excuse(const Inventory& inventory, const Job& job, const Host& host)
 }
 
 void advance_evacuated(Inventory& inventory, Host& host) {
-  if (host.record.phase() == Phase::DONE || !host.report.safe_to_reboot() || host.lift_cordon)
-    return;
+  if (host.record.phase() == Phase::DONE || !host.says_safe()) return;
   host.record.set_evacuated(true);
   set_phase(inventory, host, Phase::DONE);
 }
@@ -60,7 +59,7 @@ void advance_rolled(Inventory& inventory, const Job& job, Host& host, uint32_t& 
   const Phase::Phase phase = host.record.phase();
   if (phase >= Phase::DONE || !inventory.reachable(host) || host.record.quarantined()) return;
   const wire::Report& report = host.report;
-  const bool safe = report.safe_to_reboot() && !host.lift_cordon;
+  const bool safe = host.says_safe();
 
   if (host.patch_done) {
     // It stays down in the record until it is back, so that a new leader would finish the step.

@@ -15,8 +15,7 @@ bool is_rolled(const Inventory& inventory, const Host& host) {
 
 // In a rolling job this is the signal to patch, so it waits for the host's turn to be recorded.
 bool is_safe_to_reboot(const Inventory& inventory, const Host& host) {
-  if (!inventory.reachable(host) || !host.connected || !host.report.safe_to_reboot() ||
-      host.lift_cordon) {
+  if (!inventory.reachable(host) || !host.connected || !host.says_safe()) {
     return false;
   }
   return !is_rolled(inventory, host) ||
