@@ -68,7 +68,7 @@ void Host::begin_outbound(const GuestPtr& guest) {
   migrations_[MigrationId(guest->outbound->spec().id())] = guest->outbound;
   guest->set_epitaph(runtime_, guest->outbound.get());
   switchboard_.add(guest->outbound);
-  guest->outbound->begin();
+  guest->outbound->begin(migrations_.size() - 1);
   report_soon();
 }
 

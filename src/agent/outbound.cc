@@ -13,8 +13,8 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
       core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
             runtime.options.protocol, net::now()) {}
 
-void Outbound::begin() {
-  poll();
+void Outbound::begin(size_t others) {
+  step([&](Time) { core_.expect_company(others); });
   runtime_.chores.post([self = self()] {
     self->memory_->survey();
     if (!self->memory_->image().damaged()) return self->meet_condition(self->surveyed_);

@@ -113,7 +113,7 @@ Result<> Destination::send_map_part(Time now) {
 
 void Destination::agree(uint64_t bytes, bool full_map, Time now) {
   if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
-  channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 2 * settings().silence_limit};
+  channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 4 * settings().silence_limit};
   for (uint32_t lane = 1; lane < lanes_; ++lane) emit(Dial{{epoch(), lane}});
 }
 

@@ -44,6 +44,13 @@ uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOne
 
 }  // namespace
 
+// They share the host's link, and where one host has many its neighbours on the uplink will too.
+// If all of them began fast, the flood would drown the handshakes of the last.
+void Pacer::expect_company(size_t others) {
+  const auto crowd = static_cast<double>(std::max<size_t>(others, 1));
+  rate_ = std::max(kFirstRate / (crowd * crowd), kLeastRate);
+}
+
 void Pacer::restart() {
   const double rate = best_ == 0 ? rate_ : std::max(std::min(rate_, best_) / 2, kFirstRate / 64);
   *this = Pacer();

@@ -20,6 +20,8 @@ class Pacer {
     bool lost_packets = false;  // since the last look
   };
 
+  // Before the first answer: this many other migrations are leaving the host.
+  void expect_company(size_t others);
   // A fetch of this many non-zero pages is being answered on such a path.
   void on_answer(uint64_t pages, const Path& path, Time now);
   // A new channel. Others may be resuming too, so it starts slower than it left off.

@@ -31,6 +31,7 @@ class Source final : public Side {
   void on_frame(LaneId lane, const wire::Frame& frame, Time now, const Pacer::Path& path = {});
   // The order no longer says to wait.
   void allow_handover() { allowed_ = true; }
+  void expect_company(size_t others) { pacer_.expect_company(others); }
   void on_guest_stopped(const std::string& state);
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override { guest_died_ = true; }
