@@ -125,8 +125,9 @@ void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
   socket.on_packet = [](Packet&) {};
   const wire::Hello& hello = frame.message.hello();
   const auto found = migrations_.find(hello.migration());
-  if (found != migrations_.end())
+  if (found != migrations_.end()) {
     return static_cast<Outbound*>(found->second)->greet(socket, frame);
+  }
 
   for (auto& [key, tenant] : guests_) {
     if (tenant.kept && tenant.guest->block.outbound.receiver == hello.receiver()) {

@@ -152,8 +152,9 @@ void Nemesis::repeat_packet(Machine& host, Machine& /*other*/) {
 }
 
 void Nemesis::replay(Machine& host, Machine& /*other*/) {
-  if (host.agent)
+  if (host.agent) {
     world_.random.percent(50) ? host.agent->replay_hello() : host.agent->replay_orders();
+  }
 }
 
 void Nemesis::freeze_all(const std::vector<Process*>& processes) {

@@ -70,8 +70,9 @@ wire::Report first_report(const Options& options, uint64_t index) {
                 << std::endl;
     });
   });
-  for (std::string name; std::cin >> name;)
+  for (std::string name; std::cin >> name;) {
     loop.post([&cell, name] { cell.hosts.at(name)->patch(); });
+  }
   std::_Exit(0);
 }
 

@@ -38,8 +38,9 @@ void Link::take_turn() {
   scheduler_.after(on_the_wire, [this] { take_turn(); });
   scheduler_.after(on_the_wire + kOneWayDelay,
                    [weak = std::weak_ptr(stream), whole = std::move(whole)] {
-                     if (const auto open = weak.lock())
+                     if (const auto open = weak.lock()) {
                        whole ? open->on_frame(*whole) : open->on_bytes();
+                     }
                    });
 }
 

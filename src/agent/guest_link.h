@@ -7,8 +7,8 @@
 
 namespace ferry::agent {
 
-// Commands to one guest. Thread-safe. Answers come on the urgent thread, as a handover waits on
-// them.
+// Commands to one guest. Answers come on the urgent thread, as a handover waits on them.
+// Thread-safe.
 class GuestLink : public std::enable_shared_from_this<GuestLink> {
  public:
   using OnAnswer = std::function<void(const wire::GuestStatus&, std::vector<Fd>)>;

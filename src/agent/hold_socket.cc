@@ -37,8 +37,9 @@ void HoldSocket::hold(const std::shared_ptr<Migration>& migration, migration::Ho
 void HoldSocket::release(const std::string& line) {
   const auto entry = held_.extract(line);
   if (entry.empty()) return;
-  if (const auto migration = entry.mapped().migration.lock())
+  if (const auto migration = entry.mapped().migration.lock()) {
     migration->release(entry.mapped().point);
+  }
 }
 
 }  // namespace ferry::agent

@@ -15,8 +15,8 @@ class Host {
 
   Host(Runtime& runtime, HostState state, Switchboard& switchboard, Publish publish);
 
-  // Takes over what an earlier agent left, and starts reporting. Must come before lanes are
-  // accepted.
+  // Takes over what an earlier agent left, and starts reporting.
+  // Must come before lanes are accepted.
   Result<> start();
 
   void on_leaders_orders(const wire::Orders& orders);

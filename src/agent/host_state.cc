@@ -64,8 +64,9 @@ Result<> HostState::admit(const wire::Orders& orders) {
     state.set_highest_term(orders.term());
     state.set_orders_sequence(0);
   };
-  if (orders.term() > state_.highest_term() && !change(new_term))
+  if (orders.term() > state_.highest_term() && !change(new_term)) {
     return fail("can't record the term");
+  }
   if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
   state_.set_orders_sequence(orders.sequence());
   known_to_leader_ = orders.roster().size();
@@ -94,8 +95,9 @@ void HostState::set_service(wire::Orders::Service service) {
 
 void HostState::note_empty() {
   if (!draining_ || !state_.cordoned() || state_.safe_to_reboot()) return;
-  if (change([](wire::Report& state) { state.set_safe_to_reboot(true); }))
+  if (change([](wire::Report& state) { state.set_safe_to_reboot(true); })) {
     log_info("safe_to_reboot");
+  }
 }
 
 }  // namespace ferry::agent

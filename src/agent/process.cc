@@ -45,8 +45,9 @@ int become(void* pointer) {
   for (int i = 0; i < count; ++i) {
     moved[i] = ::fcntl(command.inherited[i], F_DUPFD_CLOEXEC, kFirstInherited + count);
   }
-  for (int i = 0; i < count; ++i)
+  for (int i = 0; i < count; ++i) {
     ready = ready && ::syscall(SYS_dup3, moved[i], kFirstInherited + i, 0) >= 0;
+  }
 
   sigset_t none;
   ::sigemptyset(&none);

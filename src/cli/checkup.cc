@@ -137,8 +137,9 @@ Finding check_api(const Api& api, const std::string& url) {
   if (response->status != 200) {
     return finding(Finding::kFailed, fmt::format("{} {}", response->status, text(status, "error")));
   }
-  if (!flag(status, "store_reachable"))
+  if (!flag(status, "store_reachable")) {
     return finding(Finding::kFailed, "it can't reach the store");
+  }
   const double now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
   if (const double skew = std::abs(number(status, "time") - now); skew > kTolerableSkewSeconds) {
     return finding(Finding::kWarning,

@@ -33,8 +33,9 @@ class Adoption {
     for (const Guest& guest : report.guests()) absorb(guest);
     for (const wire::MigrationReport& migration : report.migrations()) absorb(migration);
 
-    for (const MigrationId& id : host_.migrations)
+    for (const MigrationId& id : host_.migrations) {
       touched_.insert(inventory_.migrations.at(id).vm());
+    }
     touched_.insert(host_.vms.begin(), host_.vms.end());
     for (const VmId& id : touched_) review(inventory_, id);
   }
@@ -105,8 +106,9 @@ class Adoption {
 
   void absorb(const Guest& guest) {
     Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
-    if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING)
+    if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING) {
       return;
+    }
     const uint64_t generation = guest.generation();
     if (is_contradicted(guest.spec().vm(), generation)) return;
     const bool runs = guest.state() == Guest::RUNNING || guest.state() == Guest::SPLIT;

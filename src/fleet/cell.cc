@@ -64,8 +64,9 @@ auto list(const Inventory& inventory, const std::map<Id, Item>& items, const Que
   std::vector<decltype(view_of(inventory, std::declval<Item>()))> views;
   for (auto entry = items.upper_bound(Id(query.after));
        entry != items.end() && views.size() < query.limit; ++entry) {
-    if (matches(inventory, query, entry->second))
+    if (matches(inventory, query, entry->second)) {
       views.push_back(view_of(inventory, entry->second));
+    }
   }
   return views;
 }

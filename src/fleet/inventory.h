@@ -2,8 +2,7 @@
 //
 // Absence is the dangerous kind of evidence, and three rules make it safe:
 // - A report is believed only if it echoes orders of this term, sent over this connection. From
-// then
-//   on the host takes work from nobody else, so what it lacks, it lacks until we say otherwise.
+//   then on the host takes work from nobody else, so what it lacks, it lacks until we say so.
 // - What we learn elsewhere is stamped, and a host's report is compared with it only if it echoes
 //   orders sent after that stamp.
 // - A guest known only by hearsay may have moved anywhere, so it is missing only after a census.

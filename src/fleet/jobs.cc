@@ -191,8 +191,9 @@ std::vector<const Vm*> waiting_guests(const Inventory& inventory, const Job& job
   const auto waits = [](const Vm& vm) { return vm.is_alive() && vm.migrations.empty(); };
   if (job.is(Request::migrate)) {
     const Vm* vm = find(inventory.vms, VmId(job.request().vm()));
-    if (vm && waits(*vm) && vm->record.generation() == job.record.generation())
+    if (vm && waits(*vm) && vm->record.generation() == job.record.generation()) {
       guests.push_back(vm);
+    }
     return guests;
   }
   for (const auto& [name, host] : inventory.hosts) {
@@ -223,8 +224,9 @@ void return_to_service(Inventory& inventory, Host& host) {
 
 void note_reboot(Inventory& inventory, Host& host, const wire::Report& report) {
   const Job* job = inventory.job_of(host);
-  if (job == nullptr || !job->is(Request::rolling) || host.record.phase() != Phase::PATCHING)
+  if (job == nullptr || !job->is(Request::rolling) || host.record.phase() != Phase::PATCHING) {
     return;
+  }
   const std::string& wanted = job->request().patch_level();
   if (wanted.empty() || report.patch_level() == wanted) {
     set_phase(inventory, host, Phase::DONE);

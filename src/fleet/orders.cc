@@ -87,8 +87,9 @@ Orders orders_for(Inventory& inventory, const Host& host) {
   orders.set_incarnation(host.claimed.value);
   orders.mutable_roster()->set_size(inventory.roster.size());
   // Until we know what this boot of the host has, we ask only for an echo.
-  if (!host.heard() || host.dead() || host.claimed.value != host.record.incarnation())
+  if (!host.heard() || host.dead() || host.claimed.value != host.record.incarnation()) {
     return orders;
+  }
 
   *orders.mutable_roster() = for_peer(inventory.roster, host.report.roster().size());
   orders.set_service(service_for(inventory, host));

@@ -36,8 +36,9 @@ bool source_gone(const Migration& migration, const Vm* vm) {
 bool destination_gone(const Migration& migration, const Vm* vm) {
   const Migration::Side& side = migration.destination;
   if (side.host->lost_boot(migration.spec().destination_incarnation())) return true;
-  if (side.listed || (vm && vm->copy_on(*side.host, migration.spec().generation() + 1)))
+  if (side.listed || (vm && vm->copy_on(*side.host, migration.spec().generation() + 1))) {
     return false;
+  }
   if (migration.ours() && side.ordered_at == 0) return migration.ticket.empty();
   return side.host->heard() &&
          side.host->as_of >= std::max(side.ordered_at, migration.committed_at);

@@ -31,8 +31,9 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   if (state == api::unreachable) {
     return fmt::format("silent for {:.0f} s", to_seconds(inventory.silence(host)));
   }
-  if (state == api::quarantined)
+  if (state == api::quarantined) {
     return "it came back after being called dead; look, then uncordon it";
+  }
   if (record.cordoned() && !record.patch_failure().empty()) {
     return "its patch failed: " + record.patch_failure();
   }
@@ -268,8 +269,9 @@ api::CellStatus status_of(const Inventory& inventory) {
   hosts["total"] = inventory.hosts.size();
   vms["total"] = inventory.vms.size();
   migrations["total"] = inventory.migrations.size();
-  for (const auto& [id, host] : inventory.hosts)
+  for (const auto& [id, host] : inventory.hosts) {
     ++hosts[api::HostState_Name(state_of(inventory, host))];
+  }
   for (const auto& [id, vm] : inventory.vms) ++vms[api::Vm::State_Name(state_of(inventory, vm))];
   for (const auto& [id, migration] : inventory.migrations) {
     ++migrations[api::Migration::State_Name(migration.view().state())];

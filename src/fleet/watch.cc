@@ -52,8 +52,10 @@ void check_own_hearing(Inventory& inventory) {
 
 // Not for every host that appears, since each new roster goes to all of them.
 void update_roster(Inventory& inventory) {
-  if (inventory.hosts.size() <= inventory.roster.size() || inventory.now < inventory.roster_due_at)
+  if (inventory.hosts.size() <= inventory.roster.size() ||
+      inventory.now < inventory.roster_due_at) {
     return;
+  }
   inventory.roster_due_at = inventory.now + inventory.settings.roster_interval;
   std::string names;
   for (const auto& [id, host] : inventory.hosts) names += id.value + ' ';
@@ -176,8 +178,9 @@ void keep_watch(Inventory& inventory) {
 void absorb_probe(Inventory& inventory, const Probe& probe, Power power) {
   Host* host = find(inventory.hosts, probe.host);
   // If it has spoken since, it may have been off only before the boot that we now know.
-  if (host == nullptr || power != Power::kOff || host->dead() || host->reports != probe.asked)
+  if (host == nullptr || power != Power::kOff || host->dead() || host->reports != probe.asked) {
     return;
+  }
   host->proven_off = true;
   absorb_death(inventory, *host);
 }

@@ -40,8 +40,9 @@ class Replay {
   // For each block: should any page in it be non-zero?
   std::vector<bool> data_blocks() const {
     std::vector<bool> blocks(count_blocks(state_.pages));
-    for (uint64_t block = 0; block < blocks.size(); ++block)
+    for (uint64_t block = 0; block < blocks.size(); ++block) {
       blocks[block] = layout_.is_filled(block);
+    }
     for (const auto& [page, version] : written_) blocks[page / kBlockPages] = true;
     return blocks;
   }

@@ -21,8 +21,9 @@ void set_word(const PageLog& log, uint64_t index, uint64_t word) {
 
 TEST(PageLog, ClearsOnlyTheDirtyBitsOfTheRange) {
   const PageLog log = PageLog::create(kPages).value();
-  for (const uint64_t index : {uint64_t{0}, kDirtyWords, kDirtyWords + 1})
+  for (const uint64_t index : {uint64_t{0}, kDirtyWords, kDirtyWords + 1}) {
     set_word(log, index, kAll);
+  }
   log.clear_dirty({60, 66});
   EXPECT_EQ(log.dirty_word(0), kAll >> 4);
   EXPECT_EQ(log.dirty_word(1), kAll << 2);

@@ -113,8 +113,9 @@ bool Puller::awaits(Fetch::Kind kind) const {
 
 Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageRanges& data) {
   const auto found = questions_.find(answer.fetch());
-  if (found == questions_.end() || found->second.answered)
+  if (found == questions_.end() || found->second.answered) {
     return fail("pages that nobody asked for");
+  }
   Question& question = found->second;
   const uint64_t asked_pages = count_pages(question.pages);
   const uint64_t data_pages = count_pages(data);

@@ -59,8 +59,9 @@ int set_parameters(Cipher* cipher, const OSSL_PARAM* parameters) {
 template <bool kEncrypting>
 int begin(Cipher* cipher, const uint8_t* key, size_t key_bytes, const uint8_t* iv, size_t iv_bytes,
           const OSSL_PARAM* parameters) {
-  if ((key != nullptr && key_bytes != kKeyBytes) || (iv != nullptr && iv_bytes != kIvBytes))
+  if ((key != nullptr && key_bytes != kKeyBytes) || (iv != nullptr && iv_bytes != kIvBytes)) {
     return 0;
+  }
   cipher->encrypting = kEncrypting;
   cipher->has_tag = false;
   if (key != nullptr) {
@@ -77,8 +78,9 @@ int begin(Cipher* cipher, const uint8_t* key, size_t key_bytes, const uint8_t* i
 // With no output, the input is the associated data.
 int update(Cipher* cipher, uint8_t* output, size_t* written, size_t room, const uint8_t* input,
            size_t bytes) {
-  if (!cipher->has_key || cipher->stage != (output == nullptr ? Stage::kHasIv : Stage::kOpen))
+  if (!cipher->has_key || cipher->stage != (output == nullptr ? Stage::kHasIv : Stage::kOpen)) {
     return 0;
+  }
   if (output == nullptr) {
     IMB_AES128_GCM_INIT(library, &cipher->key, &cipher->message, cipher->iv.data(), input, bytes);
     cipher->stage = Stage::kOpen;
@@ -168,8 +170,9 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*offe
 }  // namespace
 
 bool use_fast_gcm() {
-  if (!__builtin_cpu_supports("vaes") || EVP_default_properties_is_fips_enabled(nullptr) != 0)
+  if (!__builtin_cpu_supports("vaes") || EVP_default_properties_is_fips_enabled(nullptr) != 0) {
     return false;
+  }
   library = alloc_mb_mgr(0);
   if (library == nullptr) return false;
   init_mb_mgr_auto(library, nullptr);

@@ -154,8 +154,9 @@ void Lane::write_frames() {
     while (!queue_.empty() && stream_->unsent_bytes() < kWriteBatchBytes) {
       std::span<const std::byte>& rest = queue_.front().payload[next_span_];
       const auto part = rest.first(std::min(rest.size(), kWriteBatchBytes));
-      if (const Result<> done = stream_->write(part); !done)
+      if (const Result<> done = stream_->write(part); !done) {
         return break_off({done.error(), false});
+      }
       if (const auto* spoilt = queue_.front().spoilt; spoilt != nullptr && *spoilt) {
         return break_off({"the payload could not be read", false});
       }

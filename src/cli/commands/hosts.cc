@@ -70,8 +70,9 @@ Exit check_safe_to_reboot(Client& client, const std::string& id, bool wait) {
 Exit declare_dead(Client& client, const std::string& id, bool confirmed) {
   const Json host = client.api().get(path_of("hosts", id));
   if (!confirmed) {
-    if (::isatty(STDIN_FILENO) == 0)
+    if (::isatty(STDIN_FILENO) == 0) {
       return complain(Exit::kUsage, "this can't be undone: add --yes");
+    }
     fmt::print(
         stderr, "{}Type the host's name to go on: ",
         wrapped(fmt::format("{} is {}, with {}. Declaring it dead loses, for good, every "

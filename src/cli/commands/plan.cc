@@ -34,8 +34,9 @@ std::string forecast_verdict(const forecast::Forecast& forecast, double window_h
                                   ? fmt::format("The guests of {} fit nowhere else.",
                                                 counted(forecast.hosts_unpatched(), "host"))
                                   : fmt::format("It does not fit in {:g} hours.", window_hours);
-  if (forecast.spare_hosts_needed() == 0)
+  if (forecast.spare_hosts_needed() == 0) {
     return trouble + " Spare hosts alone would not be enough.";
+  }
   return fmt::format("{} It would fit with {} in each cell.", trouble,
                      counted(forecast.spare_hosts_needed(), "spare host"));
 }

@@ -89,8 +89,9 @@ Exit verify(Client& client, const std::string& id) {
   const Json vm = client.wait_for(path_of("vms", id),
                                   [](const Json& now) { return verdict(now) != "pending"; });
   if (vm.is_null()) return complain(Exit::kFailed, id + " is gone");
-  if (verdict(vm).empty())
+  if (verdict(vm).empty()) {
     return complain(Exit::kNotYet, "a new leader forgot the check; try again");
+  }
   client.print(vm, fmt::format("{}: {}\n", id, verdict_in_words(vm)));
   if (verdict(vm) == "verified") return Exit::kOk;
   return verdict(vm) == "corrupt" ? Exit::kFailed : Exit::kNotYet;

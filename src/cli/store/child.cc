@@ -33,8 +33,9 @@ Child::~Child() {
   if (running()) ::kill(pid_, SIGTERM);
   // etcd uses the time to hand over its leadership.
   const auto deadline = std::chrono::steady_clock::now() + 5s;
-  while (running() && std::chrono::steady_clock::now() < deadline)
+  while (running() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(10ms);
+  }
   if (running()) ::kill(pid_, SIGKILL);
   succeeds();
 }

@@ -70,8 +70,9 @@ class Member {
 
  private:
   Result<> start() {
-    if (disk_.take_founder_mark())
+    if (disk_.take_founder_mark()) {
       return launch("founding", founding_flags(settings_.self, disk_.store()));
+    }
     const auto standings = ask_for_standings(settings_, Detail::kBrief);
     if (const auto sponsor = find_sponsor(standings)) return rejoin(*sponsor, standings);
     if (auto all = require_everyone(standings); !all) return all;

@@ -67,8 +67,9 @@ void StandingServer::answer(const Fd& connection) const {
   X509_VERIFY_PARAM_set_flags(SSL_get0_param(tls.get()), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_set_fd(tls.get(), connection.get());
   std::string request(1024, '\0');
-  if (SSL_accept(tls.get()) != 1 || SSL_read(tls.get(), request.data(), request.size()) <= 0)
+  if (SSL_accept(tls.get()) != 1 || SSL_read(tls.get(), request.data(), request.size()) <= 0) {
     return;
+  }
 
   const auto detail = request.starts_with("GET /log ") ? Detail::kWithLog : Detail::kBrief;
   const std::string body = describe_(detail).SerializeAsString();

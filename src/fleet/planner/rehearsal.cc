@@ -75,8 +75,9 @@ Rehearsal rehearse(Layout layout, Index job) {
       rehearsal.moves.push_back({original[start.guest], guest.host, start.destination});
       carry(layout, guest, start.destination);
       const Layout::Host& host = layout.hosts[start.destination];
-      if (host.job != job || host.stage != Stage::kWaiting)
+      if (host.job != job || host.stage != Stage::kWaiting) {
         guest.job = original[start.guest] = kNone;
+      }
     }
     std::erase(original, kNone);
     std::erase_if(layout.guests, [](const Layout::Guest& guest) { return guest.job == kNone; });

@@ -59,8 +59,9 @@ void Rig::apply(Effects effects) {
     return elect();
   }
   if (!effects.writes.empty()) writes_ = std::move(effects.writes);
-  for (auto& [host, orders] : effects.orders)
+  for (auto& [host, orders] : effects.orders) {
     links_[host.value].orders.push_back(std::move(orders));
+  }
   for (auto& [id, reply] : effects.replies) reply_ = std::move(reply);
   for (const Probe& probe : effects.probes) {
     if (!hosts.hosts.contains(probe.host.value)) continue;
