@@ -51,7 +51,6 @@ class Referee {
   void demand_progress();
   // What is still out of place, by the truth or by the leader's account of it; empty if nothing is.
   std::string unrest(const fleet::Cell& leader) const;
-  bool misled() const { return misled_; }
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
  private:

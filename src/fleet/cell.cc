@@ -186,12 +186,6 @@ bool Cell::ready() const { return parts_->inventory.ready; }
 
 api::CellStatus Cell::status() const { return status_of(parts_->inventory); }
 
-bool Cell::has_host_or_rack(const std::string& name) const {
-  return std::ranges::any_of(parts_->inventory.hosts, [&](const auto& entry) {
-    return entry.first.value == name || entry.second.record.rack() == name;
-  });
-}
-
 std::optional<api::Host> Cell::host(const HostId& name) const {
   return show(parts_->inventory, find(parts_->inventory.hosts, name));
 }

@@ -65,7 +65,6 @@ class Cell {
   // Views, as of the latest input.
   bool ready() const;
   api::CellStatus status() const;
-  bool has_host_or_rack(const std::string& name) const;
   std::optional<api::Host> host(const HostId& name) const;
   std::optional<api::Vm> vm(const VmId& name) const;
   std::optional<api::Migration> migration(const MigrationId& id) const;
