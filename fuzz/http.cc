@@ -17,12 +17,15 @@ void answer(const net::HttpRequest& request, const std::shared_ptr<net::HttpRepl
   reply->send({.body = request.body});
 }
 
+// libFuzzer's alarm may interrupt the call, and a fast run uses up every port for a moment.
 Fd connect_to(uint16_t port) {
-  Fd socket(::socket(AF_INET, SOCK_STREAM, 0));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  FERRY_CHECK(
-      ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
-  return socket;
+  const auto* generic = reinterpret_cast<const sockaddr*>(&address);
+  while (true) {
+    Fd socket(::socket(AF_INET, SOCK_STREAM, 0));
+    if (::connect(socket.get(), generic, sizeof address) == 0) return socket;
+    FERRY_CHECK(errno == EINTR || errno == EADDRNOTAVAIL);
+  }
 }
 
 }  // namespace
