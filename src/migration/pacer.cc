@@ -59,9 +59,11 @@ void Pacer::restart() {
 
 void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   least_round_trip_ = path.least_round_trip;
-  // One long gap is a stall, which says nothing of the link's rate. Two in a row are a slow link.
+  // One long gap is a stall, which says nothing of the link's rate. More are a slow flow, even
+  // with quick answers between them, since TCP sends small ones together.
   const bool is_late = now - std::exchange(answered_at_, now) > kStall;
-  if (!std::exchange(was_late_, is_late) && is_late) round_.reset();
+  if (is_late && !std::exchange(was_late_, true)) round_.reset();
+  if (round_) round_->had_long_gap |= is_late;
   if (!round_) round_ = Round{now};
   round_->pages += pages;
   round_->answers += 1;
@@ -79,6 +81,7 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   // A latecomer has never seen the path empty, and takes a full queue for its length. Loss tells.
   const Duration empty_path = round_->lost_packets ? 0ns : path.least_round_trip;
   adjust(round_->least_round_trip - empty_path, elapsed);
+  was_late_ = round_->had_long_gap;
   round_ = Round{now};
 }
 

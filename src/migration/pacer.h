@@ -43,6 +43,7 @@ class Pacer {
     uint32_t answers = 0;
     Duration least_round_trip = Duration::max();
     bool lost_packets = false;
+    bool had_long_gap = false;
   };
 
   void adjust(Duration queue, Duration elapsed);

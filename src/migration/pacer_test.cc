@@ -45,5 +45,15 @@ TEST_F(PacerTest, ALinkThatStaysSlowIsBelieved) {
   EXPECT_LT(rate(), 400e3);
 }
 
+TEST_F(PacerTest, ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain) {
+  run(3s, 200e3);
+  for (const Time end = now + 20s; now < end;) {
+    now += from_seconds(2 * kFetchPages * kPageBytes / std::min(rate(), 25e6));
+    answer(0ms);
+    answer(0ms);
+  }
+  EXPECT_GT(rate(), 12e6);
+}
+
 }  // namespace
 }  // namespace ferry::migration
