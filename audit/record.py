@@ -126,7 +126,8 @@ class Record:
             deadly = fault.do == "power_off" or [process.host, process.vm] in vars(fault).get(
                 "killed", []
             )
-            if deadly and fault.time <= gone and fault.done + _DYING_S >= seen[-1]:
+            existed = process.created <= fault.done
+            if deadly and existed and fault.time <= gone and fault.done + _DYING_S >= seen[-1]:
                 return fault.time
         return None
 

@@ -90,7 +90,7 @@ void Migration::transmit(migration::Send& send) {
 void Migration::finish(const wire::Outcome& outcome) {
   world_.trace("{} {} ended: {} {}", machine_.name, outcome.id(),
                wire::Outcome::Result_Name(outcome.result()), outcome.reason());
-  world_.referee.on_end(outcome);
+  world_.referee.on_end(outcome, record_);
   world_.nemesis.on_milestone(outcome.migration());
   last_report_ = outcome.last_report();
   if (role_ == wire::DESTINATION) {

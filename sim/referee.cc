@@ -122,7 +122,7 @@ void Referee::on_destination_step(Guest& guest) {
     demand(has_committed(*vm.owner) && receiver_of(vm, *vm.owner) == &guest, kOneHost,
            "{} started, though {} did not commit to it", guest.name(), vm.owner->name());
     vm.owner = &guest;
-    started_.insert(block.inbound.spec().id());
+    started_[block.inbound.spec().id()] = &block.inbound;
   }
   for (uint64_t page = 0; page < vm.memory.size(); ++page) {
     if (guest.pages[page] == vm.memory[page] || !block.held.has(page)) continue;
@@ -161,15 +161,16 @@ void Referee::on_ledger_broken(const std::string& name) {
       std::max(vm.owner->block.inbound.epoch, vm.images.back()->block.inbound.epoch);
 }
 
-void Referee::on_end(const wire::Outcome& outcome) {
+void Referee::on_end(const wire::Outcome& outcome, const migration::Record& speaker) {
   const Vm& vm = vms_.at(outcome.vm());
   const bool completed = outcome.result() == wire::Outcome::COMPLETED;
   demand(!completed || finished_.contains(outcome.id()), kTrueOutcome,
          "{} completed with pages missing", outcome.id());
   // A destination speaks only for its own control block, which may be a second one.
-  const bool given_back =
-      outcome.result() == wire::Outcome::ABORTED && outcome.role() == wire::SOURCE;
-  demand(!given_back || !started_.contains(outcome.id()), kTrueOutcome,
+  const auto started = started_.find(outcome.id());
+  const bool too_late =
+      started != started_.end() && (outcome.role() == wire::SOURCE || started->second == &speaker);
+  demand(outcome.result() != wire::Outcome::ABORTED || !too_late, kTrueOutcome,
          "{} aborted after its start", outcome.id());
   if (outcome.result() == wire::Outcome::LOST && outcome.role() == wire::DESTINATION) {
     stage_.reach("lost with pages missing");
@@ -207,9 +208,11 @@ void Referee::on_planned(const wire::MigrationSpec& spec) {
 
 // A store that went back in time can't tell an attempt from its retry between the same two hosts.
 bool Referee::may_pass_as_finished(const std::string& id) const {
-  return std::ranges::any_of(finished_, [&](const std::string& other) {
-    return other == id || (store_forgot_ && routes_.at(other) == routes_.at(id));
-  });
+  if (finished_.contains(id)) return true;
+  const auto old = routes_before_rollback_.find(id);
+  return old != routes_before_rollback_.end() &&
+         std::ranges::any_of(
+             finished_, [&](const std::string& other) { return routes_.at(other) == old->second; });
 }
 
 void Referee::on_event(const api::Event& event) {

@@ -30,7 +30,7 @@ class Referee {
   void on_destination_step(Guest& guest);
   void on_install(const Guest& guest, migration::PageRange range, Epoch admitted_in) const;
   void on_note(const wire::MigrationSpec& spec, const migration::Note& note);
-  void on_end(const wire::Outcome& outcome);
+  void on_end(const wire::Outcome& outcome, const migration::Record& speaker);
   void on_destroyed(const Guest& guest);
 
   // Controllers.
@@ -42,7 +42,7 @@ class Referee {
   void on_fault() { faults_began_ = true; }
   void on_killed(const Guest& guest);
   void on_ledger_broken(const std::string& vm);
-  void on_rollback() { store_forgot_ = true; }
+  void on_rollback() { routes_before_rollback_ = routes_; }
   void on_garbled() { garbled_ = true; }
   void on_delete_asked(const std::string& vm) { vms_.at(vm).doomed = vms_.at(vm).deleted = true; }
   void on_false_testimony() { misled_ = true; }
@@ -76,11 +76,11 @@ class Referee {
   Contents last_contents_ = 0;
   std::map<std::string, Vm> vms_;
   std::map<std::string, std::string> routes_;  // by migration
-  std::set<std::string> started_;
+  std::map<std::string, std::string> routes_before_rollback_;
+  std::map<std::string, const migration::Record*> started_;
   std::set<std::string> finished_;
   std::map<const Guest*, uint64_t> held_at_last_look_;
   bool faults_began_ = false;
-  bool store_forgot_ = false;
   bool garbled_ = false;
   // An operator declared a live host dead. Guests may then be lost, but never wrong or doubled.
   bool misled_ = false;

@@ -83,7 +83,7 @@ class Recovery:
         if since >= min(migration.closed, self._history.end):
             self.disturbed.append((outage.began, outage.over))
             return
-        resumed = min(self._resumed(outage, since), self._history.end)
+        resumed = min(self._resumed(outage, since, breaks_again), self._history.end)
         if breaks_again < min(resumed, since + RESUME_LIMIT_S):
             self.disturbed.append((outage.began, breaks_again))
             return
@@ -95,27 +95,31 @@ class Recovery:
             self.unblock_s.append(max(freed) - since)
         self.disturbed.append((outage.began, max([resumed, *freed])))
 
-    def _resumed(self, outage, since):
+    def _resumed(self, outage, since, breaks_again):
         installs = self.migration.of("flowing", "progress", "finished")
-        old_epoch = -1
-        if outage.needs_new_epoch:
-            used = self.migration.of("started", "flowing", "reconciled")
-            # A fault takes a while to land, and a resume can be quicker. An epoch of that while
-            # was not hit if it still delivers long afterwards, or to the end.
-            spared = {
-                l["epoch"]
-                for l in installs
-                if l["time"] > outage.over + _NOTICE_S or l["event"] == "finished"
-            } - {l["epoch"] for l in used if l["time"] <= outage.began}
-            hit = (l["epoch"] for l in used if l["time"] <= outage.over)
-            old_epoch = max((epoch for epoch in hit if epoch not in spared), default=-1)
+        old_epoch = self._epoch_hit(outage, installs) if outage.needs_new_epoch else -1
         times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
-        given_up = [l["time"] for l in self.migration.of("paused") if l["epoch"] >= old_epoch]
-        trusted_until = min(given_up, default=math.inf) - _NOTICE_S
-        times += [
-            l["time"] for l in installs if max(since, outage.thaws) <= l["time"] < trusted_until
-        ]
+        thawed = [l["time"] for l in installs if l["time"] >= max(since, outage.thaws)]
+        pauses = [l["time"] for l in self.migration.of("paused") if l["epoch"] >= old_epoch]
+        given_up = min(pauses, default=math.inf)
+        # A channel outlived a hang if it delivered long afterwards, or lasted to the next fault.
+        delivered = any(outage.thaws + _NOTICE_S < time < given_up for time in thawed)
+        if delivered or given_up >= breaks_again:
+            times += [time for time in thawed if time < given_up - _NOTICE_S]
         return min([*times, self.migration.closed])
+
+    def _epoch_hit(self, outage, installs):
+        used = self.migration.of("started", "flowing", "reconciled")
+        # A fault takes a while to land, and a resume can be quicker. An epoch of that while was
+        # not hit if it still delivers long afterwards, or to the end, with the fault in force.
+        spared = {
+            l["epoch"]
+            for l in installs
+            if l["time"] > outage.over + _NOTICE_S or l["event"] == "finished"
+            if l["time"] < outage.thaws
+        } - {l["epoch"] for l in used if l["time"] <= outage.began}
+        hit = (l["epoch"] for l in used if l["time"] <= outage.over)
+        return max((epoch for epoch in hit if epoch not in spared), default=-1)
 
     def _blocked(self):
         return (self.arrival.waits if self.arrival else []) + [self.blackout or (0, 0)]

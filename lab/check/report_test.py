@@ -151,11 +151,19 @@ def test_a_hang_too_short_for_a_pause_is_timed_to_the_next_page(story):
     assert story.finish(130)["resume_s"]["max"] == approx(0.5)
 
 
-def test_the_last_bytes_of_a_hung_channel_that_is_given_up_are_no_resume(story):
+@pytest.mark.parametrize("given_up", [103.5, 112])
+def test_the_last_bytes_of_a_hung_channel_that_is_given_up_are_no_resume(story, given_up):
     story.fault("hang", "r0", 102, 103.4)
     story.log(103.45, "flowing")
-    story.resume(103.5, 113)
+    story.resume(given_up, 113)
     assert_broken(story.finish(114, epoch=2), 4, "11.0 s after")
+
+
+def test_an_epoch_that_began_as_a_hang_landed_and_slept_through_it(story):
+    story.fault("hang", "r0", 102, 130)
+    story.resume(102.001, 102.005)
+    story.log(130.1, "flowing", epoch=2)
+    assert_broken(story.finish(131, epoch=2), 4, "28.1 s after")
 
 
 def test_a_crash_is_timed_from_the_new_agent(story):
