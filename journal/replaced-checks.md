@@ -19,7 +19,7 @@ the change must review it. These are the reviews, by the author of [the audit](.
 | Chaos keeps a tenth of the history, and spares hosts in both cells (`0d13e4e`) | yes: a bounded history that was still filling looked like a leak | yes for leaks, with the same limits. Growth up to the default bounds is no longer exercised there |
 
 ## Replaced by the reviewer
-These still need a review by someone else.
+[The second review](#the-second-review) covers these.
 
 **"Rejected frames without counting them"**, in one `main-job` run, was a race in the check. A hang on
 r1h2 ended at 54.4 s and the lab patched that host at 54.5 s. The lab reads an agent's counters, then
@@ -44,3 +44,29 @@ again, not run again. The old check had also left those 20 s out of `calm_stall_
 | took a pause for the fence | installs under way ended within 1 ms, before the next epoch, as the protocol allows | fences at the first sign of a later epoch |
 | found no cause for a loss | the process that `kill_guest` named was still listed just after its SIGKILL | allows a second for dying; the fault must still have hit that process |
 | forbade `creating` and `failed` for a lost guest | the whole store had gone back to its creation, a case that fleet.md describes | allows them after a lost store only; never `running` |
+
+## The second review
+By someone who wrote none of Ferry or its checks. Five were looser than they needed to be, and were
+mended in `90cc3bb`; those mends only add demands. The kept records of four audits, twelve scenarios and
+two chaos runs were then judged again, and [fresh runs](../docs/reports/final-check.md) made. No gap had
+hidden a breach in them.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| A hang that the channel outlives | yes: in the failed chaos run, pages flowed 0.47 s after the hang began, and it said 11.4 s | **no; mended.** One late page passed for a resume if the channel then lay dead for over 3 s before it was given up. It must now deliver 3 s after the hang, or last to the next fault |
+| A resume inside a reset | yes | for resets, yes. **For hangs, no; mended.** An epoch that slept through a hang counted as spared, as it delivered afterwards |
+| Rejected frames are counted | yes, by reading the code; the record is gone | stricter for every frame before a reading. One after an agent's last reading can't be judged |
+| The audit: a word on the boot before, and dating a boot | yes | yes: the host must be empty either way. It sets no limit on how old that word may be |
+| The audit: the fence | yes: the protocol waits for installs after a pause | yes, it is the promise as written |
+| The audit: a second for dying | yes | **no; mended.** It also excused the death of a process that began just after the fault |
+| The audit: `creating` or `failed` after a lost store | yes, by fleet.md | yes: a guest that ran again would fail two other checks |
+| The simulator: start, finish and complete in one step | yes | yes: all the demands of a start are made of it |
+| The simulator: a second control block may abort | yes | **no; mended.** It excused every destination, even the very block that had started |
+| The simulator: the last job is submitted again | yes: it had not been confirmed | yes: it must still end, and empty its host. That confirmed jobs are kept is the audit's to check |
+| The simulator: a move passes for its retry after a rollback | the API's answer is wrong there, so this is a [limit](../sim/README.md) and not a wrong check | **wider than that limit; mended.** It also excused moves planned after the rollback |
+| The lab looks into hosts that an evacuation calls safe (`bf42182`) | it had a gap | stricter, and chaos still has it |
+| Chaos's workload (`0d13e4e`) | yes: one cell emptied | faults and limits are the same, and it verifies nearly twice the moves a minute. Two changes had not been declared: six hosts are never killed, not four; and at most half of a cell is evacuated at once |
+
+Two things follow for the chaos runs. The one that passed had the seed and the check of the one that
+failed, but the new workload. And the failed one passes today's check, for a transfer that crawls has
+resumed: a collapse of the pacer now shows only in its unit tests and in the figures.
