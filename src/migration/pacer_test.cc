@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <random>
+
 namespace ferry::migration {
 namespace {
 
@@ -53,6 +56,39 @@ TEST_F(PacerTest, ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain) {
     answer(0ms);
   }
   EXPECT_GT(rate(), 12e6);
+}
+
+TEST_F(PacerTest, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
+  for (const Time end = now + 1s; now < end;) {
+    now += from_seconds(kFetchPages * kPageBytes / std::min(rate(), 1e6));
+    pacer.on_answer(kFetchPages, {5ms, 5ms, rate() > 1e6}, now);
+  }
+  EXPECT_LT(rate(), 2e6);
+}
+
+TEST_F(PacerTest, ACrowdStartsSlowly) {
+  pacer.expect_company(19);
+  EXPECT_LT(rate(), 1e6);
+}
+
+// Every bug found in the pacer so far was a state that it could not climb out of.
+TEST_F(PacerTest, ClimbsBackWhateverHappenedBefore) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const auto between = [&](double least, double most) {
+      return least * std::pow(most / least, std::uniform_real_distribution<>()(random));
+    };
+    pacer = Pacer();
+    pacer.expect_company(random() % 20);
+    for (int mishap = 0; mishap < 8; ++mishap) {
+      run(from_seconds(between(0.001, 1)), between(50e3, 100e6));
+      now += from_seconds(between(0.001, 1.4));
+      answer(from_seconds(between(0.0001, 0.2)));
+      if (random() % 4 == 0) pacer.restart();
+    }
+    run(10s, 25e6);
+    EXPECT_GT(rate(), 12e6) << "seed " << seed;
+  }
 }
 
 }  // namespace
