@@ -8,5 +8,5 @@ ferry_library(ferry_migration_testing testing/pair.cc LINKS ferry_migration)
 
 ferry_test(migration_test
   destination_channel_test.cc fetch_order_test.cc gate_test.cc pacer_test.cc page_range_test.cc page_set_test.cc
-  puller_test.cc transcripts_test.cc
+  puller_test.cc transcripts_test.cc window_test.cc
   LINKS ferry_migration_testing rapidcheck)

@@ -66,7 +66,8 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
   if (round_) round_->had_long_gap |= is_late;
   if (!round_) round_ = Round{now};
   round_->pages += pages;
-  round_->answers += 1;
+  // An answer of zeros says nothing of the link.
+  round_->answers += pages > 0 ? 1 : 0;
   round_->least_round_trip = std::min(round_->least_round_trip, path.round_trip);
   round_->lost_packets |= path.lost_packets;
 

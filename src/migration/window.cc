@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMostPages = 2048;
 constexpr uint64_t kLeastFetchPages = 4;
 constexpr uint64_t kFetchesInWindow = 4;
+constexpr double kPagesRemembered = 256;
+constexpr double kLeastDataShare = 1.0 / 16;
 constexpr Duration kCapBurst = 10ms;
 
 }  // namespace
@@ -21,9 +23,12 @@ void Window::restart() {
 }
 
 uint64_t Window::allowance(Time now) const {
+  // The advice is about bytes on the link, and zero pages take none.
+  const auto stretched = static_cast<uint64_t>(static_cast<double>(pages_) / data_share_);
+  const uint64_t window = std::min(stretched, kMostPages);
   const uint64_t pages =
-      std::clamp(pages_ / kFetchesInWindow, kLeastFetchPages, wire::kMaxFramePages);
-  return now >= ready_at_ && in_flight_ + pages <= pages_ ? pages : 0;
+      std::clamp(window / kFetchesInWindow, kLeastFetchPages, wire::kMaxFramePages);
+  return now >= ready_at_ && in_flight_ + pages <= window ? pages : 0;
 }
 
 Duration Window::time_at_cap(uint64_t pages) const {
@@ -38,6 +43,9 @@ void Window::on_asked(uint64_t pages, Time now) {
 void Window::on_answered(uint64_t asked_pages, uint64_t data_pages) {
   in_flight_ -= asked_pages;
   ready_at_ -= time_at_cap(asked_pages - data_pages);  // zeros are free
+  const double surprise =
+      static_cast<double>(data_pages) - data_share_ * static_cast<double>(asked_pages);
+  data_share_ = std::max(data_share_ + surprise / kPagesRemembered, kLeastDataShare);
 }
 
 void Window::on_advice(uint64_t window_pages, uint32_t lanes) {

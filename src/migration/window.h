@@ -33,6 +33,7 @@ class Window {
 
   const uint32_t cap_mbit_;
   uint64_t pages_ = kLeastPages;
+  double data_share_ = 1;  // of the pages asked for lately
   uint32_t lanes_ = 1;
   uint64_t in_flight_ = 0;
   Time ready_at_;
