@@ -47,3 +47,8 @@ Too little tolerance loses twice: the guest is split for longer, and so faults m
 
 **Left.** A raw one-way delay from kernel timestamps would be a cleaner signal than TCP's mean. With
 hundreds of flows on one link, feedback takes 100 ms and the queue is still often full.
+
+**Later: guests that are mostly zeros.** The window counted pages and the pacer bytes, so a 1 GiB guest
+that was 99.5% zeros took 4.5 to 5.9 s, twice as long as a full one; and at 90%, one hiccup could sink the
+rate, since little had been "achieved" (14 s, twice). The window now stretches over zeros, and a round can
+no more than halve the rate. Both then took about 0.35 s (all *busy*).

@@ -127,7 +127,9 @@ void Pacer::ease_off() {
 // The queue rises by as much as we overshoot the link. But it may be only a hiccup, so the guess
 // stays near what was lately achieved.
 void Pacer::back_off(Duration queue, double overshoot) {
-  const double link = std::clamp(rate_ / (1 + overshoot), 0.95 * achieved_, 1.05 * achieved_);
+  // That too may be low only for want of data to send, so one round can no more than halve it.
+  const double link =
+      std::max(std::clamp(rate_ / (1 + overshoot), 0.95 * achieved_, 1.05 * achieved_), rate_ / 2);
   rate_once_drained_ = link * (1 - kHeadroom);
   const double dip = std::min(to_seconds(queue) / to_seconds(kTimeToDrain), kDeepestDip);
   rate_ = rate_once_drained_ * (1 - dip);
