@@ -96,6 +96,8 @@ Reply submit(Inventory& inventory, const Command::SubmitJob& command) {
   if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
     return refuse(Error::invalid, "the kind or the mode is unknown");
   }
+  // A repeat's rehearsal may come just after the first request, and must not clash with it.
+  if (request.dry_run() && inventory.jobs.contains(JobId(command.id()))) return {};
   if (!request.dry_run()) {
     if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
     if (const Job* first = find(inventory.jobs, JobId(command.id()))) {

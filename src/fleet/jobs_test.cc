@@ -76,6 +76,14 @@ TEST(Jobs, ADryRunShowsWhatWillNotFitAndChangesNothing) {
   EXPECT_EQ(job.waiting(0).vm(), "twin");
 }
 
+TEST(Jobs, TheRehearsalOfARepeatDoesNotClashWithTheFirstRequest) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 4);
+  rig.submit("hosts: 'r0h0'", "tonight");
+  EXPECT_FALSE(rig.submit("hosts: 'r0h0' dry_run: true", "tonight").has_error());
+  EXPECT_TRUE(rig.submit("hosts: 'r0h0' dry_run: true", "another").has_error());
+}
+
 TEST(Jobs, PauseAndCancelLetCommittedMovesFinish) {
   Rig rig(1, 2, 2048);
   populate(rig, "r0h0", 4);
