@@ -22,6 +22,10 @@ constexpr Duration kSlack = 3ms;
 constexpr double kToleratedBytes = 32 * kKiB;
 constexpr Duration kLeastToleratedQueue = 80us;
 constexpr Duration kMostToleratedQueue = 2ms;
+// A long path jitters even when it is empty, and its faults are slow anyway. So a queue may be this
+// many times what the path adds to a short one's round trip.
+constexpr int kToleratedPaths = 4;
+constexpr Duration kShortPath = 200us;
 // A busy host answers late, which looks like a queue of up to this much more.
 constexpr Duration kNoise = 600us;
 
@@ -87,8 +91,9 @@ void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
 }
 
 void Pacer::adjust(Duration queue, Duration elapsed) {
-  const Duration tolerated =
-      std::clamp(from_seconds(kToleratedBytes / rate_), kLeastToleratedQueue, kMostToleratedQueue);
+  const Duration jitter = kToleratedPaths * (least_round_trip_ - kShortPath);
+  const Duration tolerated = std::clamp(std::max(from_seconds(kToleratedBytes / rate_), jitter),
+                                        kLeastToleratedQueue, kMostToleratedQueue);
   const Duration rise = queue - std::exchange(last_queue_, queue);
   const bool is_long = queue > tolerated + kNoise;
   if (queue <= tolerated || (probing_ && !is_long)) {
