@@ -25,6 +25,7 @@ Figures here are from the day of the decision; [performance.md](../docs/performa
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts |
+| [many-machines](many-machines.md) | a lab with no conductor, and what real links did to the pacer |
 | [dashboard](dashboard.md) | where its curves are sampled, and how often it asks |
 
 ## Knowing that it works

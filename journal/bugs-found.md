@@ -46,3 +46,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | After a store went back to before a guest had booted, that guest, lost since, was called `failed`, and a job on the host that kept its image never ended | the simulator, 1 seed in 6,000; `DeadEnds.AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost` | an image shows that it ran |
 | Jobs of one millisecond were listed by id, and not oldest first | the audit's `pages_are_in_order`, which is its test | the cursor has the whole time |
 | A request repeated at the same moment, under the same key, got 409 if its job spanned cells: its rehearsal clashed with the first request's job | `api: a_job_over_two_cells` failed in 4 of 20 runs | a rehearsal of a job that exists passes (`Jobs.TheRehearsalOfARepeat…`) |
+| A slow flow whose answers came in pairs stayed at the least rate for minutes | eight real machines; `ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain` | long gaps are believed until a round passes without one |
+| With many guests arriving at one host, the last prepares were aborted while they waited for memory | `paused-300` on real machines, which is its only test | the allowance counts all that the host is reserving |

@@ -1,0 +1,47 @@
+# Running on many machines
+
+## One command on each machine, and no conductor
+The lab on one machine does its faults itself, and knows everything at once. Across machines it must
+not run commands remotely. So each share learns all it needs from Ferry's own API: when the fleet is
+up, which of its hosts to patch, and when the job is over. Faults come from outside, as a list of
+times. The shares' records are merged into the very folder that one machine would have left, so there
+is one checker.
+
+**Clocks.** A blackout lasts about 2 ms, and the machines' clocks were said to agree only within tens.
+A tolerance of that size would have made promise 1's comparison of times, and the blackout figures,
+meaningless. So each share measures its offset by UDP, and the merge corrects every time. The doubt
+left was 0.8 to 1.3 ms in every run, also with 2,000 in flight.
+
+## What the real links showed
+Seconds for each source to send 12 GiB, four guests at a time. Plain TCP, with 16 streams for each of
+16 pairs at once, carried 0.9 to 4.7 Gbit/s, and later 0.7 to 5.0, which is 21 to 156 s.
+
+| pacer | machines | fastest pair | median | slowest |
+| --- | --- | --- | --- | --- |
+| a window (`9ddc473`) | 32 | 39 | 47 | 173 |
+| a rate (`73dbea6`) | 32 | 39 | 83 | 288 |
+| the same, ignoring stalls (`66ba7de`) | 8 | | | 276 |
+| with the trap fixed, and jitter tolerated | 32 | 40 | 63 | 4 of 12 guests by 222 s, when we stopped it |
+
+**A wrong guess.** With a least round trip of 0.6 ms and a usual one of 1.5, the pacer's 80 µs of
+tolerated queue looked like the whole cause. Tolerating four times the path's own delay halved the
+median move on 8 machines, but two moves were still unfinished after 290 s, when we stopped that run.
+
+**The trap.** The stragglers gained 1/64 of their pages every 13 s, then 14, then 15: that was the
+guest's own faults, thinning out, and bulk had all but stopped. The pacer dropped a round after one
+long gap, and believed only two gaps in a row. At a low rate TCP sends small answers together, so long
+and short gaps alternated, and no round ever ended. Now gaps are believed until a round passes without one.
+
+**Left open.** Every noisy round is a step down, and the way back up takes many seconds. On the worst
+pair the rate still collapses. A floor under the rate, which only loss may lower, is what we would try next.
+
+## 300 paused
+The first try had no cap. 17 guests had arrived before the partition, so 287 were paused, and it failed
+its expectation of 300. It also showed the aborted prepares. Reserving memory for 19 guests takes longer
+than moving the first, so no moment had all of them in flight. The scenario now caps each move at
+100 Mbit/s; its expectation, seed and partition are the same.
+
+## What tolerating jitter costs
+`main-job` at a quarter of its sizes and rates, six seeds each way, each run on a machine of its own.
+All twelve passed. Stall for each guest was 0.90 s with the change and 0.88 s without, and outside
+faults 0.102 s and 0.095 s. We kept it: that is 7 ms in a lab whose links have no delay, and real ones do.
