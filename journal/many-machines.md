@@ -10,7 +10,7 @@ is one checker.
 **Clocks.** A blackout lasts about 2 ms, and the machines' clocks were said to agree only within tens.
 A tolerance of that size would have made promise 1's comparison of times, and the blackout figures,
 meaningless. So each share measures its offset by UDP, and the merge corrects every time. The doubt
-left was 0.8 to 1.3 ms in every run, also with 2,000 in flight.
+left was about 1 ms, and 1.3 ms with 2,000 in flight.
 
 ## What the real links showed
 Seconds for each source to send 12 GiB, four guests at a time. Plain TCP, with 16 streams for each of
