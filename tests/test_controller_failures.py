@@ -180,6 +180,16 @@ def test_a_job_for_a_rack_waits_for_hosts_that_an_emptied_store_has_not_met(plan
         verify(api, guest)
 
 
+def test_a_job_that_could_not_be_stored_is_shown_to_nobody(plane):
+    leader = plane.leaders()["a"]["leader"]
+    writer, reader = plane.client(leader, timeout_s=0.3), plane.client(leader)
+    wait_until(lambda: len(reader.items("/v1/hosts")) == len(HOSTS), "the leaders answer")
+    plane.store.kill()
+    assert writer.try_call("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["a0"]})[0] == 503
+    status, answer = reader.try_call("GET", "/v1/jobs")
+    assert status == 503 or not answer["items"]
+
+
 def test_the_power_probe_and_the_patch_command(tmp_path):
     probe = f'probe() {{ test -e "{tmp_path}/$1" && echo off || echo on; }}; probe'
     patch = f'echo "$FERRY_RACK" >>{tmp_path}/patched'

@@ -32,9 +32,10 @@ Reign::Reign(const Services& services, net::EventLoop& loop, net::EventLoop& sto
 Reign::~Reign() {
   records_->abandon();
   services_.metrics.hide_cell(cell_);
-  for (const auto& [id, on_answer] : commands_) {
-    on_answer(unavailable("cell " + cell_.value + " changed its leader during the request"));
-  }
+  const Answer gone = unavailable("cell " + cell_.value + " changed its leader during the request");
+  for (const auto& [id, on_answer] : commands_) on_answer(gone);
+  for (const Read& read : covered_reads_) read.on_answer(gone);
+  for (const Read& read : new_reads_) read.on_answer(gone);
 }
 
 template <typename Step>
@@ -99,10 +100,13 @@ void Reign::answer(const Question& question, OnAnswer on_answer) {
   if (!mind_ || now() >= lease_end_) {
     return on_answer(unavailable("cell " + cell_.value + " is waiting for the store"));
   }
-  if (!question.has_command()) return on_answer(look_up(*mind_, question));
-  ++last_command_.value;
-  commands_.emplace(last_command_, std::move(on_answer));
-  mind_->handle_command(last_command_, question.command(), now());
+  if (question.has_command()) {
+    ++last_command_.value;
+    commands_.emplace(last_command_, std::move(on_answer));
+    mind_->handle_command(last_command_, question.command(), now());
+  } else {
+    new_reads_.push_back({look_up(*mind_, question), std::move(on_answer)});
+  }
   poll_soon();
 }
 
@@ -118,7 +122,10 @@ void Reign::poll() {
   if (effects.superseded_by) {
     return hooks_.on_over(*effects.superseded_by, "a host has obeyed another leader in this term");
   }
-  if (!effects.writes.empty()) write(effects.writes);
+  if (!writing_) {
+    covered_reads_ = std::exchange(new_reads_, {});
+    effects.writes.empty() ? release_reads() : write(effects.writes);
+  }
   for (auto& [host, orders] : effects.orders) hooks_.send_orders(host, std::move(orders));
   for (auto& [id, reply] : effects.replies) {
     if (auto command = commands_.extract(id)) command.mapped()(to_answer(std::move(reply)));
@@ -136,11 +143,18 @@ void Reign::write(const std::vector<fleet::Write>& writes) {
   const auto done = resuming([this, start = now()](const Result<>& applied) {
     if (!applied) return hooks_.on_over(term_, applied.error());
     services_.metrics.count_store_write(now() - start);
+    writing_ = false;
     mind_->handle_written();
+    release_reads();
     poll_soon();
   });
+  writing_ = true;
   store_loop_.post(
       [records = records_, changes = std::move(changes), done] { done(records->apply(changes)); });
+}
+
+void Reign::release_reads() {
+  for (Read& read : std::exchange(covered_reads_, {})) read.on_answer(std::move(read.answer));
 }
 
 void Reign::probe(const fleet::Probe& probe) {

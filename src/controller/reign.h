@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "controller/answers.h"
 #include "controller/services.h"
@@ -45,6 +46,12 @@ class Reign : public std::enable_shared_from_this<Reign> {
   void answer(const Question& question, OnAnswer on_answer);
 
  private:
+  // It may show what is not yet stored, which the next leader would contradict. So it waits.
+  struct Read {
+    Answer answer;
+    OnAnswer on_answer;
+  };
+
   // Wraps `step` as a callback for any thread. It runs on the loop, if the reign still lasts.
   template <typename Step>
   auto resuming(Step step);
@@ -53,6 +60,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   void poll_soon();
   void poll();
   void write(const std::vector<fleet::Write>& writes);
+  void release_reads();
   void probe(const fleet::Probe& probe);
   void patch(const fleet::Patch& patch);
   void announce(api::Event event);
@@ -74,6 +82,9 @@ class Reign : public std::enable_shared_from_this<Reign> {
   std::set<HostId> probed_;  // and not yet answered
   fleet::CommandId last_command_;
   std::map<fleet::CommandId, OnAnswer> commands_;
+  bool writing_ = false;
+  std::vector<Read> new_reads_;      // until the next poll that can write
+  std::vector<Read> covered_reads_;  // until what that poll wrote is stored
 };
 
 }  // namespace ferry::controller
