@@ -48,3 +48,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A request repeated at the same moment, under the same key, got 409 if its job spanned cells: its rehearsal clashed with the first request's job | `api: a_job_over_two_cells` failed in 4 of 20 runs | a rehearsal of a job that exists passes (`Jobs.TheRehearsalOfARepeat…`) |
 | A slow flow whose answers came in pairs stayed at the least rate for minutes | eight real machines; `ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain` | long gaps are believed until a round passes without one |
 | With many guests arriving at one host, the last prepares were aborted while they waited for memory | `paused-300` on real machines, which is its only test | the allowance counts all that the host is reserving |
+| **A leader answered reads with what it had not yet stored.** As the store went away it showed a job `completed` that its successor showed `running`, and listed one that was then gone | the final audit, seed 363534; `controller_failures: a_job_that_could_not_be_stored…` | an answer waits until what it shows is stored (`Reign::release_reads`) |

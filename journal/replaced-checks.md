@@ -66,6 +66,7 @@ hidden a breach in them.
 | The simulator: a move passes for its retry after a rollback | the API's answer is wrong there, so this is a [limit](../sim/README.md) and not a wrong check | **wider than that limit; mended.** It also excused moves planned after the rollback |
 | The lab looks into hosts that an evacuation calls safe (`bf42182`) | it had a gap | stricter, and chaos still has it |
 | Chaos's workload (`0d13e4e`) | yes: one cell emptied | faults and limits are the same, and it verifies nearly twice the moves a minute. Two changes had not been declared: six hosts are never killed, not four; and at most half of a cell is evacuated at once |
+| `paused-300` caps each move at 100 Mbit/s (`9e23bde`) | yes: it broke no promise, but 17 moves had ended before the cut, so it never paused 300 | yes for what it is for: the same expectation, seed and cut, and 304 paused, not 287. The traffic is lighter, so it says nothing of an uncapped storm; the first try does, with 287 resumes within 0.83 s. Its time limit had gone from 400 to 900 s before either run, and both needed that |
 
 Two things follow for the chaos runs. The one that passed had the seed and the check of the one that
 failed, but the new workload. And the failed one passes today's check, for a transfer that crawls has
