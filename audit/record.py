@@ -62,9 +62,10 @@ class Record:
         self.commands, self.samples = read("commands"), read("processes")
         self.replays, self.exits, self.amnesia = read("replays"), read("exits"), read("amnesia")
         self.store_freezes = read("store_freezes")
-        self.faults, ends = read("faults"), {end.id: end.done for end in read("fault_ends")}
+        self.faults, ends = read("faults"), {end.id: end for end in read("fault_ends")}
         for fault in self.faults:
-            fault.healed = ends.get(fault.id, math.inf)
+            end = ends.get(fault.id)
+            fault.healing, fault.healed = (end.time, end.done) if end else (math.inf, math.inf)
         self.runs = collections.defaultdict(list)  # vm -> its processes that ran, in order
         self.processes = list(filter(None, map(_read_process, folder.glob("guests/*.record"))))
         for process in sorted((p for p in self.processes if p.began), key=lambda p: p.began):

@@ -33,7 +33,7 @@ def safe_to_reboot_is_true_and_latched(record):
         host, booted = item["id"], boots.get((item["id"], item["incarnation"]), sent)
         reboots = [f for f in record.faults_on(host) if f.do == "power_off" and f.done > booted]
         reopened = min((c.sent for c in uncordons[host] if c.settled > sent), default=math.inf)
-        until = min([reopened, *(reboot.healed for reboot in reboots)])
+        until = min([reopened, *(reboot.healing for reboot in reboots)])
         during = record.samples[bisect.bisect(starts, got) : bisect.bisect(starts, until)]
         during = [sample for sample in during if sample.time < until]
         if got < reopened:
