@@ -71,3 +71,10 @@ hidden a breach in them.
 Two things follow for the chaos runs. The one that passed had the seed and the check of the one that
 failed, but the new workload. And the failed one passes today's check, for a transfer that crawls has
 resumed: a collapse of the pacer now shows only in its unit tests and in the figures.
+
+## Replaced in the final check
+**This one has had no review by anyone else** (`0010c2c`). The audit held a "safe to reboot" good until
+the lab had *finished* noting that the host's power was back. On a busy machine that took 1.7 s, and the
+new boot's agent had been up for 0.6 s and in service when it rightly took a guest. The word now ends when
+the lab *begins* to restore the power, by when the boot that gave it is certainly over. The same record
+was judged again, not run again.
