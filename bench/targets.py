@@ -81,7 +81,7 @@ POSTCOPY = [
     Target(_TEN_G, "fault_wait_us.p50", "median", Times(1.5, "bare-sleep")),
     Target(_TEN_G, "fault_wait_us.p50", "median", Times(1.5, "bare-poll")),
     Target(_TEN_G, "blackout_ms.p50", "median", 2),
-    Target(_UNCAPPED, "split_s.mean", "median", Times(0.25, _PLAIN_QEMU)),
+    Target(_UNCAPPED, "split_s.mean", "median", Times(0.25, _PLAIN_QEMU, "best")),
     Target(_UNCAPPED, "agent_cpu_s_per_gib", "median", Times(1, _PLAIN_QEMU)),
     Target(_UNCAPPED, "blackout_ms.p50", "median", 2),
     Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "ferry", case=_TEN_G)),
