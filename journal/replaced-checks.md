@@ -73,7 +73,7 @@ failed, but the new workload. And the failed one passes today's check, for a tra
 resumed: a collapse of the pacer now shows only in its unit tests and in the figures.
 
 ## Replaced in the final check
-**This one has had no review by anyone else** (`0010c2c`). The audit held a "safe to reboot" good until
+In `0010c2c`; someone else read it, and found that it still covers the whole boot that gave the word. The audit held a "safe to reboot" good until
 the lab had *finished* noting that the host's power was back. On a busy machine that took 1.7 s, and the
 new boot's agent had been up for 0.6 s and in service when it rightly took a guest. The word now ends when
 the lab *begins* to restore the power, by when the boot that gave it is certainly over. The same record
