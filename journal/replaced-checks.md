@@ -47,7 +47,7 @@ again, not run again. The old check had also left those 20 s out of `calm_stall_
 
 ## The second review
 By someone who wrote none of Ferry or its checks. Five were looser than they needed to be, and were
-mended in `90cc3bb`; those mends only add demands. The kept records of four audits, twelve scenarios and
+mended in `951ecaa`; those mends only add demands. The kept records of four audits, twelve scenarios and
 two chaos runs were then judged again, and [fresh runs](../docs/reports/final-check.md) made. No gap had
 hidden a breach in them.
 
@@ -73,7 +73,7 @@ failed, but the new workload. And the failed one passes today's check, for a tra
 resumed: a collapse of the pacer now shows only in its unit tests and in the figures.
 
 ## Replaced in the final check
-In `0010c2c`; someone else read it, and found that it still covers the whole boot that gave the word. The audit held a "safe to reboot" good until
+In `df00ce4`; someone else read it, and found that it still covers the whole boot that gave the word. The audit held a "safe to reboot" good until
 the lab had *finished* noting that the host's power was back. On a busy machine that took 1.7 s, and the
 new boot's agent had been up for 0.6 s and in service when it rightly took a guest. The word now ends when
 the lab *begins* to restore the power, by when the boot that gave it is certainly over. The same record
