@@ -1,5 +1,6 @@
 """A machine that runs an agent and its guests."""
 
+import contextlib
 import json
 import os
 import signal
@@ -74,10 +75,13 @@ class Host(Machine):
 
     def kill_guest(self, vm=None):
         """Kills that guest's process, or every guest's. Returns the names of those that it hit."""
-        hit = [(name, pid) for name, _, pid in self.guests() if vm in (None, name)]
-        for _, pid in hit:
-            os.kill(pid, signal.SIGKILL)
-        return [name for name, _ in hit]
+        hit = []
+        for name, _, pid in self.guests():
+            if vm in (None, name):
+                with contextlib.suppress(ProcessLookupError):  # its migration has just ended
+                    os.kill(pid, signal.SIGKILL)
+                    hit.append(name)
+        return hit
 
     def verify(self, vm, generation, workload=None, timeout_s=600):
         """ferry-verify's line about one guest: `ok` is true, or false, or there is an `error`."""
