@@ -35,5 +35,6 @@ Figures here are from the day of the decision; [performance.md](../docs/performa
 | [simulator](simulator.md) | what is real in it, and what it took to find bugs |
 | [spin-model](spin-model.md) | making the model small enough to search in full |
 | [chaos-and-fuzzing](chaos-and-fuzzing.md) | verifying every move cheaply, seeing leaks, and fuzzing past the parser |
+| [first-working-version](first-working-version.md) | the commit that later ones are measured against |
 | [bugs-found](bugs-found.md) | every bug: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |
