@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "base/units.h"
 
 namespace ferry::agent {
@@ -32,11 +33,6 @@ constexpr std::array<Description, static_cast<size_t>(Counter::kCount)> kCounter
     {"page_bytes_sent", "Bytes of non-zero pages sent."},
     {"page_bytes_received", "Bytes of non-zero pages received."},
 }};
-
-std::string lower_case(std::string text) {
-  std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
-  return text;
-}
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 #include "agent/migration.h"
 
 #include "base/overloaded.h"
+#include "base/text.h"
 
 namespace ferry::agent {
 
@@ -139,8 +140,7 @@ void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds)
     });
   }
   deeds.emplace_back([this, outcome, epoch = side().epoch()] {
-    std::string result = wire::Outcome::Result_Name(outcome.result());
-    std::ranges::transform(result, result.begin(), [](unsigned char c) { return std::tolower(c); });
+    const std::string result = lower_case(wire::Outcome::Result_Name(outcome.result()));
     write_note({"ended", epoch, {{"result", result}, {"reason", outcome.reason()}}});
     listener_.on_end(outcome);
   });

@@ -14,6 +14,7 @@
 #include <list>
 #include <optional>
 
+#include "base/text.h"
 #include "net/tcp.h"
 
 namespace ferry::net {
@@ -142,8 +143,7 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
                         .target = std::move(*target),
                         .body = std::move(message.body())};
     for (const auto& field : message) {
-      std::string name(field.name_string());
-      std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
+      const std::string name = lower_case(std::string(field.name_string()));
       request.headers[name] = field.value();
     }
     answering_ = true;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/overloaded.h"
+#include "base/text.h"
 
 namespace ferry::migration::testing {
 namespace {
@@ -13,13 +14,8 @@ using wire::SOURCE;
 constexpr Duration kTick = 50ms;
 constexpr uint8_t kGarbage = 0xee;
 
-std::string lower(std::string text) {
-  std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
-  return text;
-}
-
 std::string name_of(wire::Stance stance) {
-  return wire::Stance_IsValid(stance) ? lower(wire::Stance_Name(stance).substr(7)) : "?";
+  return wire::Stance_IsValid(stance) ? lower_case(wire::Stance_Name(stance).substr(7)) : "?";
 }
 
 // Empty for what would only clutter a transcript.
@@ -144,7 +140,7 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     if (told.contains(noted.event)) tell(role, noted.event);
   };
   const auto end = [&](End& ended) {
-    tell(role, lower(wire::Outcome::Result_Name(ended.outcome.result())));
+    tell(role, lower_case(wire::Outcome::Result_Name(ended.outcome.result())));
     (role == SOURCE ? source_outcome : destination_outcome) = std::move(ended.outcome);
   };
   const auto map_pages = [&](MapPages& wanted) {
