@@ -7,8 +7,9 @@ import ssl
 import subprocess
 import time
 
-from lab import credentials, system
-from lab.topology import API_PORT
+from lab import system
+from lab.fleet import credentials
+from lab.plan.topology import API_PORT
 
 _CONNECT_S = 1
 _ANSWER_S = 4

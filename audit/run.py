@@ -10,9 +10,9 @@ from audit.nemesis import Nemesis
 from audit.users import FINAL, POPULATION, Users
 from lab import system
 from lab.chores import Chores
-from lab.deployment import Deployment
 from lab.errors import LabError
-from lab.scenario import Fleet
+from lab.fleet.deployment import Deployment
+from lab.plan.scenario import Fleet
 
 FLEET = Fleet(
     racks=4,

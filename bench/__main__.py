@@ -13,7 +13,8 @@ from pathlib import Path
 
 from bench import document, ferry, plots, results
 from bench.cases import CASES, SYSTEMS, Trial
-from lab import placement, system
+from lab import system
+from lab.plan import placement
 
 
 def _parse():

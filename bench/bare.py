@@ -6,8 +6,8 @@ import subprocess
 
 from lab import sandbox, system
 from lab.check.figures import spread
-from lab.network import Network
-from lab.topology import Topology
+from lab.network.wiring import Network
+from lab.plan.topology import Topology
 
 _FIRST_PORT = 7600
 _GIB = 2**30

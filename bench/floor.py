@@ -6,7 +6,7 @@ split and its two agents can't reach each other. A hang doesn't count: a new con
 
 from lab.check.history import History
 from lab.check.recovery import overlap_s
-from lab.scenario import MIGRATION_TARGETS
+from lab.plan.scenario import MIGRATION_TARGETS
 
 _OUTAGES = ("cut", "flap", "switch_reboot", "crash", "pause")
 

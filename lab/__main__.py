@@ -6,18 +6,19 @@ import signal
 import sys
 from pathlib import Path
 
-from lab import sandbox, standing, summary, system
+from lab import sandbox, system
 from lab.chaos.runner import ChaosRunner
 from lab.check import chaos as chaos_report
-from lab.check import report
+from lab.check import report, summary
 from lab.draw import page
 from lab.errors import LabError
-from lab.front_door import FrontDoor
-from lab.narrator import Narrator
 from lab.plan import Plan
+from lab.plan.scenario import FAULT_KEYS
 from lab.records import Records
-from lab.runner import Runner
-from lab.scenario import FAULT_KEYS
+from lab.run import standing
+from lab.run.front_door import FrontDoor
+from lab.run.narrator import Narrator
+from lab.run.runner import Runner
 from lab.share import commands as share_commands
 
 DEMO = Path(__file__).with_name("demo.json")

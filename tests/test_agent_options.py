@@ -2,9 +2,9 @@
 
 import subprocess
 
-from agents import Agents, sandboxed
-
-from lab import credentials, system
+from lab import system
+from lab.fleet import credentials
+from tests.rigs.agents import Agents, sandboxed
 
 
 def mistakes(bed):

@@ -9,10 +9,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from control_plane import API_PORT, FLEET_PORT
-from programs import ferry, wait_until
-from small_fleet import GUEST_MIB, HOSTS, OPERATIONS, CheckedClient
-from small_fleet import create_guests, small_fleet, verify
+from tests.rigs.control_plane import API_PORT, FLEET_PORT
+from tests.rigs.programs import ferry, wait_until
+from tests.rigs.small_fleet import (
+    GUEST_MIB,
+    HOSTS,
+    OPERATIONS,
+    CheckedClient,
+    create_guests,
+    small_fleet,
+    verify,
+)
 
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}

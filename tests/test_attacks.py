@@ -10,13 +10,14 @@ import socket
 import time
 from pathlib import Path
 
-import hostile_guest
 import pytest
-from agents import Agents, Move, Vm, both_modes, counter, sandboxed, until
-from peers import Frame, Stream, Wiretap, connect, foreign_keys, host_keys
 
-from lab import credentials, system
-from lab.topology import LANE_PORT
+from lab import system
+from lab.fleet import credentials
+from lab.plan.topology import LANE_PORT
+from tests.rigs import hostile_guest
+from tests.rigs.agents import Agents, Move, Vm, both_modes, counter, sandboxed, until
+from tests.rigs.peers import Frame, Stream, Wiretap, connect, foreign_keys, host_keys
 
 
 @contextlib.contextmanager

@@ -7,10 +7,9 @@ import pty
 import re
 import signal
 
-from operator_desk import answer, create, in_background, migrations_in, on_fleet
-from programs import ferry, wait_until
-
-from lab import credentials
+from lab.fleet import credentials
+from tests.rigs.operator_desk import answer, create, in_background, migrations_in, on_fleet
+from tests.rigs.programs import ferry, wait_until
 
 
 @on_fleet()

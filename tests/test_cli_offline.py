@@ -5,7 +5,8 @@ import os
 import subprocess
 
 import pytest
-from programs import ferry, loopback_addresses
+
+from tests.rigs.programs import ferry, loopback_addresses
 
 NO_CONFIG = {"PATH": os.environ["PATH"]}
 

@@ -7,8 +7,8 @@ import threading
 
 import pytest
 
-from programs import wait_until
-from small_fleet import HOSTS, create_guests, small_fleet, verify
+from tests.rigs.programs import wait_until
+from tests.rigs.small_fleet import HOSTS, create_guests, small_fleet, verify
 
 
 class Movers:

@@ -7,9 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from agents import Agents, Move, both_modes, midway, sandboxed, until
 
 from lab import sandbox, system
+from tests.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
 
 
 def assert_lost(bed, move, blocked_pages):

@@ -8,12 +8,13 @@ import time
 import urllib.request
 
 import pytest
-from agents import Agents, counter, sandboxed, until
-from peers import Stream, connect, foreign_keys, host_keys, message
 
-from lab import credentials, system
-from lab.deployment import Deployment
-from lab.topology import API_PORT, CONTROL_PORT, METRICS_PORT
+from lab import system
+from lab.fleet import credentials
+from lab.fleet.deployment import Deployment
+from lab.plan.topology import API_PORT, CONTROL_PORT, METRICS_PORT
+from tests.rigs.agents import Agents, counter, sandboxed, until
+from tests.rigs.peers import Stream, connect, foreign_keys, host_keys, message
 
 
 class Fleet(Agents, Deployment):

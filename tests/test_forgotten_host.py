@@ -6,8 +6,8 @@ import time
 import pytest
 
 from lab import sandbox, system
-from lab.deployment import Deployment
-from lab.scenario import Fleet
+from lab.fleet.deployment import Deployment
+from lab.plan.scenario import Fleet
 
 pytestmark = pytest.mark.parallel
 

@@ -4,8 +4,9 @@ import os
 import time
 
 import pytest
-from agents import Agents, Move, both_modes, counter, sandboxed, until
-from peers import HEADER, Frame, Stream, Wiretap, host_keys
+
+from tests.rigs.agents import Agents, Move, both_modes, counter, sandboxed, until
+from tests.rigs.peers import HEADER, Frame, Stream, Wiretap, host_keys
 
 STARTED, FINISHED = 1, 2  # stances in lane.proto
 PAGE = 4096

@@ -8,7 +8,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from programs import ROOT, ferry, wait_until
+
+from tests.rigs.programs import ROOT, ferry, wait_until
 
 SMALL = {
     "fleet": {"racks": 2, "hosts_per_rack": 1, "host_memory_mib": 256, "host_link_mbit": 400},

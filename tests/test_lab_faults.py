@@ -9,9 +9,9 @@ import time
 import pytest
 
 from lab import sandbox, system
-from lab.scenario import Fleet
-from lab.testbed import Testbed
-from lab.topology import LANE_PORT
+from lab.fleet.testbed import Testbed
+from lab.plan.scenario import Fleet
+from lab.plan.topology import LANE_PORT
 
 
 def on_testbed(check, **fleet):

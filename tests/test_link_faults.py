@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from agents import Agents, both_modes, counter, midway, sandboxed, until
+
+from tests.rigs.agents import Agents, both_modes, counter, midway, sandboxed, until
 
 # How long each lasts is the fault itself, so these tests do sleep.
 FAULTS = {

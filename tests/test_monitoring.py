@@ -7,11 +7,10 @@ import subprocess
 import urllib.parse
 import urllib.request
 
-from operator_desk import create, in_background, migrations_in, on_fleet
-from programs import ROOT, ferry, wait_until
-
 from lab import sandbox
-from lab.topology import METRICS_PORT
+from lab.plan.topology import METRICS_PORT
+from tests.rigs.operator_desk import create, in_background, migrations_in, on_fleet
+from tests.rigs.programs import ROOT, ferry, wait_until
 
 RULES = ROOT / "deploy/prometheus"
 PROMETHEUS = "127.0.0.1:9090"  # the sandbox's own loopback

@@ -3,7 +3,8 @@
 import subprocess
 
 import pytest
-from programs import BIN, ROOT, ferry
+
+from tests.rigs.programs import BIN, ROOT, ferry
 
 
 def run(*command, **options) -> subprocess.CompletedProcess:

@@ -6,7 +6,8 @@ In warm mode, `postcopy`, `paused` and `reconcile` lie between the commit and th
 import time
 
 import pytest
-from agents import Agents, both_modes, sandboxed, until
+
+from tests.rigs.agents import Agents, both_modes, sandboxed, until
 
 PHASES = ["prepare", "handover", "postcopy", "paused", "reconcile", "finish"]
 each_phase = pytest.mark.parametrize("phase", PHASES)

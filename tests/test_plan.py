@@ -2,8 +2,8 @@
 
 import json
 
-from operator_desk import answer, create, on_fleet
-from programs import ROOT, ferry
+from tests.rigs.operator_desk import answer, create, on_fleet
+from tests.rigs.programs import ROOT, ferry
 
 
 def test_a_window_that_is_too_short_names_the_spares_needed():

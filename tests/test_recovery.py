@@ -6,7 +6,8 @@ import time
 from pathlib import Path
 
 import pytest
-from agents import PAGES_IN_MIB, Agents, both_modes, counter, midway, sandboxed, until
+
+from tests.rigs.agents import PAGES_IN_MIB, Agents, both_modes, counter, midway, sandboxed, until
 
 GIANT = {"mib": 512 * 1024, "huge_pages": False, "zero_percent": 99.95, "accesses_per_s": 200}
 

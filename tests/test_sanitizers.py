@@ -8,9 +8,9 @@ import signal
 import time
 
 import pytest
-from agents import Agents, Move, sandboxed
 
 from lab import system
+from tests.rigs.agents import Agents, Move, sandboxed
 
 AGENTS = os.environ.get("FERRY_SANITIZED", "").split()
 FAULTS = [

@@ -12,9 +12,9 @@ from concurrent.futures import Future
 
 import pytest
 
-from lab import placement, system
+from lab import system
 from lab.__main__ import DEMO
-from lab.plan import Plan
+from lab.plan import Plan, placement
 
 PATHS = [DEMO, *sorted(system.REPOSITORY.glob("scenarios/*.json"))]
 BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 8))

@@ -7,8 +7,8 @@ import queue
 import pytest
 
 from lab import sandbox, system
-from lab.scenario import Fleet
-from lab.testbed import Testbed
+from lab.fleet.testbed import Testbed
+from lab.plan.scenario import Fleet
 
 VM = {"vm": "vm", "pages": 1024, "vcpus": 1}
 

@@ -6,8 +6,9 @@ import signal
 import time
 
 import pytest
-from programs import ferry, wait_until
-from store_cluster import StoreCluster
+
+from tests.rigs.programs import ferry, wait_until
+from tests.rigs.store_cluster import StoreCluster
 
 pytestmark = pytest.mark.parallel
 

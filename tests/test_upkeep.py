@@ -4,10 +4,9 @@ import shutil
 import signal
 from pathlib import Path
 
-from agents import both_modes, midway, sandboxed, until
-from peers import Stream, foreign_keys, host_keys
-
 from lab import system
+from tests.rigs.agents import both_modes, midway, sandboxed, until
+from tests.rigs.peers import Stream, foreign_keys, host_keys
 
 
 @sandboxed

@@ -14,10 +14,10 @@ import time
 from collections import Counter
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
-from control_plane import ControlPlane
-from programs import wait_until
+from tests.rigs.control_plane import ControlPlane
+from tests.rigs.programs import wait_until
 
 GUESTS_FOR_EACH_HOST = 40_000 / 6_000
 READERS = 4

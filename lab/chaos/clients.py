@@ -5,7 +5,7 @@ import threading
 import time
 
 from lab.chaos.mischief import SPARED
-from lab.runbook import FINAL_STATES
+from lab.run.runbook import FINAL_STATES
 
 _POLL_S = 0.1
 # So long after a guest is reported lost it is deleted: one that ran on would show by then.

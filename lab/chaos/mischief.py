@@ -5,8 +5,8 @@ import itertools
 import random
 import threading
 
-from lab import targets
-from lab.scenario import PHASES, Fault, Share
+from lab.fleet import targets
+from lab.plan.scenario import PHASES, Fault, Share
 
 # These are cut off and frozen like the rest but never killed, so that a leak has time to show.
 SPARED = {"c0", "r0h0", "r0h1", "r0h2", "r3h0", "r3h1", "r3h2"}

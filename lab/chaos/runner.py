@@ -7,9 +7,9 @@ import time
 from lab.chaos import audit
 from lab.chaos.clients import Clients
 from lab.chaos.mischief import Mischief
-from lab.runbook import StoreKeeper
-from lab.runner import SETTLE_S, BaseRunner
-from lab.scenario import PHASES
+from lab.plan.scenario import PHASES
+from lab.run.runbook import StoreKeeper
+from lab.run.runner import SETTLE_S, BaseRunner
 
 _EVACUATORS, _MOVERS, _BROWSERS, _REPLAYERS = 8, 3, 2, 4
 _LAST_JOBS_S = 60

@@ -7,8 +7,8 @@ import math
 from lab.check import guest_record
 from lab.check.landed_fault import LandedFault
 from lab.errors import LabError
-from lab.events import stamped
-from lab.migrations import Migrations
+from lab.fleet.events import stamped
+from lab.fleet.migrations import Migrations
 from lab.plan import Plan
 
 

@@ -1,0 +1,1 @@
+"""A run as a picture, from its folder of records."""

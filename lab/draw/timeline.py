@@ -4,8 +4,8 @@ import collections
 import itertools
 from html import escape
 
-from lab import targets
 from lab.check.recovery import Recovery
+from lab.fleet import targets
 
 _WIDTH, _LEFT, _RIGHT = 1200, 190, 24
 _ROW, _CURVE, _HEADING = 20, 70, 34

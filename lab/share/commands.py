@@ -3,12 +3,13 @@
 import signal
 from pathlib import Path
 
-from lab import credentials, sandbox, system
+from lab import sandbox, system
 from lab.check import report
 from lab.errors import LabError
-from lab.narrator import Narrator
+from lab.fleet import credentials
 from lab.plan import Plan
 from lab.records import Records
+from lab.run.narrator import Narrator
 from lab.share.fleet import FleetShare
 from lab.share.layout import Layout
 from lab.share.merge import merge

@@ -3,13 +3,14 @@
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from lab import credentials, system
-from lab.api import Api
-from lab.deployment import Deployment
-from lab.host import GUEST_RECORD_DIR, HUGE_DIR
+from lab import system
+from lab.fleet import credentials
+from lab.fleet.api import Api
+from lab.fleet.deployment import Deployment
+from lab.fleet.host import GUEST_RECORD_DIR, HUGE_DIR
+from lab.fleet.testbed import agent_flags
+from lab.plan.topology import CONTROL_PORT, Place
 from lab.share.tenants import DISKS, TenantController, TenantHost
-from lab.testbed import agent_flags
-from lab.topology import CONTROL_PORT, Place
 
 # Machines are started by hand, and not at one moment.
 START_PATIENCE_S = 600

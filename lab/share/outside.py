@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass
 
 from lab.errors import LabError
-from lab.schema import key, list_of, number, one_of, record, refuse, whole
+from lab.plan.schema import key, list_of, number, one_of, record, refuse, whole
 
 # Whoever did the faults had a clock of their own.
 _CLOCK_SLACK_S = 0.1

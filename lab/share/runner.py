@@ -12,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from lab import system
 from lab.chores import Chores
 from lab.errors import LabError
-from lab.observer import Observer
-from lab.runbook import FINAL_STATES, JobKeeper, Patcher
+from lab.run.observer import Observer
+from lab.run.runbook import FINAL_STATES, JobKeeper, Patcher
 from lab.share import clock
 from lab.share.fleet import START_PATIENCE_S, FleetShare
 

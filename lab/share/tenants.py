@@ -6,9 +6,9 @@ import shutil
 import signal
 
 from lab import sandbox
-from lab.controller import Controller
-from lab.host import Host
-from lab.machine import Machine
+from lab.fleet.controller import Controller
+from lab.fleet.host import Host
+from lab.fleet.machine import Machine
 
 DISKS = sandbox.ROOT / "disks"
 

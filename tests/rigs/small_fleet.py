@@ -9,8 +9,8 @@ from pathlib import Path
 import jsonschema
 import yaml
 
-from control_plane import Client, ControlPlane
-from programs import ROOT, wait_until
+from tests.rigs.control_plane import Client, ControlPlane
+from tests.rigs.programs import ROOT, wait_until
 
 SPEC = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 # The first letter is the cell, and the first two are the rack.

@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
-from lab import schema
-from lab.schema import flag, key, list_of, number, one_of, record, refuse, text, whole
-from lab.topology import MAX_HOSTS_PER_RACK, Topology
+from lab.plan import schema
+from lab.plan.schema import flag, key, list_of, number, one_of, record, refuse, text, whole
+from lab.plan.topology import MAX_HOSTS_PER_RACK, Topology
 
 PHASES = ("prepare", "handover", "postcopy", "paused", "reconcile", "finish")
 MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")

@@ -11,8 +11,8 @@ import socket
 import ssl
 import threading
 
-from lab import credentials
-from lab.topology import API_PORT
+from lab.fleet import credentials
+from lab.plan.topology import API_PORT
 
 _HANDSHAKE_TIMEOUT_S = 1
 

@@ -9,8 +9,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import siding
-from lab.siding import Siding
+from lab.network import siding
+from lab.network.siding import Siding
 
 
 def _at_once(actions):

@@ -15,7 +15,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from programs import BIN, ferry, loopback_addresses, wait_until
+from tests.rigs.programs import BIN, ferry, loopback_addresses, wait_until
 
 
 def encoded(text: str) -> str:

@@ -3,9 +3,9 @@
 import json
 from pathlib import Path
 
-from lab import placement, scenario
 from lab.errors import LabError
-from lab.topology import Topology
+from lab.plan import placement, scenario
+from lab.plan.topology import Topology
 
 
 class Plan:

@@ -3,16 +3,17 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import credentials, holds, sandbox, system
+from lab import sandbox, system
 from lab.errors import LabError
-from lab.events import EventFeed
-from lab.faults import Injector
-from lab.filters import Filters
-from lab.host import GUEST_RECORD_DIR, HUGE_DIR, Host
-from lab.network import Network
+from lab.fleet import credentials, holds
+from lab.fleet.events import EventFeed
+from lab.fleet.faults import Injector
+from lab.fleet.host import GUEST_RECORD_DIR, HUGE_DIR, Host
+from lab.network.filters import Filters
+from lab.network.wiring import Network
+from lab.plan.scenario import Fault
+from lab.plan.topology import Topology
 from lab.records import Records
-from lab.scenario import Fault
-from lab.topology import Topology
 
 
 def agent_flags(fleet):

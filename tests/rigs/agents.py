@@ -16,9 +16,9 @@ import pytest
 from lab import sandbox, system
 from lab.check import guest_record, promises
 from lab.check.recovery import RESUME_LIMIT_S
-from lab.host import GUEST_RECORD_DIR, Host
-from lab.scenario import Fleet
-from lab.testbed import Testbed
+from lab.fleet.host import GUEST_RECORD_DIR, Host
+from lab.fleet.testbed import Testbed
+from lab.plan.scenario import Fleet
 
 PAGES_IN_MIB = 256
 PATIENCE_S = 180  # for what has no promised time, on a machine that may be crowded

@@ -7,9 +7,9 @@ import ssl
 import threading
 import time
 
-from lab import credentials
 from lab.errors import LabError
-from lab.topology import API_PORT
+from lab.fleet import credentials
+from lab.plan.topology import API_PORT
 
 _CONNECT_TIMEOUT_S = 0.5
 _ANSWER_TIMEOUT_S = 5

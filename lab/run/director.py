@@ -5,7 +5,7 @@ import random
 import threading
 import time
 
-from lab import targets
+from lab.fleet import targets
 
 _POLL_S = 0.01
 

@@ -3,7 +3,7 @@
 import threading
 import time
 
-from lab import schema
+from lab.plan import schema
 
 PATCH_LEVEL = "patched"
 FINAL_STATES = ("completed", "failed", "cancelled")

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lab.errors import LabError
-from lab.scenario import Group
+from lab.plan.scenario import Group
 
 MIB = 1 << 20
 # What a process takes beside guest memory, with some slack.

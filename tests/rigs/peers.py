@@ -11,8 +11,9 @@ from dataclasses import dataclass
 
 from google.protobuf import descriptor_pb2, message_factory
 
-from lab import credentials, sandbox, system
-from lab.topology import LANE_PORT
+from lab import sandbox, system
+from lab.fleet import credentials
+from lab.plan.topology import LANE_PORT
 
 HEADER = struct.Struct("<QII")
 TAP_PORT = 7600

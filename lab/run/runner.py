@@ -5,11 +5,12 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import credentials, director
 from lab.chores import Chores
-from lab.deployment import Deployment
-from lab.observer import Observer
-from lab.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
+from lab.fleet import credentials
+from lab.fleet.deployment import Deployment
+from lab.run import director
+from lab.run.observer import Observer
+from lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
 # For the last words of a migration, and for a death to be noticed, once every fault has ended.
 SETTLE_S = 30

@@ -9,8 +9,8 @@ import subprocess
 import time
 
 from lab import sandbox, system
-from lab.machine import Machine
-from lab.topology import LANE_PORT, METRICS_PORT
+from lab.fleet.machine import Machine
+from lab.plan.topology import LANE_PORT, METRICS_PORT
 
 HUGE_DIR = sandbox.ROOT / "huge"
 GUEST_RECORD_DIR = sandbox.ROOT / "guest-records"

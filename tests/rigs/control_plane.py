@@ -8,8 +8,8 @@ import ssl
 import subprocess
 from pathlib import Path
 
-from programs import BIN, ferry, wait_until
-from store_cluster import StoreCluster
+from tests.rigs.programs import BIN, ferry, wait_until
+from tests.rigs.store_cluster import StoreCluster
 
 FLEET_PORT, API_PORT, METRICS_PORT, FIRST_LANE_PORT = 7400, 7443, 7480, 7500
 AWAY = (OSError, http.client.HTTPException)

@@ -3,12 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from lab import system
-from lab.api import Api
-from lab.controller import Controller
 from lab.errors import LabError
-from lab.migrations import Migrations
-from lab.testbed import Testbed
-from lab.topology import CONTROL_PORT
+from lab.fleet.api import Api
+from lab.fleet.controller import Controller
+from lab.fleet.migrations import Migrations
+from lab.fleet.testbed import Testbed
+from lab.plan.topology import CONTROL_PORT
 
 
 class Deployment(Testbed):

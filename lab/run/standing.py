@@ -11,14 +11,17 @@ import sys
 import tempfile
 from pathlib import Path
 
-from lab import credentials, relay, sandbox, scenario, schema, targets
+from lab import sandbox
 from lab.chores import Chores
-from lab.deployment import Deployment
 from lab.errors import LabError
-from lab.front_door import FrontDoor
-from lab.narrator import Narrator
-from lab.runbook import Patcher, StoreKeeper
-from lab.topology import API_PORT
+from lab.fleet import credentials, targets
+from lab.fleet.deployment import Deployment
+from lab.plan import scenario, schema
+from lab.plan.topology import API_PORT
+from lab.run import relay
+from lab.run.front_door import FrontDoor
+from lab.run.narrator import Narrator
+from lab.run.runbook import Patcher, StoreKeeper
 
 
 def _folder(name):

@@ -15,7 +15,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from lab import system
-from lab.topology import OPERATOR_ADDRESS
+from lab.plan.topology import OPERATOR_ADDRESS
 
 FRAME_BYTES = 1514
 _LARGEST_BATCH_BYTES = 65536

@@ -6,8 +6,8 @@ import struct
 import threading
 
 from lab import system
-from lab.filters import REINJECTED_MARK
-from lab.network import edge
+from lab.network.filters import REINJECTED_MARK
+from lab.network.wiring import edge
 
 _ETH_P_IP = 0x0800
 _SOL_PACKET = 263

@@ -2,9 +2,10 @@
 
 import subprocess
 
-from lab import credentials, system
-from lab.machine import POWER_DIR, Machine
-from lab.topology import API_PORT, CONTROL_PORT, METRICS_PORT, STORE_PORT
+from lab import system
+from lab.fleet import credentials
+from lab.fleet.machine import POWER_DIR, Machine
+from lab.plan.topology import API_PORT, CONTROL_PORT, METRICS_PORT, STORE_PORT
 
 
 class Controller(Machine):

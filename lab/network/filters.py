@@ -5,8 +5,8 @@ import threading
 from dataclasses import dataclass
 
 from lab import system
-from lab.network import port
-from lab.topology import LANE_PORT
+from lab.network.wiring import port
+from lab.plan.topology import LANE_PORT
 
 REINJECTED_MARK = 1
 

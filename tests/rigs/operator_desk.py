@@ -4,11 +4,11 @@ import json
 import os
 import subprocess
 
-from programs import BIN, ferry
-
-from lab import credentials, sandbox
-from lab.deployment import Deployment
-from lab.scenario import Fleet
+from lab import sandbox
+from lab.fleet import credentials
+from lab.fleet.deployment import Deployment
+from lab.plan.scenario import Fleet
+from tests.rigs.programs import BIN, ferry
 
 SMALL = {"racks": 2, "hosts_per_rack": 2, "host_memory_mib": 512, "host_link_mbit": 200}
 

@@ -1,6 +1,6 @@
 """Turns a scenario's target into the machines, racks or pairs that it means at this moment."""
 
-from lab.scenario import MIGRATION_TARGETS, Share
+from lab.plan.scenario import MIGRATION_TARGETS, Share
 
 # A migration further on than this may well be over before a fault has landed on it.
 _NEARLY_OVER = 0.8

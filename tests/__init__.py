@@ -1,0 +1,1 @@
+"""The programs, tested as running processes."""
