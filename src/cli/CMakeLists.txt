@@ -3,13 +3,14 @@ find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
-ferry_library(ferry_cli
-  api.cc certificates.cc checkup.cc client.cc config_file.cc explain.cc fleet_folder.cc
-  format.cc http.cc json.cc live_view.cc server.cc watch.cc wording.cc
+ferry_library(ferry_cli config_file.cc json.cc server.cc
+  text/explain.cc text/format.cc text/live_view.cc text/wording.cc
+  client/api.cc client/client.cc client/http.cc
+  setup/certificates.cc setup/checkup.cc setup/fleet_folder.cc
   LINKS ferry_base Boost::json CURL::libcurl OpenSSL::Crypto Threads::Threads
         tomlplusplus::tomlplusplus)
 
-ferry_test(cli_test explain_test.cc format_test.cc LINKS ferry_cli)
+ferry_test(cli_test text/explain_test.cc text/format_test.cc LINKS ferry_cli)
 
 add_subdirectory(store)
 
@@ -17,6 +18,7 @@ ferry_program(ferry main.cc
   commands/command.cc commands/commands.cc commands/complete.cc commands/doctor.cc
   commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/migrations.cc
   commands/plan.cc commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
+  commands/watch.cc
   LINKS ferry_cli ferry_cli_store ferry_forecast CLI11::CLI11)
 target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 # CLI11 is slow to compile, so it is done once, and nothing here needs to be fast.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/client.h"
+#include "cli/client/client.h"
 #include "cli/commands/command.h"
 
 namespace ferry::cli {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "cli/checkup.h"
 #include "cli/commands/commands.h"
 #include "cli/config_file.h"
+#include "cli/setup/checkup.h"
 
 namespace ferry::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.h"
-#include "cli/wording.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "cli/commands/commands.h"
-#include "cli/wording.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

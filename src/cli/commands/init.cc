@@ -5,7 +5,7 @@
 #include "base/files.h"
 #include "base/ids.h"
 #include "cli/commands/commands.h"
-#include "cli/fleet_folder.h"
+#include "cli/setup/fleet_folder.h"
 
 namespace ferry::cli {
 namespace {

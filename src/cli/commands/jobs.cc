@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.h"
-#include "cli/watch.h"
-#include "cli/wording.h"
+#include "cli/commands/watch.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.h"
-#include "cli/explain.h"
-#include "cli/wording.h"
+#include "cli/text/explain.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

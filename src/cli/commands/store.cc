@@ -4,11 +4,11 @@
 
 #include "cli/commands/commands.h"
 #include "cli/config_file.h"
-#include "cli/format.h"
 #include "cli/store/etcd.h"
 #include "cli/store/member.h"
 #include "cli/store/recovery.h"
 #include "cli/store/standing_server.h"
+#include "cli/text/format.h"
 #include "net/tls.h"
 
 namespace ferry::cli {

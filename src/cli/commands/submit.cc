@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include "cli/certificates.h"
 #include "cli/commands/commands.h"
-#include "cli/watch.h"
-#include "cli/wording.h"
+#include "cli/commands/watch.h"
+#include "cli/setup/certificates.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/http.h"
+#include "cli/client/http.h"
 
 namespace ferry::cli {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <future>
 
-#include "cli/http.h"
+#include "cli/client/http.h"
 #include "net/tls.h"
 
 namespace ferry::cli {

@@ -1,4 +1,4 @@
-#include "cli/format.h"
+#include "cli/text/format.h"
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cli/api.h"
+#include "cli/client/api.h"
 
 // The checks of `ferry doctor`. Each tries the real thing, as the user who runs it.
 namespace ferry::cli {

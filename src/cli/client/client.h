@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/api.h"
-#include "cli/format.h"
+#include "cli/client/api.h"
+#include "cli/text/format.h"
 
 namespace ferry::cli {
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/http.h"
 #include "cli/exit.h"
-#include "cli/http.h"
 #include "cli/json.h"
 
 namespace ferry::cli {

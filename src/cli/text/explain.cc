@@ -1,12 +1,12 @@
-#include "cli/explain.h"
+#include "cli/text/explain.h"
 
 #include <fmt/format.h>
 
 #include <map>
 
 #include "base/units.h"
-#include "cli/format.h"
-#include "cli/wording.h"
+#include "cli/text/format.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {
@@ -51,11 +51,9 @@ const std::map<std::string, Explanation, std::less<>> kByState{
       "{vm}'."}},
     {"lost",
      {"{vm} was lost on its way from {source} to {destination}, and will not run again: Ferry "
-      "never "
-      "runs a guest on guessed memory.",
+      "never runs a guest on guessed memory.",
       "Tell the guest's owner. Then 'ferry vm delete {vm}' frees what is left, and it can be "
-      "created "
-      "anew."}},
+      "created anew."}},
 };
 
 std::string particulars(const Json& migration) {

@@ -1,4 +1,4 @@
-#include "cli/fleet_folder.h"
+#include "cli/setup/fleet_folder.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,7 +11,7 @@
 
 #include "base/fd.h"
 #include "base/files.h"
-#include "cli/certificates.h"
+#include "cli/setup/certificates.h"
 
 namespace ferry::cli {
 namespace {

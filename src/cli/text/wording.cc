@@ -1,4 +1,4 @@
-#include "cli/wording.h"
+#include "cli/text/wording.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/units.h"
-#include "cli/format.h"
+#include "cli/text/format.h"
 
 namespace ferry::cli {
 

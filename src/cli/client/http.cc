@@ -1,4 +1,4 @@
-#include "cli/http.h"
+#include "cli/client/http.h"
 
 #include <curl/curl.h>
 #include <fmt/format.h>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/client.h"
+#include "cli/client/client.h"
 
 namespace ferry::cli {
 

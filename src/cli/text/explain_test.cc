@@ -1,4 +1,4 @@
-#include "cli/explain.h"
+#include "cli/text/explain.h"
 
 #include <gmock/gmock.h>
 

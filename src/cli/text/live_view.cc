@@ -1,4 +1,4 @@
-#include "cli/live_view.h"
+#include "cli/text/live_view.h"
 
 #include <fmt/format.h>
 #include <sys/ioctl.h>

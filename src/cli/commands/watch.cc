@@ -1,12 +1,12 @@
-#include "cli/watch.h"
+#include "cli/commands/watch.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <sstream>
 
-#include "cli/live_view.h"
-#include "cli/wording.h"
+#include "cli/text/live_view.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {

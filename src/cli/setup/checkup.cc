@@ -1,4 +1,4 @@
-#include "cli/checkup.h"
+#include "cli/setup/checkup.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -13,8 +13,8 @@
 
 #include "base/fd.h"
 #include "base/files.h"
-#include "cli/certificates.h"
-#include "cli/format.h"
+#include "cli/setup/certificates.h"
+#include "cli/text/format.h"
 
 namespace ferry::cli {
 namespace {

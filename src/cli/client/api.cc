@@ -1,4 +1,4 @@
-#include "cli/api.h"
+#include "cli/client/api.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "cli/certificates.h"
+#include "cli/setup/certificates.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

@@ -1,9 +1,9 @@
-#include "cli/format.h"
+#include "cli/text/format.h"
 
 #include <gtest/gtest.h>
 
 #include "cli/json.h"
-#include "cli/wording.h"
+#include "cli/text/wording.h"
 
 namespace ferry::cli {
 namespace {
