@@ -1,12 +1,12 @@
 add_executable(ferry-sim)
 ferry_configure(ferry-sim PRIVATE
   agent.cc agent_guests.cc agent_migrations.cc controller.cc guest.cc inbound.cc machine.cc main.cc
-  migration.cc nemesis.cc network.cc operator.cc outbound.cc referee.cc scheduler.cc stage.cc
+  migration.cc nemesis.cc network.cc operator.cc outbound.cc process.cc referee.cc stage.cc
   world.cc
   LINKS ferry_migration ferry_fleet)
 target_include_directories(ferry-sim PRIVATE ${PROJECT_SOURCE_DIR})
 
 add_executable(ferry-storm)
-ferry_configure(ferry-storm PRIVATE scheduler.cc storm/giant.cc storm/link.cc storm/main.cc
+ferry_configure(ferry-storm PRIVATE storm/giant.cc storm/link.cc storm/main.cc
   LINKS ferry_migration)
 target_include_directories(ferry-storm PRIVATE ${PROJECT_SOURCE_DIR})

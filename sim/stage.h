@@ -5,8 +5,8 @@
 #include <string>
 
 #include "sim/paths.h"
+#include "sim/process.h"
 #include "sim/random.h"
-#include "sim/scheduler.h"
 
 namespace ferry::sim {
 

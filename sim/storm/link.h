@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "sim/scheduler.h"
+#include "base/scheduler.h"
 #include "wire/frame.h"
 
 namespace ferry::sim {

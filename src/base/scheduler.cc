@@ -1,9 +1,9 @@
-#include "sim/scheduler.h"
+#include "base/scheduler.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace ferry::sim {
+namespace ferry {
 
 void Scheduler::after(Duration delay, Task task) {
   heap_.push_back({now_ + std::max(delay, 0ns), added_++, std::move(task)});
@@ -20,15 +20,4 @@ void Scheduler::run_next() {
   entry.task();
 }
 
-void Process::kill() {
-  alive_ = false;
-  ++life_;
-  parked_.clear();
-}
-
-void Process::thaw() {
-  if (--freezes_ > 0) return;
-  for (Task& task : std::exchange(parked_, {})) after(0ns, std::move(task));
-}
-
-}  // namespace ferry::sim
+}  // namespace ferry

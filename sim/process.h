@@ -1,45 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
-#include "base/units.h"
+#include "base/scheduler.h"
 
 namespace ferry::sim {
 
-using Task = std::function<void()>;
-
-// Fake time. Tasks due at the same moment run in the order in which they were added.
-class Scheduler {
- public:
-  Time now() const { return now_; }
-  Duration elapsed() const { return now_ - kStart; }
-  void after(Duration delay, Task task);
-  // There must be one.
-  void run_next();
-
-  uint64_t steps() const { return steps_; }
-  // Of when every step so far ran: equal for equal runs.
-  uint64_t digest() const { return digest_; }
-
- private:
-  static constexpr Time kStart{1h};
-
-  struct Entry {
-    Time at;
-    uint64_t order;
-    Task task;
-  };
-  static bool later(const Entry& a, const Entry& b) {
-    return a.at != b.at ? a.at > b.at : a.order > b.order;
-  }
-
-  Time now_ = kStart;
-  std::vector<Entry> heap_;
-  uint64_t added_ = 0;
-  uint64_t steps_ = 0;
-  uint64_t digest_ = 0;
-};
+using Task = Scheduler::Task;
 
 // Something that can be killed, frozen, and wrong about the time.
 class Process {
