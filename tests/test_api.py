@@ -21,6 +21,8 @@ from tests.rigs.small_fleet import (
     verify,
 )
 
+pytestmark = pytest.mark.xdist_group("api")  # they share one fleet, in this order
+
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}
 

@@ -11,6 +11,8 @@ from audit import check
 from audit.record import Record
 from lab import system
 
+pytestmark = pytest.mark.xdist_group("audit")  # they share one record
+
 DOCTORS = []
 
 

@@ -6,6 +6,8 @@ import pytest
 
 from tests.rigs.programs import BIN, ROOT, ferry
 
+pytestmark = pytest.mark.xdist_group("package")  # they share one build of it
+
 
 def run(*command, **options) -> subprocess.CompletedProcess:
     return subprocess.run(command, capture_output=True, text=True, timeout=120, **options)

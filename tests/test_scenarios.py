@@ -17,8 +17,9 @@ from lab.__main__ import DEMO
 from lab.plan import Plan, placement
 
 PATHS = [DEMO, *sorted(system.REPOSITORY.glob("scenarios/*.json"))]
-BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 8))
 CORES = len(os.sched_getaffinity(0))
+ROOMY = CORES >= 16  # then all should run, and the time only guards against a crawl
+BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 8))
 
 
 class Entry:
@@ -32,10 +33,14 @@ class Entry:
         faults_s = sum(fault.for_s or 0 for fault in self.plan.scenario.faults)
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
 
+    def rank(self):
+        """On a roomy machine the widest go first: later, it would have to be drained for them."""
+        if ROOMY:
+            return self.cores < CORES, self.path != DEMO, -self.cores, -self.guessed_s
+        return self.path != DEMO, self.guessed_s
+
 
 class Scheduler:
-    """The demo goes first. With cores to spare the longest follow, and otherwise the shortest."""
-
     def __init__(self, paths):
         self.entries = {path: Entry(path) for path in paths}
         self._memory_mib = self._free_mib = 0.9 * placement.memory_available_mib()
@@ -45,8 +50,7 @@ class Scheduler:
         threading.Thread(target=self._schedule, daemon=True).start()
 
     def _schedule(self):
-        sign = -1 if CORES >= 16 else 1
-        waiting = sorted(self.entries.values(), key=lambda e: (e.path != DEMO, sign * e.guessed_s))
+        waiting = sorted(self.entries.values(), key=Entry.rank)
         with self._changed:
             while waiting := [entry for entry in waiting if not self._decide(entry)]:
                 self._changed.wait()
