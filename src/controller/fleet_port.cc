@@ -109,10 +109,12 @@ class FleetPort::Call {
   CellDesk::Link link_;
 };
 
+size_t FleetPort::thread_count() {
+  return std::clamp(std::thread::hardware_concurrency(), 1U, kMostLoops);
+}
+
 FleetPort::FleetPort(const Services& services, Desks& desks)
-    : services_(services),
-      desks_(desks),
-      loops_(std::clamp(std::thread::hardware_concurrency(), 1U, kMostLoops)) {}
+    : services_(services), desks_(desks), loops_(thread_count()) {}
 
 Result<> FleetPort::listen() {
   auto listener = net::Listener::open(loops_[0], services_.options.listen,

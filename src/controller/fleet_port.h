@@ -14,6 +14,9 @@ namespace ferry::controller {
 // host reports on itself, and a controller asks questions.
 class FleetPort {
  public:
+  // Several, because after a leader's death all of its hosts shake hands at once.
+  static size_t thread_count();
+
   FleetPort(const Services& services, Desks& desks);
 
   Result<> listen();
@@ -28,7 +31,6 @@ class FleetPort {
 
   const Services& services_;
   Desks& desks_;
-  // Several, because after a leader's death all of its hosts shake hands at once.
   std::vector<net::EventLoop> loops_;
   size_t next_loop_ = 0;
   std::mutex mutex_;

@@ -72,7 +72,8 @@ net::Monitoring monitoring_of(const Services& services) {
   const sigset_t signals = hold_signals();
   allow_most_descriptors();
 
-  const auto credentials = or_exit(net::Credentials::load(options.tls_dir));
+  const auto credentials =
+      or_exit(net::Credentials::load(options.tls_dir, FleetPort::thread_count()));
   const net::Identity identity = credentials->identity();
   const std::string& name = identity.name;
   if (identity.kind != "controller" || !is_valid_name(name)) {

@@ -4,7 +4,7 @@ find_package(Boost 1.81 REQUIRED)
 ferry_library(ferry_control_net
   channel.cc controller_link.cc event_loop.cc http.cc http_server.cc monitoring.cc tcp.cc
   LINKS ferry_net ferry_messages Boost::headers)
-ferry_test(control_net_test http_test.cc LINKS ferry_control_net)
+ferry_test(control_net_test event_loop_test.cc http_test.cc LINKS ferry_control_net)
 
 ferry_library(ferry_lanes lane.cc lane_dialer.cc lane_listener.cc reactor.cc tls_stream.cc
   LINKS ferry_control_net ferry_wire)

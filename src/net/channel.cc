@@ -40,7 +40,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   TlsChannel(EventLoop& loop, const Credentials& credentials, Fd socket, Handlers handlers)
       : loop_(loop),
         socket_(loop.context(), socket.release()),
-        context_(credentials.context()),
+        credentials_(credentials),
         timer_(loop),
         handlers_(std::move(handlers)) {
     // A reset on close, so that the kernel doesn't deliver stale frames after a cut.
@@ -85,14 +85,17 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     shake_hands_later();
   }
 
-  // Or a flood of handshakes would silence the open channels, and so feed itself.
+  // Or a flood of handshakes would silence the open channels, and so feed itself. One that we have
+  // already answered goes first: left to time out, it would waste what both ends have done.
   void shake_hands_later() {
-    loop_.post_chore([self = shared_from_this()] { self->shake_hands(); });
+    const auto step = [self = shared_from_this()] { self->shake_hands(); };
+    const bool begun = ssl_ && BIO_number_written(SSL_get_wbio(ssl_.get())) > 0;
+    begun ? loop_.post_sequel(step) : loop_.post_chore(step);
   }
 
   // Not before it is needed: in a flood, most attempts never get this far.
   void set_up_tls() {
-    ssl_.reset(SSL_new(context_.get()));
+    ssl_.reset(SSL_new(credentials_.context().get()));
     is_client_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
     SSL_set_fd(ssl_.get(), socket_.native_handle());
     SSL_set_read_ahead(ssl_.get(), 1);
@@ -206,7 +209,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 
   EventLoop& loop_;
   Socket socket_;
-  const std::shared_ptr<SSL_CTX> context_;
+  const Credentials& credentials_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
   Timer timer_;
   const Handlers handlers_;

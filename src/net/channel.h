@@ -17,7 +17,8 @@ using ChannelPtr = std::shared_ptr<Channel>;
 
 // A control connection: frames over mutual TLS, each a 32-bit big-endian length and that many
 // bytes. Each end sends an empty frame twice a second, and gives up after two seconds of silence.
-// A channel keeps itself alive until it closes. Its methods are thread-safe.
+// A channel keeps itself alive until it closes, and needs its credentials as long. Its methods are
+// thread-safe.
 class Channel {
  public:
   static constexpr size_t kMaxFrameBytes = 32 * kMiB;

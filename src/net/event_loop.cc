@@ -16,25 +16,29 @@ namespace ferry::net {
 
 namespace asio = boost::asio;
 
-constexpr Duration kChoresAtOnce = 20ms;
+constexpr Duration kChoresAtOnce = 5ms;
 
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::vector<Task> chores;
+  std::vector<Task> sequels;
   bool chores_posted = false;
   std::thread thread;
 
+  bool has_chores() const { return !chores.empty() || !sequels.empty(); }
+
   void post_chores() {
-    if (chores.empty() || std::exchange(chores_posted, true)) return;
+    if (!has_chores() || std::exchange(chores_posted, true)) return;
     asio::post(context, [this] { do_chores(); });
   }
 
   void do_chores() {
     const Time end = std::chrono::steady_clock::now() + kChoresAtOnce;
-    while (!chores.empty() && std::chrono::steady_clock::now() < end) {
-      const Task chore = std::move(chores.back());
-      chores.pop_back();
+    while (has_chores() && std::chrono::steady_clock::now() < end) {
+      std::vector<Task>& pile = sequels.empty() ? chores : sequels;
+      const Task chore = std::move(pile.back());
+      pile.pop_back();
       chore();
     }
     chores_posted = false;
@@ -72,6 +76,11 @@ void EventLoop::run_and_wait(const Task& task) {
 
 void EventLoop::post_chore(Task task) {
   state_->chores.push_back(std::move(task));
+  state_->post_chores();
+}
+
+void EventLoop::post_sequel(Task task) {
+  state_->sequels.push_back(std::move(task));
   state_->post_chores();
 }
 

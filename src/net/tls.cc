@@ -1,10 +1,12 @@
 #include "net/tls.h"
 
+#include <openssl/conf.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
 #include <array>
+#include <atomic>
 #include <system_error>
 
 namespace ferry::net {
@@ -22,6 +24,48 @@ std::optional<Identity> identity_of(const X509* certificate) {
   return Identity{common_name.substr(0, colon), common_name.substr(colon + 1)};
 }
 
+// Set up as the machine's own is. It is never freed, since connections may outlast their maker.
+OSSL_LIB_CTX* new_library() {
+  OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
+  CONF_modules_load_file_ex(library, nullptr, nullptr,
+                            CONF_MFLAGS_DEFAULT_SECTION | CONF_MFLAGS_IGNORE_MISSING_FILE);
+  return library;
+}
+
+Result<std::shared_ptr<SSL_CTX>> load_context(const std::filesystem::path& folder,
+                                              OSSL_LIB_CTX* library) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(library, nullptr, TLS_method()),
+                                         SSL_CTX_free);
+  SSL_CTX* raw = context.get();
+  if (raw == nullptr) return fail("can't set up TLS: " + take_tls_error());
+  const auto authority = folder / "ca.pem";
+  const auto certificate = folder / "cert.pem";
+  const auto key = folder / "key.pem";
+  const auto unreadable = [](const auto& path) {
+    return fail("can't use " + path.string() + ": " + take_tls_error());
+  };
+  if (SSL_CTX_load_verify_file(raw, authority.c_str()) != 1) return unreadable(authority);
+  if (SSL_CTX_use_certificate_chain_file(raw, certificate.c_str()) != 1) {
+    return unreadable(certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(raw, key.c_str(), SSL_FILETYPE_PEM) != 1) return unreadable(key);
+  if (!identity_of(SSL_CTX_get0_certificate(raw))) {
+    return fail(certificate.string() + " has no common name of the form kind:name");
+  }
+
+  SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  // Some machines put P-384 first. That makes a handshake four times dearer, and no stronger than
+  // our P-256 certificates. A machine that lacks one of these keeps its own list.
+  if (SSL_CTX_set1_groups_list(raw, "X25519:P-256:P-384") != 1) ERR_clear_error();
+  SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Every connection proves itself afresh, and the peer already has the authority's certificate.
+  SSL_CTX_set_num_tickets(raw, 0);
+  SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(raw, SSL_MODE_NO_AUTO_CHAIN);
+  return context;
+}
+
 }  // namespace
 
 std::optional<Identity> peer_identity(const SSL* ssl) {
@@ -37,46 +81,31 @@ std::string take_tls_error() {
   return reason != nullptr ? reason : "the connection ended";
 }
 
-Result<std::unique_ptr<Credentials>> Credentials::load(const std::filesystem::path& folder) {
+Result<std::unique_ptr<Credentials>> Credentials::load(const std::filesystem::path& folder,
+                                                       size_t threads) {
   std::unique_ptr<Credentials> credentials(new Credentials(folder));
+  while (credentials->libraries_.size() < threads) credentials->libraries_.push_back(new_library());
   if (auto loaded = credentials->reload(); !loaded) return fail(loaded.error());
   return credentials;
 }
 
 Result<> Credentials::reload() {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* raw = context.get();
-  const auto authority = folder_ / "ca.pem";
-  const auto certificate = folder_ / "cert.pem";
-  const auto key = folder_ / "key.pem";
-  const auto unreadable = [](const auto& path) {
-    return fail("can't use " + path.string() + ": " + take_tls_error());
-  };
-  if (SSL_CTX_load_verify_file(raw, authority.c_str()) != 1) return unreadable(authority);
-  if (SSL_CTX_use_certificate_chain_file(raw, certificate.c_str()) != 1) {
-    return unreadable(certificate);
+  std::vector<std::shared_ptr<SSL_CTX>> contexts;
+  for (OSSL_LIB_CTX* library : libraries_) {
+    auto context = load_context(folder_, library);
+    if (!context) return fail(context.error());
+    contexts.push_back(std::move(*context));
   }
-  if (SSL_CTX_use_PrivateKey_file(raw, key.c_str(), SSL_FILETYPE_PEM) != 1) return unreadable(key);
-  if (!identity_of(SSL_CTX_get0_certificate(raw))) {
-    return fail(certificate.string() + " has no common name of the form kind:name");
-  }
-
-  SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Every connection proves itself afresh, and the peer already has the authority's certificate.
-  SSL_CTX_set_num_tickets(raw, 0);
-  SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(raw, SSL_MODE_NO_AUTO_CHAIN);
-
   const std::lock_guard lock(mutex_);
-  context_ = context;
+  contexts_ = std::move(contexts);
   return {};
 }
 
 std::shared_ptr<SSL_CTX> Credentials::context() const {
+  static std::atomic<size_t> threads_seen = 0;
+  thread_local const size_t this_thread = threads_seen++;
   const std::lock_guard lock(mutex_);
-  return context_;
+  return contexts_[this_thread % contexts_.size()];
 }
 
 Identity Credentials::identity() const {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -27,12 +28,15 @@ std::optional<Identity> peer_identity(const SSL* ssl);
 // Thread-safe.
 class Credentials {
  public:
-  static Result<std::unique_ptr<Credentials>> load(const std::filesystem::path& folder);
+  // Threads that share a copy of OpenSSL's state queue for its locks whenever they decode a
+  // certificate, so say how many may be shaking hands at once.
+  static Result<std::unique_ptr<Credentials>> load(const std::filesystem::path& folder,
+                                                   size_t threads = 1);
 
   // Reads the folder again. Open connections are untouched, and a failure changes nothing.
   Result<> reload();
 
-  // For either end of a new connection. It demands the peer's certificate.
+  // For either end of a new connection on this thread. It demands the peer's certificate.
   std::shared_ptr<SSL_CTX> context() const;
   Identity identity() const;
 
@@ -40,8 +44,9 @@ class Credentials {
   explicit Credentials(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   const std::filesystem::path folder_;
+  std::vector<OSSL_LIB_CTX*> libraries_{nullptr};  // the first is OpenSSL's default
   mutable std::mutex mutex_;
-  std::shared_ptr<SSL_CTX> context_;
+  std::vector<std::shared_ptr<SSL_CTX>> contexts_;  // one in each library
 };
 
 // Empties this thread's queue of OpenSSL errors into a short sentence.
