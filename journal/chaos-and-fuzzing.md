@@ -23,3 +23,13 @@ bounds became options, and chaos sets them low; the check's limits are as they w
 has no ticket and no fetch's id. So the fuzzers of the two cores run a true exchange, and change one
 field of one message by reflection. That is a hundred times slower for each input, and more, so the
 total number of inputs says little about them: the reports give each fuzzer's own.
+
+## Runs with no kept report
+- `68827a2`, seed 1, 15 minutes: 5,958 migrations verified through 1,105 faults, and 206 guests truly lost.
+  It **failed**, with a resume of 11.4 s: [the pacer had collapsed](bugs-found.md) after a short hang.
+- `a6ff4da`, seed 2, meant for an hour: 38,520 replays had passed through 4,276 faults when, after 57 minutes,
+  the lab crashed as it killed a guest that had just ended. That is fixed, but the run was never judged.
+
+The run at `248aee1`, whose report is kept, was judged before the checker learned that a short hang need not
+end a channel. Judged again, its slowest resume is 7.7 s and not 9.8, and the next 3.5 s. The lab itself
+stood still for seconds during the slowest, so it was probably starved of CPU.

@@ -22,7 +22,7 @@ so those three changes are reasoned and not shown to help.
 | | controllers' cores: idle, busy | reads: p50, p99 ms |
 | --- | --- | --- |
 | maps and glibc | 0.74, 2.60 | 29, 123 |
-| a hash index over the maps (commit 738cfb8) | 0.70, 2.55 | 28, 99 |
+| a hash index over the maps (commit 738cfb8, undone by df7e752) | 0.70, 2.55 | 28, 99 |
 | that, and jemalloc preloaded | 0.64, 2.27 | 23, 97 |
 
 We expected a quarter from the index and got a fiftieth, so it went. jemalloc's tenth did not seem worth

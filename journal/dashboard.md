@@ -9,10 +9,10 @@ showed at once that it was counted wrongly in two ways ([bugs found](bugs-found.
 **Polling.** The page asks for the same lists as the CLI. With 6,000 light hosts and about 2,000
 migrations, a list of hosts was 1.7 MiB, of migrations 0.8 MiB, and of waiting guests 3.5 MiB, so they
 can't all come each second.
-- First, a tab rested four times as long as its last answer took. That was wrong: an answer from a
+- First, a tab rested four times as long as its last answer took (`9be130d`). That was wrong: an answer from a
   controller that had just been unfrozen takes seconds, and the browser's test then waited about 8 s to
   see that it was back. That step took 18.6 s.
-- Now the rest follows the list's length, at 0.3 ms an item. The step took 8.8 s (one run each, on a
+- Now the rest follows the list's length, at 0.3 ms an item (`a3318e8`). The step took 8.8 s (one run each, on a
   busy machine).
 
 **The map** is plain elements and not a canvas, so that links, focus and labels come free. A rack is

@@ -3,7 +3,7 @@
 **The problem.** With no cap on the link, speed is what the threads can do. The first version took 0.89 s
 for 1 GiB (a single run on a busy machine), and a third of its time was in OpenSSL's AES-GCM.
 
-**One install path.** The design's measurements put minor faults on a huge tmpfs at 3 to 10 times the
+**One install path.** [The first probes](first-probes.md) put minor faults on a huge tmpfs at 3 to 10 times the
 speed of `UFFDIO_COPY`. Keeping both would mean proving two gates, so small pages use minor faults too.
 The price is the kernel's refusal to overwrite, which the gate's claims replace.
 

@@ -20,12 +20,12 @@ iperf3 between two racks, 2 s, single runs on the 32-core machine, in Mbit/s:
 | 10,000 | 9,523 | 7,959 | 9,520 |
 | none | 17,946 | 9,065 | 20,961 |
 
-The extra hops cost something with no cap: docs/design.md has 26 Gbit/s for one bare veth. Wiring
+The extra hops cost something with no cap: [one bare veth](first-probes.md) carries 26 Gbit/s. Wiring
 200 hosts takes 2.1 s, a cut lands in 8 ms and a hang in 25 ms. in-flight-2000's controllers, agents
 and 2,000 guests were up in 15 s.
 
 **A hang keeps the packets.** Dropping them and letting TCP retransmit would deliver late (the
-design measured 11.7 s after a 15 s cut), or never if the sender had reset. So the lab takes the
+probes saw 11.7 s after a 15 s cut), or never if the sender had reset. So the lab takes the
 packets aside and sends them on itself. A tap device would be the plain way, but `/dev/net/tun` is
 for root alone on some machines, this one included, so it is a veth and a packet socket. Streams
 count as open unless their SYN is seen after the hang begins, which needs no racy listing of sockets.
