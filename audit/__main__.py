@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 from audit import check
+from audit.drills.run import Drills
 from audit.record import Record
 from audit.run import Run
 from lab import sandbox, system
@@ -21,6 +22,7 @@ def _options():
         "--seed", type=int, default=random.randrange(10**6), help="default: fresh"
     )
     parser.add_argument("--mode", choices=("postcopy", "warm"), default="postcopy")
+    parser.add_argument("--drills", action="store_true", help="operators follow the runbook")
     parser.add_argument("--minutes", type=float, default=3, help="from 2, the store is lost once")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="leave the record here")
     parser.add_argument("--check", type=Path, metavar="DIR", help="only judge a kept record")
@@ -41,7 +43,8 @@ def main():
         if any(folder.iterdir()):
             sys.exit(f"{folder} is not empty")
         print(f"seed {options.seed}, {options.mode}, {options.minutes:g} minutes", flush=True)
-        sandbox.run(lambda: Run(folder, options.seed, options.mode).run(options.minutes))
+        kind = Drills if options.drills else Run
+        sandbox.run(lambda: kind(folder, options.seed, options.mode).run(options.minutes))
     verdict = {"commit": commit} | check.judge(Record(folder))
     if options.report:
         options.report.write_text(json.dumps(verdict, indent=1) + "\n")

@@ -31,9 +31,9 @@ class Client:
         }
 
     def call(self, method, path, body=None, *, at=None, token="admin", key=None, **notes):
-        """(status, answer). The status is None if no answer came."""
+        """(status, answer). The status is None if no answer came. A token may be a secret."""
         at = at or self.random.choice(list(self._addresses))
-        headers = {"Authorization": f"Bearer {self._tokens[token]}"}
+        headers = {"Authorization": f"Bearer {self._tokens.get(token, token)}"}
         if key:
             headers["Idempotency-Key"] = key
         text = body if body is None or isinstance(body, str) else json.dumps(body)

@@ -10,14 +10,19 @@ from lab import system
 
 
 class Nemesis:
-    def __init__(self, fleet, seed, stopping):
+    def __init__(self, fleet, seed, stopping, racks, deadly=True):
+        """Spares the hosts of other racks, and unless it is deadly, every guest's memory."""
         self._fleet = fleet
+        self._racks = racks
+        self._hosts = fleet.topology.expand(racks)
+        self._host_faults = ["crash", "crash", "crash", "pause", "pause"]
+        self._host_faults += ["power_off", "kill_guest"] if deadly else []
         self._stopping = stopping
         self._draws = {part: random.Random(f"{seed}/{part}") for part in ("net", "host", "control")}
 
     def break_the_network(self):
         draw = self._draws["net"]
-        rack = draw.choice(list(self._fleet.topology.racks))
+        rack = draw.choice(self._racks)
         target = draw.choice([rack, self._busy_host(draw), self._busy_host(draw)])
         do, keys = draw.choice(
             [
@@ -34,7 +39,7 @@ class Nemesis:
 
     def break_a_host(self):
         draw = self._draws["host"]
-        do = draw.choice(["crash", "crash", "crash", "pause", "pause", "power_off", "kill_guest"])
+        do = draw.choice(self._host_faults)
         host, keys = self._busy_host(draw), {}
         if do in ("crash", "power_off"):
             keys["disk"] = draw.choice(["kept", "old", "empty"])
@@ -79,10 +84,8 @@ class Nemesis:
         self._stopping.wait(draw.uniform(0.5, 3))
 
     def _busy_host(self, draw):
-        busy = sorted(
-            {host for moving in self._fleet.migrations.in_flight() for host in moving.pair}
-        )
-        return draw.choice(busy or list(self._fleet.hosts))
+        busy = {host for moving in self._fleet.migrations.in_flight() for host in moving.pair}
+        return draw.choice(sorted(busy.intersection(self._hosts)) or self._hosts)
 
     def _freeze_store(self, machine, for_s):
         self._fleet.records.add("store_freezes", machine=machine.name, for_s=for_s)

@@ -43,7 +43,7 @@ def _read_process(path):
 
 
 def _read_call(line):
-    call = SimpleNamespace(**{"expect": None, "walk": None, "last": None} | line)
+    call = SimpleNamespace(**{"expect": None, "walk": None, "last": None, "prompt": False} | line)
     call.got = line["time"]
     call.parts = call.path.partition("?")[0].split("/")[2:]
     call.done = call.status is not None and call.status < 300
@@ -62,6 +62,13 @@ class Record:
         self.commands, self.samples = read("commands"), read("processes")
         self.replays, self.exits, self.amnesia = read("replays"), read("exits"), read("amnesia")
         self.store_freezes = read("store_freezes")
+        self.drills, self.waits, self.patch_calls = (
+            read("drills"),
+            read("waits"),
+            read("patch_calls"),
+        )
+        self.backups, self.store_commands = read("backups"), read("store_commands")
+        self.renewals, self.scrapes = read("renewals"), read("scrapes")
         self.faults, ends = read("faults"), {end.id: end for end in read("fault_ends")}
         for fault in self.faults:
             end = ends.get(fault.id)
@@ -118,6 +125,14 @@ class Record:
             if target in {*hosts, *racks}
             or (fault.do == "switch_reboot" and self.setup.racks.get(target) in racks)
         ]
+
+    def wrong_declarations(self):
+        """(the call, the processes that were there) for each live host that was declared dead."""
+        for call in self.calls:
+            if call.parts[-1] == "declare-dead" and not call.refused and call.token == "admin":
+                before = next(s for s in reversed(self.samples) if s.time < call.sent)
+                if processes := before.hosts[call.parts[1]]:
+                    yield call, processes
 
     def killed_at(self, process):
         """When a fault killed this process, if the last that was seen of it is just before one."""

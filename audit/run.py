@@ -14,28 +14,30 @@ from lab.errors import LabError
 from lab.fleet.deployment import Deployment
 from lab.plan.scenario import Fleet
 
-FLEET = Fleet(
-    racks=4,
-    hosts_per_rack=3,
-    racks_per_cell=2,
-    controllers=3,
-    host_memory_mib=288,
-    host_link_mbit=200,
-    rack_uplink_mbit=400,
-)
 _SETTLING_S = 120
 
 
 class Run:
+    FLEET = Fleet(
+        racks=4,
+        hosts_per_rack=3,
+        racks_per_cell=2,
+        controllers=3,
+        host_memory_mib=288,
+        host_link_mbit=200,
+        rack_uplink_mbit=400,
+    )
+
     def __init__(self, folder, seed, mode):
-        self._fleet = fleet = Deployment(FLEET, keep=folder, seed=seed)
+        self._fleet = fleet = Deployment(self.FLEET, keep=folder, seed=seed)
         self._client = functools.partial(Client, fleet=fleet, seed=seed)
         self._busy, self._watching = Chores(), Chores()
         self._users = Users(fleet, mode, self._busy.stopping)
-        self._nemesis = Nemesis(fleet, seed, self._busy.stopping)
+        self._nemesis = Nemesis(fleet, seed, self._busy.stopping, list(fleet.topology.racks))
         self._amnesia_due = threading.Event()
         places = {p.name: p.rack for p in fleet.topology.hosts.values()}
-        fleet.records.add("setup", seed=seed, mode=mode, racks=places, mib=FLEET.host_memory_mib)
+        mib = self.FLEET.host_memory_mib
+        fleet.records.add("setup", seed=seed, mode=mode, racks=places, mib=mib)
 
     def run(self, minutes):
         self._populate()
@@ -53,20 +55,26 @@ class Run:
     def _populate(self):
         self._fleet.start()
         self._nemesis.wait_for_the_store()
+        self._create_guests()
+        for machine in self._fleet.machines.values():
+            machine.remember_disk()
+
+    def _create_guests(self):
         client = self._client("founder")
         for _ in range(POPULATION):
             self._users.create(client)
-        for machine in self._fleet.machines.values():
-            machine.remember_disk()
 
     def _start_watchers(self):
         users = self._users
         for at in self._fleet.controllers:
             self._repeat(self._watching, 0.3, users.read, f"reader-{at}", at)
             self._repeat(self._watching, 0.3, users.follow_events, f"follower-{at}", at)
-        self._repeat(self._watching, 0.3, users.reboot_safe_hosts, "patcher")
+        self._start_patcher()
         self._watching.every(0.1, self._list_processes)
-        self._watching.every(2, self._fleet.watch)
+        self._watching.every(2, self._restart_the_dead)
+
+    def _start_patcher(self):
+        self._repeat(self._watching, 0.3, self._users.reboot_safe_hosts, "patcher")
 
     def _start_load(self):
         users, nemesis = self._users, self._nemesis
@@ -92,6 +100,11 @@ class Run:
             self._users.forget_cursors()
         else:
             self._nemesis.break_the_control_plane()
+
+    def _restart_the_dead(self):
+        """As systemd would. The death is on record, and fails the run."""
+        for machine in self._fleet.watch():
+            machine.start()
 
     def _list_processes(self):
         began = time.time()

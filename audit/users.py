@@ -6,6 +6,7 @@ import time
 
 FINAL = ("completed", "failed", "cancelled")
 POPULATION = 32
+MARKS_FROM = 100_000  # Mbit/s
 
 
 class Users:
@@ -141,7 +142,7 @@ class Users:
 
     def _marked(self, request):
         """A cap far above any link's rate, and different each time, tells requests apart."""
-        return request | {"mode": self._mode, "bandwidth_mbit": 100_000 + next(self._serial)}
+        return request | {"mode": self._mode, "bandwidth_mbit": MARKS_FROM + next(self._serial)}
 
     def _draw_move(self, client):
         vms = [vm for vm in client.items("/v1/vms") if vm["state"] == "running"]

@@ -1,16 +1,16 @@
 """Each check yields (held, what is wrong if not) for every case that the record puts to it."""
 
-from audit.check import guests, hosts, jobs, listings
+from audit.check import drills, guests, hosts, jobs, listings, moves
 
-CHECKS = [*guests.CHECKS, *hosts.CHECKS, *jobs.CHECKS, *listings.CHECKS]
+CHECKS = [check for part in (guests, hosts, jobs, listings, moves, drills) for check in part.CHECKS]
 _SHOWN = 4
 
 
 def judge(record):
     cases, violations = {}, {}
     for check in CHECKS:
-        outcomes = list(check(record))
-        cases[check.__name__] = len(outcomes)
+        if outcomes := list(check(record)):
+            cases[check.__name__] = len(outcomes)
         if broken := [sentence for held, sentence in outcomes if not held]:
             more = [f"and {len(broken) - _SHOWN} more"] if broken[_SHOWN:] else []
             violations[check.__name__] = broken[:_SHOWN] + more

@@ -19,6 +19,18 @@ def first_losses(record):
     return losses
 
 
+def _sworn_dead(record):
+    """{guest: when an operator first swore, wrongly, that a host which held it was dead}."""
+    oaths = reversed(list(record.wrong_declarations()))
+    return {vm: call.sent for call, processes in oaths for vm, _, _ in processes}
+
+
+def _losses_that_ferry_answers_for(record):
+    sworn = _sworn_dead(record)
+    losses = first_losses(record).items()
+    return [(vm, loss) for vm, loss in losses if loss[0].got < sworn.get(vm, math.inf)]
+
+
 def _handovers(record):
     return [pair for runs in record.runs.values() for pair in itertools.pairwise(runs)]
 
@@ -83,7 +95,7 @@ def transfer_resumes_in_time(record):
 
 def a_loss_is_true(record):
     """A fault must have killed a process that the guest then depended on."""
-    for vm, (call, item) in first_losses(record).items():
+    for vm, (call, item) in _losses_that_ferry_answers_for(record):
         runs = record.runs.get(vm, [])
         late = runs and runs[-1].last > call.got
         yield not late, f"{told(call)} that {vm} was lost, and it ran on"
@@ -114,7 +126,7 @@ def _was_committed_to(moves, process):
 
 def lost_is_final(record):
     sightings = record.sightings("vms")
-    for vm, (first, _) in first_losses(record).items():
+    for vm, (first, _) in _losses_that_ferry_answers_for(record):
         for call, item in sightings[vm]:
             if call.sent > first.got:
                 forgot = record.era(call) != record.era(first)

@@ -4,12 +4,14 @@ import collections
 import math
 
 from audit.check.order import after_the_first, told
+from audit.users import MARKS_FROM
 
 FINAL = ("completed", "failed", "cancelled")
 
 
 def _mark(request):
-    return request.get("bandwidth_mbit") if isinstance(request, dict) else None
+    mbit = request.get("bandwidth_mbit", 0) if isinstance(request, dict) else 0
+    return mbit if mbit >= MARKS_FROM else None
 
 
 def confirmed_jobs_are_kept(record):
@@ -120,6 +122,7 @@ def _ran_on(record, vm, host, began, ended):
 
 
 def completed_means_done(record):
+    """A roll to a patch level may find its work done, so it is judged by the patches instead."""
     for job, sightings in record.sightings("jobs").items():
         call, item = next((s for s in sightings if s[1]["state"] == "completed"), (None, None))
         if not call or item.get("vms", {}).get("lost"):
@@ -128,7 +131,7 @@ def completed_means_done(record):
         if item["kind"] == "migrate" and not record.writes("DELETE", "vms", request["vm"]):
             arrived = _ran_on(record, request["vm"], request["destination"], began, call.got)
             yield arrived, f"{told(call)} that {job} completed, but not so: {request}"
-        for host in request.get("hosts", []):
+        for host in [] if "patch_level" in request else request.get("hosts", []):
             during = [s for s in record.samples if s.time > began and s.began < call.got + 0.5]
             emptied = host in item.get("reason", "") or any(not s.hosts[host] for s in during)
             yield emptied, f"{told(call)} that {job} completed, but {host} was never empty"

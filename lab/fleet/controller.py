@@ -33,17 +33,25 @@ class Controller(Machine):
 
     def store_status(self):
         """`whole` if every member votes, `down` if no majority does, and else `partial`."""
+        return {0: "whole", 1: "down"}.get(self.ask_store("status").returncode, "partial")
+
+    def ask_store(self, verb, *arguments):
+        """Runs `ferry store VERB` on this machine, and returns the finished process."""
         with system.inside(self.name):
-            done = subprocess.run(self._store_command("status"), capture_output=True)
-        return {0: "whole", 1: "down"}.get(done.returncode, "partial")
+            command = [*self._store_command(verb), *arguments]
+            return subprocess.run(command, capture_output=True, text=True)
+
+    def stop_store(self):
+        with self._lock:
+            store, self._store = self._store, None
+            store.terminate()
+            store.wait()
 
     def begin_new_store(self):
         with self._lock:
             if not self._store:
                 return
-            store, self._store = self._store, None
-            store.terminate()
-            store.wait()
+            self.stop_store()
             with system.inside(self.name):
                 system.run(*self._store_command("recover"))
             self.boot()

@@ -1,0 +1,1 @@
+"""A second kind of run, in which operators follow the runbook while nodes fail."""
