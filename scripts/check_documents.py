@@ -13,7 +13,7 @@ def anchors(path):
 
 
 def dead_links(path):
-    for link in re.findall(r"\](?:\(|: )(?!http)([^)\s]+)", path.read_text()):
+    for link in re.findall(r"(?m)(?:\]\(|^\[[^]]+\]: )(?!http)([^)\s]+)", path.read_text()):
         name, _, anchor = link.partition("#")
         target = path.parent / name if name else path
         if not target.exists() or (anchor and anchor not in anchors(target)):

@@ -1,6 +1,5 @@
 """`ferry store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
 
-import os
 import random
 import signal
 import time
@@ -112,7 +111,7 @@ def test_logs_are_compared_after_they_were_cut_short_by_snapshots(store):
 @pytest.mark.parametrize("store", [3, 5], indirect=True)
 def test_restarts_that_overlap_at_random(store):
     """Members stop in the middle of each other's returns; at most one disk is bad at a time."""
-    draw = random.Random(int(os.environ.get("SEED", 1)))
+    draw = random.Random(1)
     names = list(store.addresses)
     for name in names:
         store.copy_disk(name)

@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-from lab.chaos import audit
+from lab.chaos import inspection
 from lab.chaos.clients import Clients
 from lab.chaos.mischief import Mischief
 from lab.plan.scenario import PHASES
@@ -25,7 +25,7 @@ class ChaosRunner(BaseRunner):
             controller.flags |= _SHORT_HISTORY
         self._mischief = Mischief(fleet, chores, plan.scenario.seed)
         self._clients = Clients(fleet, self._observer, plan.guests, chores.stopping)
-        self._replayer = audit.Replayer(fleet, plan.guests)
+        self._replayer = inspection.Replayer(fleet, plan.guests)
         self._gone_home = []  # an Event for each client
 
     def run(self, minutes):
@@ -75,7 +75,7 @@ class ChaosRunner(BaseRunner):
         return all(gone.is_set() for gone in self._gone_home) and not self._clients.unreplaced()
 
     def _leftovers(self):
-        found = {h.name: audit.leftovers(h) for h in self._fleet.hosts.values() if h.process}
+        found = {h.name: inspection.leftovers(h) for h in self._fleet.hosts.values() if h.process}
         return {host: things for host, things in found.items() if things}
 
     def _tell_progress(self):

@@ -6,7 +6,9 @@ import subprocess
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from lab import system
+
+ROOT = system.REPOSITORY
 BIN = Path(os.environ.get("FERRY_BIN", ROOT / "build/release/bin"))
 
 
