@@ -1,6 +1,6 @@
 ferry_protos(ferry_guest_messages state.proto)
 ferry_library(ferry_guest
-  gate.cc machine.cc mapping.cc memory.cc page.cc program.cc random.cc record.cc sandbox.cc
+  machine.cc mapping.cc memory.cc page.cc program.cc random.cc record.cc run_gate.cc sandbox.cc
   server.cc state.cc vcpu.cc verifier.cc
   LINKS ferry_base ferry_guest_messages ferry_wire seccomp xxhash Threads::Threads)
 

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "base/result.h"
-#include "guest/gate.h"
 #include "guest/memory.h"
 #include "guest/record.h"
+#include "guest/run_gate.h"
 #include "guest/state.h"
 
 namespace ferry::guest {

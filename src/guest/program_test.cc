@@ -7,7 +7,7 @@
 #include <numeric>
 #include <set>
 
-#include "guest/pacer.h"
+#include "guest/tempo.h"
 
 namespace ferry::guest {
 namespace {
@@ -109,21 +109,21 @@ TEST(State, TheLargestFitsAndComesBackWhole) {
   EXPECT_EQ(decoded.vcpus, state.vcpus);
 }
 
-TEST(Pacer, ReachesItsRateThoughTimersAreLate) {
+TEST(Tempo, ReachesItsRateThoughTimersAreLate) {
   Time now;
-  Pacer pacer(20'000, now);
+  Tempo tempo(20'000, now);
   int made = 0;
-  for (; now < Time(1s); now = pacer.wake_time(now) + 300us) {
-    for (; pacer.is_due(now); ++made) pacer.handle_access(now);
+  for (; now < Time(1s); now = tempo.wake_time(now) + 300us) {
+    for (; tempo.is_due(now); ++made) tempo.handle_access(now);
   }
   EXPECT_NEAR(made, 20'000, 20);
 }
 
-TEST(Pacer, NeverCatchesUpAfterAStall) {
-  Pacer pacer(20'000, Time());
-  pacer.handle_stall_end(Time(5s));
-  pacer.handle_access(Time(5s));
-  EXPECT_FALSE(pacer.is_due(Time(5s)));
+TEST(Tempo, NeverCatchesUpAfterAStall) {
+  Tempo tempo(20'000, Time());
+  tempo.handle_stall_end(Time(5s));
+  tempo.handle_access(Time(5s));
+  EXPECT_FALSE(tempo.is_due(Time(5s)));
 }
 
 }  // namespace

@@ -5,8 +5,8 @@
 #include <thread>
 #include <utility>
 
-#include "guest/pacer.h"
 #include "guest/program.h"
+#include "guest/tempo.h"
 
 namespace ferry::guest {
 namespace {
@@ -44,7 +44,7 @@ class Vcpu {
         state_(state.vcpus[index]),
         program_(state.workload, state.shape(), index),
         layout_(state.workload, state.pages),
-        pacer_(state.workload.accesses_per_s(), now()),
+        tempo_(state.workload.accesses_per_s(), now()),
         memory_(memory),
         record_(record),
         slot_(record.slot(index)) {}
@@ -53,12 +53,12 @@ class Vcpu {
   [[noreturn]] void run(RunGate& gate) {
     while (true) {
       if (memory_.is_incoming()) meter_.slept_on_a_fault();  // forgets the sleep between accesses
-      while (gate.is_open() && pacer_.is_due(now())) step();
+      while (gate.is_open() && tempo_.is_due(now())) step();
       gate.leave(index_);
-      if (const Time time = now(); !pacer_.is_due(time)) {
-        std::this_thread::sleep_until(pacer_.wake_time(time));
+      if (const Time time = now(); !tempo_.is_due(time)) {
+        std::this_thread::sleep_until(tempo_.wake_time(time));
       }
-      if (gate.enter(index_)) pacer_.handle_stall_end(now());
+      if (gate.enter(index_)) tempo_.handle_stall_end(now());
     }
   }
 
@@ -75,8 +75,8 @@ class Vcpu {
     slot_.steps.store(state_.steps, std::memory_order_release);
 
     const Time time = now();
-    pacer_.handle_access(time);
-    if (waited) pacer_.handle_stall_end(time);
+    tempo_.handle_access(time);
+    if (waited) tempo_.handle_stall_end(time);
   }
 
   // Faults the page in, and says whether that was a wait.
@@ -118,7 +118,7 @@ class Vcpu {
   VcpuState& state_;
   Program program_;
   BootLayout layout_;
-  Pacer pacer_;
+  Tempo tempo_;
   FaultMeter meter_;
   const Memory& memory_;
   const Record& record_;

@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
-#include "guest/gate.h"
 #include "guest/memory.h"
 #include "guest/record.h"
+#include "guest/run_gate.h"
 #include "guest/state.h"
 
 namespace ferry::guest {

@@ -7,14 +7,14 @@
 namespace ferry::guest {
 
 // Spaces one vCPU's accesses. Timers fire late, so a little lateness is made up for; a stall never.
-class Pacer {
+class Tempo {
  public:
   // A faster vCPU makes a few accesses each time it wakes, for waking costs more than they do.
   static constexpr Duration kShortestSleep = 200us;
   static constexpr Duration kMostLateness = 2ms;
 
   // At a rate of 0 an access is always due.
-  Pacer(double accesses_per_s, Time now)
+  Tempo(double accesses_per_s, Time now)
       : interval_(accesses_per_s > 0 ? from_seconds(1 / accesses_per_s) : 0ns), due_(now) {}
 
   bool is_due(Time now) const { return due_ <= now; }

@@ -1,4 +1,4 @@
-#include "guest/gate.h"
+#include "guest/run_gate.h"
 
 #include <linux/futex.h>
 #include <sys/eventfd.h>
