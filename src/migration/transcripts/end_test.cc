@@ -1,0 +1,86 @@
+#include "migration/transcripts/transcript.h"
+
+namespace ferry::migration {
+namespace {
+
+using TheEnd = Transcript;
+
+TEST_F(TheEnd, TheLastAcknowledgementIsLost) {
+  skip_to(says_finished);
+  lose_the_channel();
+  EXPECT_EQ(rest(), R"(
+source: paused
+destination: paused
+<- 2 hello, finished
+source: completed
+-> 2 farewell
+destination: completed
+)");
+}
+
+TEST_F(TheEnd, TheFarewellIsLost) {
+  skip_to(is(Message::kFarewell));
+  lose_the_channel();
+  EXPECT_EQ(rest(), R"(
+destination: paused
+<- 2 hello, finished
+-> 2 farewell
+destination: completed
+)");
+}
+
+TEST_F(TheEnd, OfTheStreamIsOnlyAPause) {
+  skip_to(says_finished);
+  lose_the_channel();
+  pair.dials_connect = false;
+  pair.source->on_lane_failed({Epoch(1)}, "end of stream", pair.now);
+  pair.destination->on_lane_failed({Epoch(1)}, "end of stream", pair.now);
+  EXPECT_EQ(rest(), R"(
+source: paused
+destination: paused
+)");
+}
+
+TEST_F(TheEnd, TheSourceDiesWithPagesSentButNotInstalled) {
+  skip_to_the_middle();
+  lose_the_channel();
+  pair.source.reset();
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  EXPECT_EQ(rest(), R"(
+destination: lost
+)");
+  const auto& missing = pair.destination_outcome->missing_ranges();
+  ASSERT_EQ(missing.size(), 2);
+  EXPECT_EQ(missing[0] + missing[1], kPages);
+}
+
+TEST_F(TheEnd, TheSourceDiesJustAfterTheLastInstall) {
+  skip_to(says_finished);
+  lose_the_channel();
+  pair.source.reset();
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  EXPECT_EQ(rest(), R"(
+destination: completed
+)");
+}
+
+TEST_F(TheEnd, ADestinationThatIsCalledDeadGetsNoFarewell) {
+  skip_to_the_middle();
+  pair.source->on_verdict(verdict(Verdict::DESTINATION_DEAD));
+  pair.run(1s);
+  pair.dials_connect = false;
+  EXPECT_EQ(rest(), R"(
+source: lost
+destination: paused
+)");
+}
+
+TEST_F(TheEnd, AReasonInAFoundRecordIsMadeFitForAReport) {
+  pair.destination_record.reason.assign("\xff");
+  pair.destination_record.phase = DestinationPhase::kAborted;
+  pair.restart(DESTINATION);
+  EXPECT_EQ(pair.destination_outcome->reason(), "?");
+}
+
+}  // namespace
+}  // namespace ferry::migration
