@@ -1,7 +1,6 @@
 // The files in an agent's data folder. What it reads back must reach a leader in a report that
 // parses, and go from the disk once it is acknowledged.
-#include "agent/outcomes.h"
-
+#include "agent/outcome_files.h"
 #include "base/files.h"
 #include "fleet/cell.h"
 #include "input.h"
@@ -25,7 +24,7 @@ std::string make_file(Input& input, const std::string& id) {
 }
 
 // Reports again and again, as an agent does, and obeys the acknowledgements.
-void report_to_a_leader(agent::Outcomes& outcomes) {
+void report_to_a_leader(const std::filesystem::path& folder) {
   Time now{1000s};
   fleet::Cell cell({CellId("cell"), Term(1), now, 0, [] { return 4; }}, {}, {});
   cell.handle_connected(HostId("h"), now);
@@ -35,7 +34,7 @@ void report_to_a_leader(agent::Outcomes& outcomes) {
   report.set_incarnation(1);
   for (int round = 0; round < 8; ++round, now += 500ms) {
     report.clear_outcomes();
-    for (const auto& [id, outcome] : outcomes.unacknowledged()) *report.add_outcomes() = outcome;
+    for (const auto& outcome : agent::read_outcomes(folder)) *report.add_outcomes() = outcome;
     FERRY_CHECK(report.ParseFromString(report.SerializeAsString()));
     cell.handle_report(report, now);
     const fleet::Effects effects = cell.poll(now);
@@ -44,7 +43,8 @@ void report_to_a_leader(agent::Outcomes& outcomes) {
       if (host.value != "h") continue;
       report.set_highest_term(orders.term());
       report.set_orders_sequence(orders.sequence());
-      for (const std::string& id : orders.acknowledged_outcomes()) outcomes.acknowledge(id);
+      for (const std::string& id : orders.acknowledged_outcomes())
+        std::filesystem::remove(folder / id);
     }
   }
   cell.migrations();
@@ -57,9 +57,8 @@ void fuzz(Input& input) {
   for (const std::string id : {"a", "b"}) {
     FERRY_CHECK(write_file(folder / id, make_file(input, id), Readers::kOwner));
   }
-  agent::Outcomes outcomes(folder, nullptr);
-  report_to_a_leader(outcomes);
-  FERRY_CHECK(outcomes.unacknowledged().empty() && std::filesystem::is_empty(folder));
+  report_to_a_leader(folder);
+  FERRY_CHECK(std::filesystem::is_empty(folder));
 }
 
 }  // namespace ferry::fuzz

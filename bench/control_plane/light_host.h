@@ -6,6 +6,7 @@
 #include <random>
 #include <string>
 
+#include "host/host.h"
 #include "net/controller_link.h"
 
 namespace ferry::bench {
@@ -26,47 +27,43 @@ struct LightCell {
   uint64_t migrations_in_flight = 0;
 };
 
-// A host as its controller sees it. It has an agent's link, and reports as often and as much, but
-// its guests are only entries in a table, and a migration is a timer shared with the other end.
-class LightHost {
+// The agent's own Host and its own link to the controllers, on a machine that has no disk, no
+// processes and no guest memory.
+class LightHost final : public host::Machine {
  public:
-  LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credentials, wire::Report start);
+  // `description` also lists the guests that it starts with.
+  LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credentials,
+            wire::Report description);
 
   // Reboots into the next patch level, if that is safe.
   void patch();
 
+  LightCell& cell() { return cell_; }
+  // Null during a reboot.
+  host::Host* host() { return host_ ? &*host_ : nullptr; }
+
+  Time now() const override { return std::chrono::steady_clock::now(); }
+  void after(Duration delay, std::function<void()> task) override;
+
  private:
-  struct Migration {
-    wire::MigrationReport report;
-    bool released = false;  // the source has been told to stop waiting
-    Time started;
-    Duration length{};
-  };
+  uint64_t random_name() override { return cell_.random() | 1; }
+  void publish(wire::Report report) override { link_->report(std::move(report)); }
+  void note(Level, std::string_view, const LogFields&) override {}
+  bool save_state(const wire::Report&) override { return true; }
+  void save_outcome(const wire::Outcome&) override {}
+  void erase_outcome(const std::string&) override {}
+  Result<host::GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override;
+  Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 
   void boot();
-  void obey(const wire::Orders& orders);
-  bool is_fresh(const wire::MigrationSpec& spec) const;
-  void migrate(const wire::Orders::Migrate& order);
-  void hand_over(const std::string& id);
-  void advance(Migration& inbound);
-  void end(const std::string& id, wire::Outcome::Result result);
-  void tick();
-  void report_soon();
-  void report();
 
   LightCell& cell_;
   const std::unique_ptr<net::Credentials> credentials_;
-  wire::Report state_;  // less the three tables
-  std::map<std::string, wire::GuestReport> guests_;
-  std::map<std::string, Migration> migrations_;
-  std::map<std::string, wire::Outcome> outcomes_;
-  bool draining_ = false;
-  uint32_t known_to_leader_ = 0;
-  bool report_due_ = false;
-  int ticks_since_report_ = 0;
+  wire::Report description_;
+  uint64_t reboots_ = 0;
+  std::optional<host::Host> host_;
   std::unique_ptr<net::ControllerLink> link_;
   net::Timer tick_timer_{cell_.loop};
-  net::Timer report_timer_{cell_.loop};
 };
 
 }  // namespace ferry::bench

@@ -26,7 +26,7 @@ struct Options {
   double patch_s = 1;
 };
 
-wire::Report first_report(const Options& options, uint64_t index) {
+wire::Report describe(const Options& options, uint64_t index) {
   wire::Report report;
   report.set_host(fmt::format("{}h{}", options.cell, index));
   report.set_rack(fmt::format("{}r{}", options.cell, index / kHostsInRack));
@@ -37,7 +37,6 @@ wire::Report first_report(const Options& options, uint64_t index) {
   for (uint64_t number = index; number < options.guests; number += options.hosts) {
     wire::GuestReport& guest = *report.add_guests();
     guest.set_generation(1);
-    guest.set_state(wire::GuestReport::RUNNING);
     wire::VmSpec& spec = *guest.mutable_spec();
     spec.set_vm(fmt::format("{}vm{}", options.cell, number));
     const uint64_t size = (index + number / options.hosts) % kGuestGib.size();
@@ -53,7 +52,7 @@ wire::Report first_report(const Options& options, uint64_t index) {
                  from_seconds(options.patch_s)};
   std::list<LightHost> hosts;
   for (uint64_t index = 0; index < options.hosts; ++index) {
-    const wire::Report report = first_report(options, index);
+    const wire::Report report = describe(options, index);
     auto credentials = net::Credentials::load(options.certificates / report.host());
     if (!credentials) {
       std::cerr << credentials.error() << '\n';

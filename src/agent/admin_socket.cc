@@ -10,7 +10,7 @@ namespace {
 
 namespace json = google::protobuf::util;
 
-std::string answer(Runtime& runtime, Host& host, std::string_view line) {
+std::string answer(Runtime& runtime, host::Host& host, std::string_view line) {
   wire::Orders orders;
   if (const auto parsed = json::JsonStringToMessage(std::string(line), &orders); !parsed.ok()) {
     runtime.counters.add(Counter::kRefusedOrders);
@@ -30,7 +30,7 @@ std::string answer(Runtime& runtime, Host& host, std::string_view line) {
 
 }  // namespace
 
-Result<> serve_admin_socket(Runtime& runtime, Host& host) {
+Result<> serve_admin_socket(Runtime& runtime, host::Host& host) {
   Result<Fd> opened =
       wire::listen_on_path(runtime.options.run_dir / "agent.sock", SOCK_STREAM | SOCK_NONBLOCK);
   if (!opened) return fail(opened.error());

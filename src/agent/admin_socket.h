@@ -1,10 +1,11 @@
 #pragma once
 
-#include "agent/host.h"
+#include "agent/runtime.h"
+#include "host/host.h"
 
 namespace ferry::agent {
 
 // On the host's thread: takes orders and gives reports as JSON lines on RUN_DIR/agent.sock.
-Result<> serve_admin_socket(Runtime& runtime, Host& host);
+Result<> serve_admin_socket(Runtime& runtime, host::Host& host);
 
 }  // namespace ferry::agent

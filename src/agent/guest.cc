@@ -1,3 +1,4 @@
+// A guest's process and its folder.
 #include "agent/guest.h"
 
 #include <fcntl.h>
@@ -10,71 +11,24 @@
 namespace ferry::agent {
 namespace {
 
-Result<Process> launch(Runtime& runtime, const Guest& guest, const std::string& workload) {
-  const Options& options = runtime.options;
-  const Result<Fd> socket = wire::listen_on_path(guest.folder / "socket");
-  if (!socket) return fail(socket.error());
-  const Result<Fd> block = guest.memory->control_block().open_read_only();
-  if (!block) return fail(block.error());
-  const Fd output = guest.create_file("output");
-  const Fd pid_file = guest.create_file("pid");
-  if (!output || !pid_file) return fail_with_errno("can't write the guest's folder");
-
-  std::vector<std::string> arguments = {options.guest_program,
-                                        "--vm",
-                                        guest.spec.vm(),
-                                        "--generation",
-                                        std::to_string(guest.generation.value),
-                                        "--host",
-                                        runtime.name.value,
-                                        "--pages",
-                                        std::to_string(guest.spec.pages()),
-                                        "--vcpus",
-                                        std::to_string(guest.spec.vcpus())};
-  if (workload.empty()) {
-    arguments.emplace_back("--incoming");
-  } else {
-    arguments.insert(arguments.end(), {"--workload", workload});
-  }
-  if (!options.record_dir.empty()) {
-    arguments.insert(arguments.end(), {"--record-dir", options.record_dir});
-  }
-  const memory::GuestMemory& memory = *guest.memory;
-  return Process::spawn(
-      {.arguments = std::move(arguments),
-       .output = output.get(),
-       .inherited = {socket->get(), memory.image().fd(), memory.page_log().fd(), block->get()},
-       .pid_file = pid_file.get()});
+std::string read_first_line(const std::filesystem::path& path) {
+  const std::string text = read_file(path).value_or("");
+  return migration::printable(text.substr(0, text.find('\n')));
 }
 
 }  // namespace
 
-Result<std::shared_ptr<Guest>> Guest::spawn(Runtime& runtime, const wire::VmSpec& spec,
-                                            Generation generation, const std::string& workload,
-                                            std::shared_ptr<memory::GuestMemory> memory) {
-  const auto folder =
-      runtime.options.run_dir / "guests" / fmt::format("{}.{}", spec.vm(), generation.value);
-  auto guest = std::make_shared<Guest>(
-      Guest{.spec = spec, .generation = generation, .folder = folder, .memory = std::move(memory)});
-  wire::GuestReport identity;
-  *identity.mutable_spec() = spec;
-  identity.set_generation(generation.value);
-  Result<Process> process = fail("can't write the guest's folder");
-  if (runtime.save(folder / "identity", identity)) process = launch(runtime, *guest, workload);
-  if (!process) {
-    guest->remove_folder();
-    return fail(process.error());
-  }
-  guest->process = std::move(*process);
-  return guest;
-}
+Guest::Guest(Machine& machine, wire::VmSpec vm, Generation generation)
+    : host::Guest(std::move(vm), generation),
+      machine_(machine),
+      runtime_(machine.runtime()),
+      folder_(runtime_.options.run_dir / "guests" /
+              fmt::format("{}.{}", spec().vm(), generation.value)) {}
 
-Result<std::shared_ptr<Guest>> Guest::find(const std::filesystem::path& folder) {
-  auto guest = std::make_shared<Guest>(Guest{.folder = folder});
-  guest->epitaph.ParseFromString(read_file(folder / "epitaph").value_or(""));
+Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesystem::path& folder) {
   // Only a socket that nobody listens on proves death: the process id may be another's by now.
-  if (!guest->connect()) {
-    if (errno == ECONNREFUSED || errno == ENOENT) return guest;
+  if (!connect(folder)) {
+    if (errno == ECONNREFUSED || errno == ENOENT) return nullptr;
     if (errno != EAGAIN) return fail_with_errno("can't reach the guest in " + folder.string());
   }
 
@@ -84,67 +38,120 @@ Result<std::shared_ptr<Guest>> Guest::find(const std::filesystem::path& folder) 
       !migration::check_spec(identity.spec()) || pid <= 0) {
     return fail("can't make out the guest in " + folder.string());
   }
-  guest->spec = identity.spec();
-  guest->generation = Generation(identity.generation());
   Result<std::optional<Process>> process = Process::find(pid);
   if (!process) return fail(process.error());
-  guest->process = std::move(*process);
+  if (!*process) return nullptr;
+  auto guest = std::make_shared<Guest>(machine, identity.spec(), Generation(identity.generation()));
+  guest->watch(std::move(**process));
   return guest;
 }
 
-Result<Fd> Guest::connect() const {
+Result<> Guest::launch(const std::string& workload) {
+  wire::GuestReport identity;
+  *identity.mutable_spec() = spec();
+  identity.set_generation(generation().value);
+  Result<Process> process = fail("can't write the guest's folder");
+  if (runtime_.save(folder_ / "identity", identity)) process = spawn(workload);
+  if (!process) {
+    erase();
+    return fail(process.error());
+  }
+  watch(std::move(*process));
+  return {};
+}
+
+Result<Process> Guest::spawn(const std::string& workload) const {
+  const Options& options = runtime_.options;
+  const Result<Fd> socket = wire::listen_on_path(folder_ / "socket");
+  if (!socket) return fail(socket.error());
+  const Result<Fd> block = block_->open_read_only();
+  if (!block) return fail(block.error());
+  const Fd output = create_file("output");
+  const Fd pid_file = create_file("pid");
+  if (!output || !pid_file) return fail_with_errno("can't write the guest's folder");
+
+  std::vector<std::string> arguments = {options.guest_program,
+                                        "--vm",
+                                        spec().vm(),
+                                        "--generation",
+                                        std::to_string(generation().value),
+                                        "--host",
+                                        runtime_.name.value,
+                                        "--pages",
+                                        std::to_string(spec().pages()),
+                                        "--vcpus",
+                                        std::to_string(spec().vcpus())};
+  if (workload.empty()) {
+    arguments.emplace_back("--incoming");
+  } else {
+    arguments.insert(arguments.end(), {"--workload", workload});
+  }
+  if (!options.record_dir.empty()) {
+    arguments.insert(arguments.end(), {"--record-dir", options.record_dir});
+  }
+  return Process::spawn(
+      {.arguments = std::move(arguments),
+       .output = output.get(),
+       .inherited = {socket->get(), memory_->image().fd(), memory_->page_log().fd(), block->get()},
+       .pid_file = pid_file.get()});
+}
+
+void Guest::watch(Process process) {
+  process_ = std::move(process);
+  runtime_.host.watch(process_->fd(), EPOLLIN, [this, self = shared_from_this()] {
+    runtime_.host.forget(process_->fd());
+    process_->reap();
+    machine_.host().on_exit(self, cause_of_death());
+  });
+}
+
+Result<> Guest::verify(OnVerified on_verified) {
+  const Fd output = create_file("verdict");
+  const auto program = runtime_.options.guest_program.parent_path() / "ferry-verify";
+  Result<Process> spawned =
+      Process::spawn({{program, "--socket", folder_ / "socket"}, output.get()});
+  if (!spawned) return fail(spawned.error());
+
+  const auto verifier = std::make_shared<Process>(std::move(*spawned));
+  runtime_.host.watch(verifier->fd(), EPOLLIN,
+                      [self = shared_from_this(), verifier, on_verified = std::move(on_verified)] {
+                        self->runtime_.host.forget(verifier->fd());
+                        const int code = verifier->reap();
+                        wire::Outcome::Result result = wire::Outcome::UNVERIFIED;
+                        if (code == 0) result = wire::Outcome::VERIFIED;
+                        if (code == 1) result = wire::Outcome::CORRUPT;
+                        on_verified(result, read_first_line(self->folder_ / "verdict"));
+                      });
+  return {};
+}
+
+Result<Fd> Guest::connect(const std::filesystem::path& folder) {
   return wire::connect_to_path(folder / "socket", SOCK_SEQPACKET | SOCK_NONBLOCK);
 }
 
-wire::GuestReport::State Guest::state() const {
-  using migration::DestinationPhase;
-  using migration::SourcePhase;
-  if (!memory) return wire::GuestReport::BOOTING;
-  const DestinationPhase in = memory->control_block().inbound().phase;
-  const SourcePhase out = memory->control_block().outbound().phase;
-  if (in == DestinationPhase::kStarted || in == DestinationPhase::kLost) {
-    return wire::GuestReport::SPLIT;
-  }
-  if (in == DestinationPhase::kPrepared || in == DestinationPhase::kRefused ||
-      in == DestinationPhase::kAborted) {
-    return wire::GuestReport::INCOMING;
-  }
-  if (out == SourcePhase::kCommitted || out == SourcePhase::kCompleted) {
-    return wire::GuestReport::FROZEN;
-  }
-  if (out == SourcePhase::kKept) return wire::GuestReport::KEPT;
-  return attached ? wire::GuestReport::RUNNING : wire::GuestReport::BOOTING;
-}
-
 std::string Guest::cause_of_death() const {
-  if (vandal) return "the guest truncated its image";
-  const std::string output = read_file(folder / "output").value_or("");
-  const std::string line = output.substr(0, output.find('\n'));
-  return line.empty() ? "the guest's process ended" : migration::printable(line);
+  if (vandal_) return "the guest truncated its image";
+  const std::string line = read_first_line(folder_ / "output");
+  return line.empty() ? "the guest's process ended" : line;
 }
 
-void Guest::set_epitaph(Runtime& runtime, const Migration* migration) {
-  epitaph.Clear();
-  epitaph.set_id(fmt::format("died-{:x}", random_name()));
-  epitaph.set_result(wire::Outcome::DIED);
-  epitaph.set_vm(spec.vm());
-  epitaph.set_generation(generation.value);
-  epitaph.set_reason("the guest's process ended");
-  if (migration != nullptr) {
-    epitaph.set_id(migration->spec().id());
-    *epitaph.mutable_migration() = migration->spec();
-    epitaph.set_role(migration->role());
-  }
-  runtime.save(folder / "epitaph", epitaph);
+wire::Outcome Guest::read_epitaph(const std::filesystem::path& folder) {
+  wire::Outcome epitaph;
+  epitaph.ParseFromString(read_file(folder / "epitaph").value_or(""));
+  return epitaph;
+}
+
+void Guest::save_epitaph(const wire::Outcome& epitaph) {
+  runtime_.save(folder_ / "epitaph", epitaph);
 }
 
 Fd Guest::create_file(const char* name) const {
-  return Fd(::open((folder / name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  return Fd(::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
 }
 
-void Guest::remove_folder() const {
+void Guest::erase() {
   std::error_code ignored;
-  std::filesystem::remove_all(folder, ignored);
+  std::filesystem::remove_all(folder_, ignored);
 }
 
 }  // namespace ferry::agent

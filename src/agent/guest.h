@@ -1,49 +1,63 @@
 #pragma once
 
-#include "agent/inbound.h"
-#include "agent/outbound.h"
+#include "agent/machine.h"
 #include "agent/process.h"
+#include "memory/userfault.h"
 
 namespace ferry::agent {
 
 // One guest process on this host, and its folder in the run folder. On the host's thread only.
 //
-// The folder holds its socket, its process id, its output, and its epitaph: the outcome that an
-// agent is to report if it finds the process gone.
-struct Guest {
-  using Key = std::pair<VmId, Generation>;
+// The folder holds its identity, its socket, its process id, its output and its epitaph.
+class Guest final : public host::Guest, public std::enable_shared_from_this<Guest> {
+ public:
+  Guest(Machine& machine, wire::VmSpec spec, Generation generation);
 
-  // Makes the folder and starts the process. An empty workload makes an incoming guest.
-  static Result<std::shared_ptr<Guest>> spawn(Runtime& runtime, const wire::VmSpec& spec,
-                                              Generation generation, const std::string& workload,
-                                              std::shared_ptr<memory::GuestMemory> memory);
-  // From a folder that an earlier agent left. Without a process, if that is gone.
-  static Result<std::shared_ptr<Guest>> find(const std::filesystem::path& folder);
+  // From a folder that an earlier agent left. Null if the process is gone.
+  static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
+  static wire::Outcome read_epitaph(const std::filesystem::path& folder);
 
-  Key key() const { return {VmId(spec.vm()), generation}; }
-  wire::GuestReport::State state() const;
-  Result<Fd> connect() const;
+  void set_memory(std::shared_ptr<memory::GuestMemory> memory);
+  void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
+  // At every tick: notes which pages are busy, and whether the image is still whole.
+  void inspect();
+
+ private:
+  // guest.cc: the process and its folder.
+  Result<> launch(const std::string& workload) override;
+  Result<> verify(OnVerified on_verified) override;
+  void kill() override { process_->kill(); }
+  void save_epitaph(const wire::Outcome& epitaph) override;
+  void erase() override;
+  Result<Process> spawn(const std::string& workload) const;
+  void watch(Process process);
   // The last thing that it said, or a general reason.
   std::string cause_of_death() const;
-
-  // From now on its death is that migration's business; or nobody's, if there is none.
-  void set_epitaph(Runtime& runtime, const Migration* migration);
   Fd create_file(const char* name) const;
-  void remove_folder() const;
+  static Result<Fd> connect(const std::filesystem::path& folder);
 
-  wire::VmSpec spec;
-  Generation generation;
-  std::filesystem::path folder;
-  wire::Outcome epitaph;
-  std::optional<Process> process;
-  std::shared_ptr<memory::GuestMemory> memory;  // null until a found guest has answered
-  std::shared_ptr<GuestLink> link;
-  bool attached = false;
-  bool verifying = false;
-  bool kept = false;
-  bool vandal = false;  // it truncated its image, and has been killed
-  std::shared_ptr<Inbound> inbound;
-  std::shared_ptr<Outbound> outbound;
+  // guest_memory.cc: what it shares with us, and the migrations that use that.
+  migration::DestinationRecord& inbound_record() const override { return block_->inbound(); }
+  migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
+  void clear_copied() override;
+  void attach() override;
+  host::MigrationPtr make_outbound() override;
+  host::MigrationPtr make_inbound() override;
+  void introduce_to(host::Migration& inbound) override;
+  void on_answer(const wire::GuestStatus& status, std::vector<Fd>& fds);
+  Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
+
+  Machine& machine_;
+  Runtime& runtime_;
+  const std::filesystem::path folder_;
+  std::optional<Process> process_;
+  // Both are null until a found guest has answered. A stand-in has only the block.
+  std::shared_ptr<memory::GuestMemory> memory_;
+  std::shared_ptr<const memory::ControlBlock> block_;
+  std::optional<memory::Userfault> faults_;  // until the destination takes it
+  std::shared_ptr<GuestLink> link_;
+  bool hung_up_ = false;
+  bool vandal_ = false;  // it truncated its image, and has been killed
 };
 
 }  // namespace ferry::agent

@@ -13,11 +13,11 @@ class Inbound final : public Migration {
   Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> block,
           std::shared_ptr<memory::GuestMemory> memory, Listener listener);
 
-  void refuse(const std::string& reason);
+  void refuse(const std::string& reason) override;
   // The guest has answered. Nothing is asked of it before this.
   void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);
-  // After the end: stop reading its faults.
-  void retire();
+  // Stops reading its faults.
+  void retire() override;
 
  private:
   migration::Side& side() override { return core_; }

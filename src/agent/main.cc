@@ -6,6 +6,8 @@
 #include <iostream>
 
 #include "agent/admin_socket.h"
+#include "agent/machine.h"
+#include "agent/reception.h"
 #include "net/controller_link.h"
 #include "net/fast_gcm.h"
 #include "net/monitoring.h"
@@ -56,28 +58,29 @@ sigset_t prepare_process() {
   }
   Runtime runtime(options, *credentials);
   net::EventLoop control_loop;
-  Switchboard switchboard(runtime);
-  std::optional<Host> host;
-
   std::optional<net::ControllerLink> controller;
+  Machine machine(runtime, [&](wire::Report report) {
+    if (controller) controller->report(std::move(report));
+  });
+  std::optional<Reception> reception;
+
   if (!options.controllers.empty()) {
     const auto on_orders = [&](wire::Orders orders) {
-      runtime.host.post([&host, orders = std::move(orders)] { host->on_leaders_orders(orders); });
+      runtime.host.post(
+          [&machine, orders = std::move(orders)] { machine.host().on_leaders_orders(orders); });
     };
     controller.emplace(control_loop, *credentials, options.controllers, on_orders,
                        std::bind_front(&Runtime::refuse_connection, &runtime));
   }
   run_and_wait(runtime.host, [&] {
-    host.emplace(runtime, or_exit(HostState::open(runtime)), switchboard, [&](wire::Report report) {
-      if (controller) controller->report(std::move(report));
-    });
-    or_exit(host->start());
-    or_exit(switchboard.listen(control_loop));
-    or_exit(serve_admin_socket(runtime, *host));
+    or_exit(machine.start());
+    or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(control_loop));
+    or_exit(serve_admin_socket(runtime, machine.host()));
   });
 
   const auto metrics = [&] {
-    return runtime.counters.metrics(run_and_wait(runtime.host, [&] { return host->report(); }));
+    return runtime.counters.metrics(
+        run_and_wait(runtime.host, [&] { return machine.host().report(); }));
   };
   const auto readiness = [&]() -> Result<> {
     if (controller && !controller->has_leader()) return fail("no controller leads this cell");

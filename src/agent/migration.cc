@@ -8,7 +8,7 @@ namespace ferry::agent {
 using migration::LaneId;
 
 Migration::Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener)
-    : runtime_(runtime), spec_(std::move(spec)), role_(role), listener_(std::move(listener)) {}
+    : host::Migration(std::move(spec), role), runtime_(runtime), listener_(std::move(listener)) {}
 
 void Migration::poll() {
   step([](Time) {});
@@ -36,16 +36,8 @@ bool Migration::is_current(Epoch epoch) {
   return !side().ended() && side().epoch() == epoch;
 }
 
-LogFields Migration::log_fields() const {
-  return {{"migration", spec_.id()},
-          {"vm", spec_.vm().vm()},
-          {"role", role_ == wire::SOURCE ? "source" : "destination"},
-          {"source", spec_.source()},
-          {"destination", spec_.destination()}};
-}
-
 net::Reactor& Migration::reactor_for(uint32_t lane) const {
-  return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec_.id()));
+  return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec().id()));
 }
 
 // The lock is held for microseconds, and going to sleep on it would cost a fault far more.
@@ -135,7 +127,7 @@ void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds)
   last_report_ = outcome.last_report();
   for (const auto& [id, lane] : std::exchange(lanes_, {})) {
     net::Reactor& reactor = reactor_for(id.index);
-    reactor.post([&drain = runtime_.drain, &reactor, lane = lane, role = role_] {
+    reactor.post([&drain = runtime_.drain, &reactor, lane = lane, role = role()] {
       role == wire::SOURCE ? drain.take(reactor, lane, [](Epoch) {}) : lane->close();
     });
   }

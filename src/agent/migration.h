@@ -5,6 +5,7 @@
 
 #include "agent/guest_link.h"
 #include "agent/runtime.h"
+#include "host/migration.h"
 #include "memory/guest_memory.h"
 #include "migration/side.h"
 #include "net/lane.h"
@@ -13,7 +14,7 @@ namespace ferry::agent {
 
 // One side of a migration at work: the protocol's core under a lock, its lanes on their threads,
 // and its effects carried out. Public calls are thread-safe, and do nothing once it has ended.
-class Migration : public std::enable_shared_from_this<Migration> {
+class Migration : public host::Migration, public std::enable_shared_from_this<Migration> {
  public:
   // Called from any thread.
   struct Listener {
@@ -22,19 +23,11 @@ class Migration : public std::enable_shared_from_this<Migration> {
     std::function<void(std::shared_ptr<Migration>, migration::HoldPoint)> on_hold;
   };
 
-  virtual ~Migration() = default;
-
   void poll();
-  void on_verdict(const wire::Orders::Verdict& verdict);
-  void on_guest_died();
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override;
   void release(migration::HoldPoint point);
-
-  // Still valid after the end, until the outcome has been taken.
-  wire::MigrationReport report();
-  const wire::MigrationSpec& spec() const { return spec_; }
-  wire::Role role() const { return role_; }
-  // What every line about it carries, less the epoch.
-  LogFields log_fields() const;
+  wire::MigrationReport report() override;
 
  protected:
   Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener);
@@ -70,8 +63,6 @@ class Migration : public std::enable_shared_from_this<Migration> {
   void write_note(const migration::Note& note);
   void set_alarm(Time now);
 
-  const wire::MigrationSpec spec_;
-  const wire::Role role_;
   const Listener listener_;
   std::mutex mutex_;
   std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_;

@@ -15,9 +15,9 @@ class Outbound final : public Migration {
   Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory,
            std::shared_ptr<GuestLink> link, Listener listener);
 
-  // Looks the image over, which the handover waits for. `others` are this host's other migrations.
-  void begin(size_t others);
-  void allow_handover();
+  // Looks the image over, which the handover waits for.
+  void begin(size_t others) override;
+  void allow_handover() override;
   // On the lane's present reactor. If the migration ends meanwhile, the lane gets no answer.
   void take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
 

@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <random>
-
 #include "base/files.h"
 
 namespace ferry::agent {
@@ -56,11 +54,6 @@ bool Runtime::save(const std::filesystem::path& path,
     log_error("disk_error", {{"reason", written.error()}});
   }
   return written.has_value();
-}
-
-uint64_t random_name() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
 }
 
 }  // namespace ferry::agent

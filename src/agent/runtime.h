@@ -39,7 +39,4 @@ struct Runtime {
   Vigil vigil;
 };
 
-// Random, and never zero.
-uint64_t random_name();
-
 }  // namespace ferry::agent

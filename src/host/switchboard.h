@@ -1,20 +1,28 @@
 #pragma once
 
+#include <functional>
+#include <map>
+#include <mutex>
 #include <set>
 
-#include "agent/outbound.h"
-#include "net/lane_listener.h"
+#include "host/migration.h"
+#include "wire/lane.pb.h"
 
-namespace ferry::agent {
+namespace ferry::host {
 
-// Puts each incoming lane through to its migration. Thread-safe.
+// Says what becomes of each lane that dials this host. Thread-safe, so that no lane waits while the
+// Host's thread is at a slow disk.
 class Switchboard {
  public:
-  explicit Switchboard(Runtime& runtime);
+  // With neither, the lane is closed unanswered, and its destination will dial again.
+  struct Route {
+    MigrationPtr source;
+    bool farewell = false;
+  };
 
-  Result<> listen(net::EventLoop& accept_loop);
+  Route route(const wire::Hello& hello) const;
 
-  void add(const std::shared_ptr<Outbound>& migration);
+  void add(const MigrationPtr& source);
   void remove(const MigrationId& id);
   // A farewell is evidence that the image is gone, and so never said about a VM whose process we
   // have yet to hear from, or to the control block that a kept image was committed to.
@@ -25,14 +33,10 @@ class Switchboard {
   void drop_image_for(uint64_t receiver);
 
  private:
-  void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
-
-  Runtime& runtime_;
-  net::LaneListener listener_;
-  std::mutex mutex_;
-  std::map<MigrationId, std::shared_ptr<Outbound>> migrations_;
+  mutable std::mutex mutex_;
+  std::map<MigrationId, MigrationPtr> sources_;
   std::multiset<VmId> withheld_;
   std::map<uint64_t, std::function<void()>> kept_for_;
 };
 
-}  // namespace ferry::agent
+}  // namespace ferry::host

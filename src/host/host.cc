@@ -1,28 +1,18 @@
-#include "agent/host.h"
+// Orders in, reports out.
+#include "host/host.h"
 
-namespace ferry::agent {
+namespace ferry::host {
 namespace {
 
-constexpr Duration kBusyReportInterval = 200ms;
+// A host with migrations reports at every tick.
 constexpr Duration kIdleReportInterval = 800ms;
 // Changes within this time share a report, and none is built in the middle of a handover.
 constexpr Duration kReportDelay = 3ms;
 
 }  // namespace
 
-Host::Host(Runtime& runtime, HostState state, Switchboard& switchboard, Publish publish)
-    : runtime_(runtime),
-      state_(std::move(state)),
-      switchboard_(switchboard),
-      publish_(std::move(publish)),
-      outcomes_(runtime.options.data_dir / "outcomes", std::bind_front(&Runtime::save, &runtime)),
-      holds_(runtime) {}
-
-Result<> Host::start() {
-  if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
-  tick();
-  return {};
-}
+Host::Host(Machine& machine, State state, const std::vector<wire::Outcome>& saved_outcomes)
+    : machine_(machine), state_(std::move(state)), outcomes_(machine, saved_outcomes) {}
 
 void Host::on_leaders_orders(const wire::Orders& orders) {
   if (const Result<> admitted = state_.admit(orders); admitted) {
@@ -47,8 +37,7 @@ void Host::obey(const wire::Orders& orders) {
 }
 
 void Host::refuse_order(const std::string& reason) {
-  runtime_.counters.add(Counter::kRefusedOrders);
-  log_warning("refused_order", {{"reason", reason}});
+  machine_.note(Level::kWarning, "refused_order", {{"reason", reason}});
 }
 
 void Host::add_outcome(const wire::Outcome& outcome) {
@@ -62,35 +51,29 @@ wire::Report Host::report() {
   wire::Report report = state_.report();
   for (const auto& [key, guest] : guests_) {
     wire::GuestReport& entry = *report.add_guests();
-    *entry.mutable_spec() = guest->spec;
-    entry.set_generation(guest->generation.value);
+    *entry.mutable_spec() = guest->spec();
+    entry.set_generation(guest->generation().value);
     entry.set_state(guest->state());
+    entry.set_arrived_by(guest->arrived_by_);
   }
   for (const auto& [id, migration] : migrations_) *report.add_migrations() = migration->report();
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   return report;
 }
 
-// Unlike the rest, this is thread-safe.
 void Host::report_soon() {
   if (report_due_.exchange(true)) return;
-  runtime_.host.after(kReportDelay, [this] {
+  machine_.after(kReportDelay, [this] {
     report_due_ = false;
-    reported_at_ = net::now();
-    publish_(report());
+    reported_at_ = machine_.now();
+    machine_.publish(report());
   });
 }
 
 void Host::tick() {
-  end_vandals();
-  for (const auto& [key, guest] : guests_) {
-    if (guest->memory) guest->memory->watch(net::now());
-  }
-  if (!migrations_.empty() ||
-      net::now() - reported_at_ >= kIdleReportInterval - kBusyReportInterval) {
+  if (has_migrations() || machine_.now() - reported_at_ >= kIdleReportInterval - kTickInterval) {
     report_soon();
   }
-  runtime_.host.after(kBusyReportInterval, [this] { tick(); });
 }
 
-}  // namespace ferry::agent
+}  // namespace ferry::host

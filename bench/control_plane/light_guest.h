@@ -1,0 +1,69 @@
+#pragma once
+
+#include "light_host.h"
+
+namespace ferry::bench {
+
+// A control block, less its page maps.
+struct LightBlock {
+  // Leaves the room for a guest's state untouched, so that it takes no memory.
+  LightBlock();
+
+  migration::DestinationRecord inbound;
+  migration::SourceRecord outbound;
+};
+
+// A guest that is only a name and a control block. It answers at once, and never dies.
+class LightGuest final : public host::Guest, public std::enable_shared_from_this<LightGuest> {
+ public:
+  LightGuest(LightHost& machine, wire::VmSpec spec, Generation generation)
+      : Guest(std::move(spec), generation), machine_(machine) {}
+
+ private:
+  migration::DestinationRecord& inbound_record() const override { return block_->inbound; }
+  migration::SourceRecord& outbound_record() const override { return block_->outbound; }
+  void clear_copied() override {}
+  Result<> launch(const std::string&) override { return {}; }
+  void attach() override;
+  Result<> verify(OnVerified) override { return fail("it has no memory"); }
+  void kill() override {}
+  void save_epitaph(const wire::Outcome&) override {}
+  void erase() override {}
+  host::MigrationPtr make_outbound() override;
+  host::MigrationPtr make_inbound() override;
+  void introduce_to(host::Migration& inbound) override;
+
+  LightHost& machine_;
+  const std::shared_ptr<LightBlock> block_ = std::make_shared<LightBlock>();
+};
+
+// One end of a migration in which no page moves. It reaches the other end through that host's
+// switchboard, and from the handover on it is a timer.
+class LightMigration final : public host::Migration {
+ public:
+  LightMigration(LightHost& machine, std::shared_ptr<LightBlock> block, wire::Role role);
+
+  wire::MigrationReport report() override;
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override { abort("the guest was deleted"); }
+  void allow_handover() override;
+  void refuse(const std::string& reason) override;
+  // For a destination.
+  void dial();
+
+ private:
+  void hand_over();
+  void abort(const std::string& reason);
+  // Both ends.
+  void end(wire::Outcome::Result result, const std::string& reason);
+
+  LightHost& machine_;
+  const std::shared_ptr<LightBlock> block_;
+  LightMigration* peer_ = nullptr;
+  bool allowed_ = false;
+  bool ended_ = false;
+  std::optional<Time> started_at_;
+  Duration length_{};
+};
+
+}  // namespace ferry::bench

@@ -1,0 +1,156 @@
+#include "agent/machine.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <random>
+
+#include "agent/guest.h"
+#include "agent/outcome_files.h"
+#include "base/files.h"
+
+namespace ferry::agent {
+
+Machine::Machine(Runtime& runtime, Publish publish)
+    : runtime_(runtime),
+      publish_(std::move(publish)),
+      state_file_(runtime.options.run_dir / "host"),
+      outcome_folder_(runtime.options.data_dir / "outcomes") {}
+
+Result<> Machine::start() {
+  if (const Result<> locked = lock_run_folder(); !locked) return locked;
+  Result<host::State> state = open_state();
+  if (!state) return fail(state.error());
+  host_.emplace(*this, std::move(*state), read_outcomes(outcome_folder_));
+  holds_.emplace(runtime_);
+  if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
+  tick();
+  return {};
+}
+
+Result<> Machine::lock_run_folder() {
+  const std::filesystem::path& folder = runtime_.options.run_dir;
+  std::error_code error;
+  std::filesystem::create_directories(folder / "guests", error);
+  if (error) return fail("can't make " + folder.string() + ": " + error.message());
+  lock_ = Fd(::open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock_) return fail_with_errno("can't use " + folder.string());
+  // An agent that was just killed may still be on its way out.
+  const Time give_up_at = now() + 2s;
+  while (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (now() > give_up_at) return fail("another agent is using " + folder.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
+}
+
+Result<host::State> Machine::open_state() {
+  std::optional<wire::Report> saved;
+  if (std::error_code ignored; std::filesystem::exists(state_file_, ignored)) {
+    if (!saved.emplace().ParseFromString(read_file(state_file_).value_or("")) ||
+        saved->incarnation() == 0) {
+      // A new incarnation would tell the fleet that our guests are dead.
+      return fail("can't read " + state_file_.string());
+    }
+  }
+  const Options& options = runtime_.options;
+  wire::Report description;
+  description.set_host(runtime_.name.value);
+  description.set_rack(options.rack);
+  description.set_cell(options.cell);
+  description.set_address(options.listen);
+  description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
+  description.set_link_mbit(options.link_mbit);
+  description.set_rack_uplink_mbit(options.rack_uplink_mbit);
+  const std::string level = read_file(options.patch_level_file).value_or("");
+  description.set_patch_level(migration::printable(level.substr(0, level.find('\n'))));
+  return host::State::open(*this, description, std::move(saved));
+}
+
+Result<> Machine::adopt_guests() {
+  std::error_code error;
+  for (const std::filesystem::path& folder :
+       std::filesystem::directory_iterator(runtime_.options.run_dir / "guests", error)) {
+    const Result<std::shared_ptr<Guest>> guest = Guest::find(*this, folder);
+    if (!guest) return fail(guest.error());
+    if (*guest) {
+      host_->adopt(*guest, Guest::read_epitaph(folder));
+    } else {
+      host_->bury(Guest::read_epitaph(folder));
+      std::error_code ignored;
+      std::filesystem::remove_all(folder, ignored);
+    }
+  }
+  if (error) return fail("can't list the guests: " + error.message());
+  return {};
+}
+
+void Machine::tick() {
+  for (const auto& [key, guest] : host_->guests()) static_cast<Guest&>(*guest).inspect();
+  host_->tick();
+  after(host::kTickInterval, [this] { tick(); });
+}
+
+Migration::Listener Machine::migration_listener() {
+  return {.on_change = [this] { host_->report_soon(); },
+          .on_end =
+              [this](const wire::Outcome& outcome) {
+                runtime_.host.post([this, outcome] { host_->on_end(outcome); });
+              },
+          .on_hold =
+              [this](const std::shared_ptr<Migration>& migration, migration::HoldPoint point) {
+                runtime_.host.post([this, migration, point] { holds_->hold(migration, point); });
+              }};
+}
+
+// Freeing an image can take a quarter of a second for each GiB, whichever thread lets go last.
+std::shared_ptr<memory::GuestMemory> Machine::share(std::unique_ptr<memory::GuestMemory> memory) {
+  return {memory.release(), [&chores = runtime_.chores](memory::GuestMemory* unused) {
+            chores.post([unused] { delete unused; });
+          }};
+}
+
+void Machine::after(Duration delay, std::function<void()> task) {
+  runtime_.host.after(delay, std::move(task));
+}
+
+uint64_t Machine::random_name() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
+}
+
+void Machine::note(Level level, std::string_view event, const LogFields& fields) {
+  if (event == "refused_order") runtime_.counters.add(Counter::kRefusedOrders);
+  if (level == Level::kInfo) log_info(event, fields);
+  if (level == Level::kWarning) log_warning(event, fields);
+  if (level == Level::kError) log_error(event, fields);
+}
+
+bool Machine::save_state(const wire::Report& state) { return runtime_.save(state_file_, state); }
+
+void Machine::save_outcome(const wire::Outcome& outcome) {
+  runtime_.save(outcome_folder_ / outcome.id(), outcome);
+}
+
+void Machine::erase_outcome(const std::string& id) {
+  std::error_code ignored;
+  std::filesystem::remove(outcome_folder_ / id, ignored);
+}
+
+Result<host::GuestPtr> Machine::reserve(const wire::VmSpec& spec, Generation generation) {
+  auto memory = memory::GuestMemory::create(spec, runtime_.options.huge_dir);
+  if (!memory) return fail(memory.error());
+  const auto guest = std::make_shared<Guest>(*this, spec, generation);
+  guest->set_memory(share(std::move(*memory)));
+  return guest;
+}
+
+Result<host::GuestPtr> Machine::make_stand_in(const wire::VmSpec& spec, Generation generation) {
+  Result<memory::ControlBlock> block = memory::ControlBlock::create(spec.pages());
+  if (!block) return fail(block.error());
+  const auto guest = std::make_shared<Guest>(*this, spec, generation);
+  guest->set_block(std::make_shared<memory::ControlBlock>(std::move(*block)));
+  return guest;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "agent/runtime.h"
+#include "host/switchboard.h"
+#include "net/lane_listener.h"
+
+namespace ferry::agent {
+
+// Accepts lanes, and does with each as the switchboard says.
+class Reception {
+ public:
+  Reception(Runtime& runtime, const host::Switchboard& switchboard);
+
+  Result<> listen(net::EventLoop& accept_loop);
+
+ private:
+  void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
+
+  Runtime& runtime_;
+  const host::Switchboard& switchboard_;
+  net::LaneListener listener_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,142 @@
+// The beginnings and ends of this host's migrations. All between is the two agents' own business.
+#include "host/host.h"
+#include "migration/destination.h"
+#include "migration/orders.h"
+#include "migration/source.h"
+
+namespace ferry::host {
+
+void Host::migrate(const wire::Orders::Migrate& order) {
+  const wire::MigrationSpec& spec = order.spec();
+  const bool is_source = spec.source() == state_.name();
+  if (!is_source && spec.destination() != state_.name()) {
+    return refuse_order("a migration between other hosts");
+  }
+  // An order without a ticket only speaks of a migration that has begun.
+  const bool known = migrations_.contains(MigrationId(spec.id())) || outcomes_.knows(spec.id());
+  if (!known && !order.ticket().empty()) {
+    const Result<> valid = migration::check_order(order);
+    if (!valid) return refuse_order(valid.error());
+    is_source ? offer(order) : prepare(order);
+  }
+
+  const GuestPtr guest = is_source ? find_guest(spec.vm().vm(), spec.generation()) : nullptr;
+  if (guest && guest->outbound_ && guest->outbound_->spec().id() == spec.id() && !order.wait()) {
+    guest->outbound_->allow_handover();
+  }
+}
+
+Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& spec) {
+  if (!guest) return fail("the guest is not on this host");
+  if (guest->state() != wire::GuestReport::RUNNING || guest->outbound_ || guest->verifying_) {
+    return fail("the guest is not at rest");
+  }
+  // Its destination may have warm copies from before, of which the new record would know nothing.
+  if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
+  if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {
+    return fail("the order describes another guest");
+  }
+  return {};
+}
+
+void Host::offer(const wire::Orders::Migrate& order) {
+  const wire::MigrationSpec& spec = order.spec();
+  const GuestPtr guest = find_guest(spec.vm().vm(), spec.generation());
+  // It may have this very migration in its control block; the order will be repeated.
+  if (guest && guest->unheard_) return;
+
+  if (const Result<> movable = check_movable(guest, spec); !movable) {
+    wire::Outcome outcome;
+    outcome.set_id(spec.id());
+    outcome.set_result(wire::Outcome::ABORTED);
+    outcome.set_vm(spec.vm().vm());
+    outcome.set_generation(spec.generation());
+    *outcome.mutable_migration() = spec;
+    outcome.set_reason(movable.error());
+    return add_outcome(outcome);
+  }
+
+  guest->clear_copied();
+  migration::Source::offer(guest->outbound_record(), order);
+  begin_outbound(*guest);
+  machine_.note(Level::kInfo, "offered", guest->outbound_->log_fields());
+}
+
+void Host::begin_outbound(Guest& guest) {
+  guest.outbound_ = guest.make_outbound();
+  migrations_[MigrationId(guest.outbound_->spec().id())] = guest.outbound_;
+  set_epitaph(guest, guest.outbound_);
+  switchboard_.add(guest.outbound_);
+  guest.outbound_->begin(migrations_.size() - 1);
+  report_soon();
+}
+
+void Host::keep(const GuestPtr& guest) {
+  guest->kept_ = true;
+  switchboard_.keep_image_for(guest->outbound_record().receiver,
+                              [this, weak = std::weak_ptr(guest)] {
+                                machine_.after(0s, [this, weak] {
+                                  if (const GuestPtr kept = weak.lock()) reopen(*kept);
+                                });
+                              });
+}
+
+// Its destination was called dead by mistake. Both halves are there, so the move can go on.
+void Host::reopen(Guest& guest) {
+  if (!guest.ours_ || !std::exchange(guest.kept_, false)) return;
+  migration::SourceRecord& record = guest.outbound_record();
+  migration::Source::reopen(record);
+  begin_outbound(guest);
+  switchboard_.drop_image_for(record.receiver);
+  machine_.note(Level::kInfo, "reopened", guest.outbound_->log_fields());
+}
+
+void Host::prepare(const wire::Orders::Migrate& order) {
+  const wire::VmSpec& spec = order.spec().vm();
+  const Generation generation(order.spec().generation() + 1);
+  // An earlier attempt is still ending here, or this one was found and has yet to answer.
+  if (find_guest(spec.vm(), generation.value)) return;
+
+  const Result<GuestPtr> reserved = reserve(spec, generation);
+  const Result<GuestPtr> made = reserved ? reserved : machine_.make_stand_in(spec, generation);
+  if (!made) return refuse_order(made.error());
+  const GuestPtr& guest = *made;
+  migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name());
+  guest->arrived_by_ = order.spec().id();
+  begin_inbound(*guest);
+  const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
+  if (!launched) return guest->inbound_->refuse(launched.error());
+  set_epitaph(*guest, guest->inbound_);
+  take_in(guest);
+}
+
+void Host::begin_inbound(Guest& guest) {
+  guest.inbound_ = guest.make_inbound();
+  migrations_[MigrationId(guest.inbound_->spec().id())] = guest.inbound_;
+  report_soon();
+}
+
+void Host::on_end(const wire::Outcome& outcome) {
+  const MigrationPtr migration = migrations_.extract(MigrationId(outcome.id())).mapped();
+  const bool is_source = outcome.role() == wire::SOURCE;
+  const bool completed = outcome.result() == wire::Outcome::COMPLETED;
+  add_outcome(outcome);
+
+  const GuestPtr guest = find_guest(outcome.vm(), outcome.generation());
+  if (guest && (guest->outbound_ == migration || guest->inbound_ == migration)) {
+    is_source ? guest->outbound_.reset() : guest->inbound_.reset();
+    if (is_source == completed) {
+      destroy(guest, outcome);
+    } else if (outcome.result() == wire::Outcome::LOST) {
+      keep(guest);
+    } else {
+      // The guest runs here. With the outcome saved, the block need not tell of it again.
+      if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
+      if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
+      set_epitaph(*guest, guest->outbound_);
+    }
+  }
+  is_source ? switchboard_.remove(MigrationId(outcome.id())) : migration->retire();
+}
+
+}  // namespace ferry::host

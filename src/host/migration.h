@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/log.h"
+#include "wire/control.pb.h"
+
+namespace ferry::host {
+
+// One side of a migration at work, as far as its host has a say in it. It ends by itself, once,
+// with Host::on_end(); calls after that do nothing.
+class Migration {
+ public:
+  virtual ~Migration() = default;
+
+  const wire::MigrationSpec& spec() const { return spec_; }
+  wire::Role role() const { return role_; }
+  // What every line about it carries, less the epoch.
+  LogFields log_fields() const {
+    return {{"migration", spec_.id()},
+            {"vm", spec_.vm().vm()},
+            {"role", role_ == wire::SOURCE ? "source" : "destination"},
+            {"source", spec_.source()},
+            {"destination", spec_.destination()}};
+  }
+
+  // Still valid after the end, until the outcome has been taken.
+  virtual wire::MigrationReport report() = 0;
+  virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
+  virtual void on_guest_died() = 0;
+
+  // For a source. `others` are this host's other migrations, which share its link.
+  virtual void begin(size_t /*others*/) {}
+  virtual void allow_handover() {}
+
+  // For a destination. A refusal has no effect once the guest has started.
+  virtual void refuse(const std::string& /*reason*/) {}
+  // Its outcome has been taken.
+  virtual void retire() {}
+
+ protected:
+  Migration(wire::MigrationSpec spec, wire::Role role) : spec_(std::move(spec)), role_(role) {}
+
+ private:
+  const wire::MigrationSpec spec_;
+  const wire::Role role_;
+};
+
+using MigrationPtr = std::shared_ptr<Migration>;
+
+}  // namespace ferry::host

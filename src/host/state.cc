@@ -1,0 +1,87 @@
+#include "host/state.h"
+
+#include "wire/roster.h"
+
+namespace ferry::host {
+
+Result<State> State::open(Machine& machine, const wire::Report& description,
+                          std::optional<wire::Report> saved) {
+  const bool rebooted = !saved;
+  wire::Report state = std::move(saved).value_or(wire::Report());
+  if (rebooted) state.set_incarnation(machine.random_name());
+  if (state.cell() != description.cell()) state.clear_roster();
+  state.set_orders_sequence(0);
+  state.set_host(description.host());
+  state.set_rack(description.rack());
+  state.set_cell(description.cell());
+  state.set_address(description.address());
+  state.set_memory_pages(description.memory_pages());
+  state.set_link_mbit(description.link_mbit());
+  state.set_rack_uplink_mbit(description.rack_uplink_mbit());
+  state.set_patch_level(description.patch_level());
+  // After a mere restart nothing needs recording, so a full disk strands no guest.
+  if (rebooted && !machine.save_state(state)) return fail("can't record the host's incarnation");
+  return State(machine, std::move(state));
+}
+
+State::State(Machine& machine, wire::Report state)
+    : machine_(machine), state_(std::move(state)), roster_(state_.roster()) {
+  state_.clear_roster();
+}
+
+// Nothing is believed, or said, until it is recorded.
+bool State::change(const std::function<void(wire::Report&)>& edit) {
+  wire::Report next = state_;
+  *next.mutable_roster() = roster_;
+  edit(next);
+  if (!machine_.save_state(next)) return false;
+  roster_ = std::move(*next.mutable_roster());
+  next.clear_roster();
+  state_ = std::move(next);
+  return true;
+}
+
+Result<> State::admit(const wire::Orders& orders) {
+  if (orders.incarnation() != state_.incarnation()) return fail("for another incarnation");
+  if (orders.term() < state_.highest_term()) return fail("from an old leader");
+  const auto new_term = [&](wire::Report& state) {
+    state.set_highest_term(orders.term());
+    state.set_orders_sequence(0);
+  };
+  if (orders.term() > state_.highest_term() && !change(new_term)) {
+    return fail("can't record the term");
+  }
+  if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
+  state_.set_orders_sequence(orders.sequence());
+  known_to_leader_ = orders.roster().size();
+  if (extends(orders.roster(), roster_)) {
+    change([&](wire::Report& state) { *state.mutable_roster() = orders.roster(); });
+  }
+  return {};
+}
+
+wire::Report State::report() const {
+  wire::Report report = state_;
+  *report.mutable_roster() = for_peer(roster_, known_to_leader_);
+  return report;
+}
+
+void State::set_service(wire::Orders::Service service) {
+  if (service == wire::Orders::UNCHANGED) return;
+  draining_ = service == wire::Orders::DRAINING;
+  const bool cordoned = service != wire::Orders::IN_SERVICE;
+  if (cordoned == state_.cordoned()) return;
+  change([&](wire::Report& state) {
+    state.set_cordoned(cordoned);
+    state.set_safe_to_reboot(false);
+  });
+}
+
+void State::note_empty() {
+  if (!draining_ || !state_.cordoned() || state_.safe_to_reboot()) return;
+  if (change([](wire::Report& state) { state.set_safe_to_reboot(true); })) {
+    machine_.note(Machine::Level::kInfo, "safe_to_reboot", {});
+  }
+}
+
+}  // namespace ferry::host

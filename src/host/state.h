@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "host/machine.h"
+
+namespace ferry::host {
+
+// What lasts for one boot of the host: its incarnation, the highest term seen, its service and
+// its cell's roster.
+class State {
+ public:
+  // `saved` is what an earlier agent of this boot left. `description` gives the host's name, place,
+  // size, links and patch level, which are taken afresh.
+  static Result<State> open(Machine& machine, const wire::Report& description,
+                            std::optional<wire::Report> saved);
+
+  // Whether a leader's orders are to be obeyed. If so, its term has been recorded.
+  Result<> admit(const wire::Orders& orders);
+  void set_service(wire::Orders::Service service);
+  // Nothing here is needed. If the host is draining, it is safe to reboot from now on.
+  void note_empty();
+
+  const std::string& name() const { return state_.host(); }
+  bool cordoned() const { return state_.cordoned(); }
+  uint64_t memory_pages() const { return state_.memory_pages(); }
+  // The part of a report that this knows.
+  wire::Report report() const;
+
+ private:
+  State(Machine& machine, wire::Report state);
+  bool change(const std::function<void(wire::Report&)>& edit);
+
+  Machine& machine_;
+  wire::Report state_;  // less the roster, whose names are too long to copy for every report
+  wire::Roster roster_;
+  bool draining_ = false;
+  uint32_t known_to_leader_ = 0;  // the size of its roster
+};
+
+}  // namespace ferry::host
