@@ -12,7 +12,9 @@ using Items = google::protobuf::RepeatedPtrField<Item>;
 
 fleet::Query to_query(const Question::List& list) {
   return {.after = list.after(),
+          .through = list.through(),
           .limit = list.limit() == 0 ? SIZE_MAX : list.limit(),
+          .names_only = list.names_only(),
           .states = {list.states().begin(), list.states().end()},
           .active = list.active(),
           .host = list.host(),
@@ -26,6 +28,12 @@ void add(Items<Item>* items, std::vector<Item> found) {
   for (Item& item : found) items->Add(std::move(item));
 }
 
+template <typename Item>
+void add(Answer& answer, Items<Item>* items, const Question::List& list, std::vector<Item> found) {
+  if (!list.names_only()) return add(items, std::move(found));
+  for (Item& item : found) answer.add_names(std::move(*item.mutable_id()));
+}
+
 // Says whether there was one.
 template <typename Item>
 bool add(Items<Item>* items, std::optional<Item> found) {
@@ -33,9 +41,19 @@ bool add(Items<Item>* items, std::optional<Item> found) {
   return found.has_value();
 }
 
+void find_job(const fleet::Cell& cell, const Question& question, Answer& answer) {
+  fleet::Query page = to_query(question.waiting());
+  page.limit = question.waiting().limit();
+  std::optional<api::Job> job = cell.job(JobId(question.job()), page);
+  if (!job) return;
+  page_waiting(*job, page);
+  if (!page.names_only) return answer.mutable_jobs()->Add(std::move(*job));
+  for (const api::Waiting& guest : job->waiting()) answer.add_names(guest.vm());
+}
+
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
   const api::JobRequest& request = question.request();
-  add(answer.mutable_jobs(), cell.job(JobId(question.job())));
+  add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
   if (cell.vm(VmId(request.vm()))) answer.add_known_names(request.vm());
   if (request.hosts().empty()) return;
 
@@ -64,13 +82,14 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       stands_alone = true;
       break;
     case Question::kHosts:
-      add(answer.mutable_hosts(), cell.hosts(to_query(question.hosts())));
+      add(answer, answer.mutable_hosts(), question.hosts(), cell.hosts(to_query(question.hosts())));
       break;
     case Question::kVms:
-      add(answer.mutable_vms(), cell.vms(to_query(question.vms())));
+      add(answer, answer.mutable_vms(), question.vms(), cell.vms(to_query(question.vms())));
       break;
     case Question::kMigrations:
-      add(answer.mutable_migrations(), cell.migrations(to_query(question.migrations())));
+      add(answer, answer.mutable_migrations(), question.migrations(),
+          cell.migrations(to_query(question.migrations())));
       break;
     case Question::kJobs:
       add(answer.mutable_jobs(), cell.jobs(to_query(question.jobs())));
@@ -87,7 +106,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
           add(answer.mutable_migrations(), cell.migration(MigrationId(question.migration())));
       break;
     case Question::kJob:
-      add(answer.mutable_jobs(), cell.job(JobId(question.job())));
+      find_job(cell, question, answer);
       stands_alone = true;
       break;
     case Question::kSurvey:
@@ -97,13 +116,15 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
   }
-  for (api::Job& job : *answer.mutable_jobs()) {
-    page_waiting(job, question.waiting().after(), question.waiting().limit());
-  }
   if (!stands_alone && !cell.ready()) {
     return unavailable("the new leader of cell " + question.cell() + " is waiting for its hosts");
   }
   return answer;
+}
+
+bool asks_only_names(const Question& question) {
+  return question.hosts().names_only() || question.vms().names_only() ||
+         question.migrations().names_only() || question.waiting().names_only();
 }
 
 Answer to_answer(api::Reply reply) {

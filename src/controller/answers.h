@@ -14,6 +14,7 @@ using OnAnswer = std::function<void(Answer)>;
 // For any question but a command.
 Answer look_up(const fleet::Cell& cell, const Question& question);
 
+bool asks_only_names(const Question& question);
 Answer to_answer(api::Reply reply);
 
 Answer unavailable(const std::string& why);

@@ -101,12 +101,13 @@ std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts) {
   return jobs;
 }
 
-bool page_waiting(api::Job& job, const std::string& after, size_t limit) {
+bool page_waiting(api::Job& job, const fleet::Query& page) {
   auto& waiting = *job.mutable_waiting();
   const auto first = waiting.pointer_begin();
-  const auto last = std::partition(first, waiting.pointer_end(),
-                                   [&](const api::Waiting* guest) { return guest->vm() > after; });
-  const int kept = std::min<size_t>(last - first, limit);
+  const auto last = std::partition(first, waiting.pointer_end(), [&](const api::Waiting* guest) {
+    return page.spans(guest->vm());
+  });
+  const int kept = std::min<size_t>(last - first, page.limit);
   const bool more = first + kept != last;
   std::partial_sort(first, first + kept, last,
                     [](const api::Waiting* a, const api::Waiting* b) { return a->vm() < b->vm(); });

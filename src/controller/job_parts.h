@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fleet/api.pb.h"
+#include "fleet/cell.h"
 
 // A job has one part in each cell that it concerns. These split and join them; they do no I/O.
 namespace ferry::controller {
@@ -25,9 +26,8 @@ std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
 // The same for the parts of many jobs.
 std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);
 
-// Keeps the first `limit` waiting guests whose names come after `after`, in order. Says whether
-// there were more.
-bool page_waiting(api::Job& job, const std::string& after, size_t limit);
+// Keeps the waiting guests that are on the page, in order. Says whether its limit left some out.
+bool page_waiting(api::Job& job, const fleet::Query& page);
 
 api::Plan join_plans(const std::vector<api::Plan>& parts);
 

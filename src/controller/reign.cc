@@ -100,6 +100,7 @@ void Reign::answer(const Question& question, OnAnswer on_answer) {
   if (!mind_ || now() >= lease_end_) {
     return on_answer(unavailable("cell " + cell_.value + " is waiting for the store"));
   }
+  if (asks_only_names(question)) return on_answer(look_up(*mind_, question));
   if (question.has_command()) {
     ++last_command_.value;
     commands_.emplace(last_command_, std::move(on_answer));

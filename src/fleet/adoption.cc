@@ -33,14 +33,18 @@ class Adoption {
     for (const Guest& guest : report.guests()) absorb(guest);
     for (const wire::MigrationReport& migration : report.migrations()) absorb(migration);
 
-    for (const MigrationId& id : host_.migrations) {
-      touched_.insert(inventory_.migrations.at(id).vm());
-    }
-    touched_.insert(host_.vms.begin(), host_.vms.end());
-    for (const VmId& id : touched_) review(inventory_, id);
+    for (const Migration* migration : host_.migrations) touch(migration->spec().vm().vm());
+    for (Vm* vm : host_.vms) touched_.insert(*vm);
+    for (Vm* vm : touched_) review(inventory_, *vm);
   }
 
  private:
+  Vm* touch(const std::string& name) {
+    Vm* vm = inventory_.find_vm(host_, name);
+    if (vm) touched_.insert(*vm);
+    return vm;
+  }
+
   // Null if the report names a migration of that id which this host has no part in.
   Migration::Side* own_side(Migration& migration, wire::Role role) const {
     Migration::Side& side = role == wire::SOURCE ? migration.source : migration.destination;
@@ -49,24 +53,28 @@ class Adoption {
 
   void forget_report() {
     for (const Guest& guest : host_.report.guests()) {
-      Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
-      if (vm == nullptr) continue;
-      std::erase_if(vm->copies, [&](const Copy& copy) { return copy.host == &host_; });
-      touched_.insert(vm->id());
+      Vm* vm = touch(guest.spec().vm());
+      if (vm) std::erase_if(vm->copies, [&](const Copy& copy) { return copy.host == &host_; });
     }
+    host_.listed_pages = 0;
+    host_.listed_labels.clear();
     for (const wire::MigrationReport& report : host_.report.migrations()) {
-      Migration* migration = find(inventory_.migrations, MigrationId(report.spec().id()));
+      Migration* migration = inventory_.find_migration(host_, report.spec().id());
       Migration::Side* side = migration ? own_side(*migration, report.role()) : nullptr;
       if (side) side->listed.reset();
     }
   }
 
   void list_copy(const Guest& guest) {
+    host_.listed_pages += guest.spec().pages();
+    if (const Label label = label_of(guest.spec().anti_affinity())) {
+      host_.listed_labels.push_back(label);
+    }
     if (!is_valid_name(guest.spec().vm())) return;
-    Vm* known = find(inventory_.vms, VmId(guest.spec().vm()));
+    Vm* known = inventory_.find_vm(host_, guest.spec().vm());
     Vm& vm = known ? *known : inventory_.add_vm(guest.spec());
     vm.copies.push_back({&host_, guest.generation(), guest.state()});
-    touched_.insert(vm.id());
+    touched_.insert(vm);
     if (known) return;
     // An image that has not started proves nothing of its own generation.
     const bool started = guest.state() != Guest::INCOMING && guest.state() != Guest::BOOTING;
@@ -77,9 +85,9 @@ class Adoption {
   // one, and has not been moving the guest here. It is about a namesake, or it is a lie; and it
   // could get an image freed that a split guest still needs.
   bool is_contradicted(const std::string& name, uint64_t generation) {
-    const Vm* vm = find(inventory_.vms, VmId(name));
+    const Vm* vm = inventory_.find_vm(host_, name);
     if (vm == nullptr || !vm->tracked || generation < vm->record.generation()) return false;
-    const Copy* own = vm->copy_on(inventory_.host(vm->record.host()), vm->record.generation());
+    const Copy* own = vm->copy_on(*vm->host, vm->record.generation());
     if (own == nullptr || own->host == &host_) return false;
     const bool leaving = own->state == Guest::FROZEN && !vm->migrations.empty();
     if (own->state != Guest::RUNNING && own->state != Guest::SPLIT && !leaving) return false;
@@ -99,13 +107,13 @@ class Adoption {
   bool is_contradicted(const wire::MigrationSpec& spec, wire::Role role, bool started) {
     if (role == wire::SOURCE) return is_contradicted(spec.vm().vm(), spec.generation());
     // A destination that was merely prepared claims only that the source had every page.
-    const Vm* vm = find(inventory_.vms, VmId(spec.vm().vm()));
+    const Vm* vm = inventory_.find_vm(host_, spec.vm().vm());
     if (!started && vm && spec.generation() <= vm->whole_generation) return false;
     return is_contradicted(spec.vm().vm(), spec.generation() + (started ? 1 : 0));
   }
 
   void absorb(const Guest& guest) {
-    Vm* vm = find(inventory_.vms, VmId(guest.spec().vm()));
+    Vm* vm = inventory_.find_vm(host_, guest.spec().vm());
     if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING) {
       return;
     }
@@ -123,7 +131,7 @@ class Adoption {
     if (guest.state() != Guest::SPLIT) note_whole(*vm, generation);
     if (!runs || generation != vm->record.generation()) return;
 
-    const Copy* owner = vm->copy_on(inventory_.host(vm->record.host()), generation);
+    const Copy* owner = vm->copy_on(*vm->host, generation);
     if (owner == nullptr || (owner->host != &host_ && owner->state == Guest::INCOMING)) {
       inventory_.place(*vm, host_, host_.record.incarnation(), generation);
     }
@@ -136,11 +144,10 @@ class Adoption {
   }
 
   Migration& adopt(const wire::MigrationSpec& spec) {
-    Migration* known = find(inventory_.migrations, MigrationId(spec.id()));
+    Migration* known = inventory_.find_migration(host_, spec.id());
     Migration& migration = known ? *known : inventory_.add_migration(spec);
-    touched_.insert(migration.vm());
     // Only a guest with all of its pages is moved.
-    if (Vm* vm = find(inventory_.vms, migration.vm()); vm && !migration.ended()) {
+    if (Vm* vm = touch(migration.spec().vm().vm()); vm && !migration.ended()) {
       note_started(inventory_, *vm, *migration.source.host, spec.source_incarnation(),
                    spec.generation());
       note_whole(*vm, spec.generation());
@@ -228,7 +235,7 @@ class Adoption {
     if (vm.record.host() != host_.record.name()) return;
     vm.death = host_.record.name() + " says: " + outcome.reason();
     if (vm.migrations.empty()) vm.tracked = true;
-    touched_.insert(vm.id());
+    touched_.insert(vm);
   }
 
   void note_verification(Vm& vm, const Outcome& outcome) {
@@ -240,7 +247,7 @@ class Adoption {
 
   Inventory& inventory_;
   Host& host_;
-  std::set<VmId> touched_;
+  Members<Vm> touched_;
 };
 
 // A link that has just come back may be flapping, above all if it was down only briefly.

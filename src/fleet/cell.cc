@@ -20,10 +20,11 @@ constexpr int kIdlePlanFactor = 3;
 constexpr int64_t kSizeForEachInterval = 200;
 // A longer gap between inputs means that we were frozen ourselves.
 constexpr Duration kOwnStall = 1s;
+constexpr size_t kUsualPage = 512;
 
 template <typename Id, typename Item, typename Fill>
 void gather(std::vector<Write>& writes, std::string_view folder, std::set<Id>& unsaved,
-            const std::map<Id, Item>& items, Fill fill) {
+            const Table<Id, Item>& items, Fill fill) {
   for (const Id& id : std::exchange(unsaved, {})) {
     Write& write = writes.emplace_back(Write{std::string(folder) + id.value});
     if (const Item* item = find(items, id)) *fill(write.record.emplace()) = item->record;
@@ -59,14 +60,26 @@ void let_go(Effects& held, Effects& effects) {
   append(effects.events, held.events);
 }
 
+// Returns whether the list wants more.
+template <typename Item, typename View>
+bool offer(const Inventory& inventory, const Query& query, std::string_view name, const Item& item,
+           std::vector<View>& views) {
+  if (views.size() >= query.limit || !query.spans(name)) return false;
+  if (!matches(inventory, query, item)) return true;
+  if (query.names_only) {
+    views.emplace_back().set_id(std::string(name));
+  } else {
+    views.push_back(view_of(inventory, item));
+  }
+  return true;
+}
+
 template <typename Id, typename Item>
-auto list(const Inventory& inventory, const std::map<Id, Item>& items, const Query& query) {
+auto list(const Inventory& inventory, const Table<Id, Item>& items, const Query& query) {
   std::vector<decltype(view_of(inventory, std::declval<Item>()))> views;
-  for (auto entry = items.upper_bound(Id(query.after));
-       entry != items.end() && views.size() < query.limit; ++entry) {
-    if (matches(inventory, query, entry->second)) {
-      views.push_back(view_of(inventory, entry->second));
-    }
+  views.reserve(std::min({query.limit, items.size(), kUsualPage}));
+  for (auto entry = items.upper_bound(query.after); entry != items.end(); ++entry) {
+    if (!offer(inventory, query, entry->first.value, entry->second, views)) break;
   }
   return views;
 }
@@ -90,9 +103,7 @@ struct Cell::Parts {
     if (gap > kOwnStall) {
       inventory.not_waiting += gap;
       for (auto& [id, host] : inventory.hosts) host.heard_at += gap;
-      for (const MigrationId& id : inventory.in_flight) {
-        inventory.migrations.at(id).last_healthy_at += gap;
-      }
+      for (Migration* migration : inventory.in_flight) migration->last_healthy_at += gap;
     }
     inventory.now = std::max(inventory.now, now);
     return inventory;
@@ -198,8 +209,8 @@ std::optional<api::Migration> Cell::migration(const MigrationId& id) const {
   return show(parts_->inventory, find(parts_->inventory.migrations, id), /*in_full=*/true);
 }
 
-std::optional<api::Job> Cell::job(const JobId& id) const {
-  return show(parts_->inventory, find(parts_->inventory.jobs, id), /*in_full=*/true);
+std::optional<api::Job> Cell::job(const JobId& id, const Query& waiting) const {
+  return show(parts_->inventory, find(parts_->inventory.jobs, id), waiting);
 }
 
 std::vector<api::Host> Cell::hosts(const Query& query) const {
@@ -211,7 +222,14 @@ std::vector<api::Vm> Cell::vms(const Query& query) const {
 }
 
 std::vector<api::Migration> Cell::migrations(const Query& query) const {
-  return list(parts_->inventory, parts_->inventory.migrations, query);
+  const Inventory& inventory = parts_->inventory;
+  if (!query.active) return list(inventory, inventory.migrations, query);
+  std::vector<api::Migration> views;
+  for (const Migration* migration : inventory.in_flight) {
+    if (migration->name <= query.after) continue;
+    if (!offer(inventory, query, migration->name, *migration, views)) break;
+  }
+  return views;
 }
 
 std::vector<api::Job> Cell::jobs(const Query& query) const {

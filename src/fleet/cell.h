@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,13 +26,19 @@ struct Reign {
 // Which part of a list to show, in order of name. An empty filter matches everything.
 struct Query {
   std::string after;
+  std::string through;  // the last name wanted
   size_t limit = SIZE_MAX;
+  bool names_only = false;
   std::vector<std::string> states;
   bool active = false;  // migrations and jobs: only those that have not ended
   std::string host;
   std::string rack;
   std::string job;
   std::string vm;
+
+  bool spans(std::string_view name) const {
+    return name > after && (through.empty() || name <= through);
+  }
 };
 
 // The mind of one cell's leader, for one term. It does no I/O and reads no clock: give it what
@@ -68,7 +75,8 @@ class Cell {
   std::optional<api::Host> host(const HostId& name) const;
   std::optional<api::Vm> vm(const VmId& name) const;
   std::optional<api::Migration> migration(const MigrationId& id) const;
-  std::optional<api::Job> job(const JobId& id) const;
+  // Only the names of `waiting` count. A job that has ended lists all that it kept.
+  std::optional<api::Job> job(const JobId& id, const Query& waiting = {}) const;
   std::vector<api::Host> hosts(const Query& query = {}) const;
   std::vector<api::Vm> vms(const Query& query = {}) const;
   std::vector<api::Migration> migrations(const Query& query = {}) const;

@@ -32,7 +32,7 @@ Reply refuse(Error::Code code, fmt::format_string<Args...> format, Args&&... arg
 
 Reply show(const Inventory& inventory, const Job& job) {
   Reply reply;
-  *reply.mutable_job() = view_of(inventory, job, /*in_full=*/true);
+  *reply.mutable_job() = view_of(inventory, job, Query());
   return reply;
 }
 
@@ -238,7 +238,7 @@ Reply verify(Inventory& inventory, Vm& vm) {
   if (vm.verification_id.empty()) {
     vm.verification.emplace();
     vm.verification_id = inventory.random_name("v");
-    inventory.review_orders(inventory.host(vm.record.host()));
+    inventory.review_orders(*vm.host);
   }
   return show(inventory, vm);
 }
@@ -251,7 +251,7 @@ Reply destroy(Inventory& inventory, Vm& vm) {
   set_life(inventory, vm, Life::DELETING, "");
   for (const Copy& copy : vm.copies) inventory.review_orders(*copy.host);
   const Reply reply = show(inventory, vm);
-  review(inventory, vm.id());
+  review(inventory, vm);
   return reply;
 }
 

@@ -82,12 +82,11 @@ class Survey {
       if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index);
     }
     for (Index index = 0; index < hosts.size(); ++index) add_guests_of(index);
-    for (const MigrationId& id : inventory.in_flight) {
-      Migration& migration = inventory.migrations.at(id);
-      flows.push_back(&migration);
+    for (Migration* migration : inventory.in_flight) {
+      flows.push_back(migration);
       layout.flows.push_back(
-          {host_index_.at(migration.source.host), host_index_.at(migration.destination.host),
-           index_of(inventory.job_of(migration)), stage_of(inventory, migration)});
+          {host_index_.at(migration->source.host), host_index_.at(migration->destination.host),
+           index_of(inventory.job_of(*migration)), stage_of(inventory, *migration)});
     }
   }
 
@@ -168,7 +167,7 @@ class Survey {
     for (const Vm* waiting : waiting_guests(inventory_, *jobs[job])) {
       Vm& vm = inventory_.vms.at(waiting->id());
       if (!migrants_.insert(&vm).second) continue;
-      add_guest(vm, host_index_.at(&inventory_.host(vm.record.host())), job);
+      add_guest(vm, host_index_.at(vm.host), job);
       if (const Host* chosen = find(inventory_.hosts, HostId(jobs[job]->request().destination()))) {
         layout.guests.back().destination = host_index_.at(chosen);
       }
@@ -178,10 +177,9 @@ class Survey {
   void add_guests_of(Index index) {
     const Layout::Host& host = layout.hosts[index];
     if (host.stage == HostStage::kSettled) return;
-    for (const VmId& id : hosts[index]->vms) {
-      Vm& vm = inventory_.vms.at(id);
-      if (vm.is_alive() && vm.migrations.empty() && !migrants_.contains(&vm)) {
-        add_guest(vm, index, host.job);
+    for (Vm* vm : hosts[index]->vms) {
+      if (vm->is_alive() && vm->migrations.empty() && !migrants_.contains(vm)) {
+        add_guest(*vm, index, host.job);
       }
     }
   }

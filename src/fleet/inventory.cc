@@ -5,6 +5,35 @@
 #include <algorithm>
 
 namespace ferry::fleet {
+namespace {
+
+template <typename Id, typename Item>
+Item& find_or_add(Table<Id, Item>& table, const std::string& name) {
+  auto& [id, item] = *table.try_emplace(Id(name)).first;
+  item.name = id.value;
+  return item;
+}
+
+void move_to(Host& host, Vm& vm) {
+  if (vm.host) vm.host->vms.erase(vm);
+  vm.host = &host;
+  host.vms.insert(vm);
+}
+
+// The guests that a host has been promised, and does not list yet.
+template <typename Visit>
+void for_each_expected(const Host& host, Visit visit) {
+  for (const Migration* migration : host.migrations) {
+    if (migration->destination.host == &host && !migration->destination.seen) {
+      visit(migration->spec().vm());
+    }
+  }
+  for (const Vm* vm : host.vms) {
+    if (vm->record.life() == Life::CREATING && !vm->copy_on(host)) visit(vm->record.spec());
+  }
+}
+
+}  // namespace
 
 const Copy* Vm::copy_on(const Host& host) const {
   const auto copy = std::ranges::find(copies, &host, &Copy::host);
@@ -27,16 +56,16 @@ Inventory::Inventory(Reign new_reign, Settings chosen, const std::vector<records
       loaded.in_store = true;
       store_forgot |= record.host().relearned();
     } else if (record.has_vm()) {
-      const VmId id(record.vm().spec().vm());
-      vms[id].record = record.vm();
-      host(record.vm().host()).vms.insert(id);
+      Vm& loaded = find_or_add(vms, record.vm().spec().vm());
+      loaded.record = record.vm();
+      move_to(host(record.vm().host()), loaded);
     } else if (record.has_job()) {
       jobs[JobId(record.job().view().id())].record = record.job();
     }
   }
   for (const records::Record& record : records) {
-    if (!record.has_migration()) continue;
-    Migration& migration = migrations[MigrationId(record.migration().spec().id())];
+    if (!record.has_migration() || migrations.contains(record.migration().spec().id())) continue;
+    Migration& migration = find_or_add(migrations, record.migration().spec().id());
     migration.record = record.migration();
     link(migration);
   }
@@ -69,34 +98,15 @@ bool Inventory::steady(const Host& host) const {
          (host.heard_at >= host.unsteady_until || hard_of_hearing);
 }
 
-namespace {
-
-template <typename Visit>
-void for_each_spec(const Inventory& inventory, const Host& host, Visit visit) {
-  for (const wire::GuestReport& guest : host.report.guests()) visit(guest.spec());
-  for (const MigrationId& id : host.migrations) {
-    const Migration& migration = inventory.migrations.at(id);
-    if (migration.destination.host == &host && !migration.destination.seen) {
-      visit(migration.spec().vm());
-    }
-  }
-  for (const VmId& id : host.vms) {
-    const Vm& vm = inventory.vms.at(id);
-    if (vm.record.life() == Life::CREATING && !vm.copy_on(host)) visit(vm.record.spec());
-  }
-}
-
-}  // namespace
-
 uint64_t Inventory::used_pages(const Host& host) const {
-  uint64_t pages = 0;
-  for_each_spec(*this, host, [&](const wire::VmSpec& spec) { pages += spec.pages(); });
+  uint64_t pages = host.listed_pages;
+  for_each_expected(host, [&](const wire::VmSpec& spec) { pages += spec.pages(); });
   return pages;
 }
 
 std::vector<Label> Inventory::labels(const Host& host) const {
-  std::vector<Label> labels;
-  for_each_spec(*this, host, [&](const wire::VmSpec& spec) {
+  std::vector<Label> labels = host.listed_labels;
+  for_each_expected(host, [&](const wire::VmSpec& spec) {
     if (!spec.anti_affinity().empty()) labels.push_back(label_of(spec.anti_affinity()));
   });
   return labels;
@@ -110,13 +120,13 @@ bool Inventory::takes_guests(const Host& host) const {
 }
 
 const Job* Inventory::job_of(const Host& host) const {
-  const Job* job = find(jobs, JobId(host.record.job()));
+  const Job* job = find(jobs, host.record.job());
   return job && job->active() ? job : nullptr;
 }
 
 // A move that a forgotten job began counts for the job that took its place.
 const Job* Inventory::job_of(const Migration& migration) const {
-  const Job* job = find(jobs, JobId(migration.spec().job()));
+  const Job* job = find(jobs, migration.spec().job());
   if (job) return job->active() ? job : nullptr;
   return job_of(*migration.source.host);
 }
@@ -129,16 +139,25 @@ Job* Inventory::job_of(const Migration& migration) {
   return const_cast<Job*>(std::as_const(*this).job_of(migration));
 }
 
+Vm* Inventory::find_vm(const Host& host, std::string_view name) {
+  Vm* own = host.vms.find(name);
+  return own ? own : find(vms, name);
+}
+
+Migration* Inventory::find_migration(const Host& host, std::string_view name) {
+  Migration* own = host.migrations.find(name);
+  return own ? own : find(migrations, name);
+}
+
 Vm& Inventory::add_vm(const wire::VmSpec& spec) {
-  Vm& vm = vms[VmId(spec.vm())];
+  Vm& vm = find_or_add(vms, spec.vm());
   *vm.record.mutable_spec() = spec;
   save(vm);
   return vm;
 }
 
 void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generation) {
-  if (Host* from = find(hosts, HostId(vm.record.host()))) from->vms.erase(vm.id());
-  to.vms.insert(vm.id());
+  move_to(to, vm);
   vm.record.set_host(to.record.name());
   vm.record.set_incarnation(incarnation);
   vm.record.set_generation(generation);
@@ -148,12 +167,12 @@ void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generatio
 
 void Inventory::erase(Vm& vm) {
   save(vm);
-  host(vm.record.host()).vms.erase(vm.id());
+  vm.host->vms.erase(vm);
   vms.erase(vm.id());
 }
 
 Migration& Inventory::add_migration(const wire::MigrationSpec& spec) {
-  Migration& migration = migrations[MigrationId(spec.id())];
+  Migration& migration = find_or_add(migrations, spec.id());
   *migration.record.mutable_spec() = spec;
   api::Migration& view = *migration.record.mutable_view();
   view.set_id(spec.id());
@@ -175,30 +194,45 @@ void Inventory::link(Migration& migration) {
   migration.source.host = &host(spec.source());
   migration.destination.host = &host(spec.destination());
   migration.last_healthy_at = now;
-  if (migration.ended()) return history.push_back(migration.id());
+  if (migration.ended()) return remember(migration);
 
   if (!vms.contains(migration.vm())) {
     place(add_vm(spec.vm()), *migration.source.host, spec.source_incarnation(), spec.generation());
   }
   vms.at(migration.vm()).migrations.insert(migration.id());
-  migration.source.host->migrations.insert(migration.id());
-  migration.destination.host->migrations.insert(migration.id());
-  in_flight.insert(migration.id());
+  migration.source.host->migrations.insert(migration);
+  migration.destination.host->migrations.insert(migration);
+  in_flight.insert(migration);
 }
 
-void Inventory::retire(Migration& migration) {
+void Inventory::unlink(Migration& migration) {
   if (Vm* vm = find(vms, migration.vm())) vm->migrations.erase(migration.id());
-  migration.source.host->migrations.erase(migration.id());
-  migration.destination.host->migrations.erase(migration.id());
-  in_flight.erase(migration.id());
-  history.push_back(migration.id());
+  migration.source.host->migrations.erase(migration);
+  migration.destination.host->migrations.erase(migration);
+  in_flight.erase(migration);
   save(migration);
 }
 
+void Inventory::remember(const Migration& ended) {
+  history.push_back(ended.id());
+  ++endings[ended.view().state()];
+}
+
+void Inventory::retire(Migration& migration) {
+  unlink(migration);
+  remember(migration);
+}
+
 void Inventory::erase(Migration& migration) {
-  retire(migration);
-  history.pop_back();
+  unlink(migration);
   migrations.erase(migration.id());
+}
+
+void Inventory::forget_oldest_migration() {
+  --endings[migrations.at(history.front()).view().state()];
+  unsaved_migrations.insert(history.front());
+  migrations.erase(history.front());
+  history.pop_front();
 }
 
 void Inventory::save(const Host& host) {

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "fleet/cell.h"
+#include "fleet/members.h"
 #include "fleet/planner/planner.h"
 
 namespace ferry::fleet {
@@ -27,12 +28,17 @@ using Phase = records::Host;  // for its Phase values
 using Life = records::Vm;     // for its Life values
 using CopyState = wire::GuestReport::State;
 
+struct Vm;
+struct Migration;
+
 struct Host {
   records::Host record;
   bool in_store = false;  // when this term began
 
-  wire::Report report;  // the last one believed; emptied if the host is proven dead
-  Stamp as_of = 0;      // the orders that it echoed; 0 = not heard in this term
+  wire::Report report;               // the last one believed; emptied if the host is proven dead
+  Stamp as_of = 0;                   // the orders that it echoed; 0 = not heard in this term
+  uint64_t listed_pages = 0;         // of the report's guests
+  std::vector<Label> listed_labels;  // likewise
   Stamp believe_from = 1;
   uint64_t reports = 0;  // how many were believed
   Incarnation claimed;   // by the latest report, believed or not: orders are addressed to it
@@ -56,9 +62,9 @@ struct Host {
   bool patch_asked = false;
   bool patch_done = false;
 
-  std::set<VmId> vms;                // whose records place them here
-  std::set<MigrationId> migrations;  // unfinished, with an end here
-  std::string announced;             // the state in its last event
+  Members<Vm> vms;                // whose records place them here
+  Members<Migration> migrations;  // unfinished, with an end here
+  std::string announced;          // the state in its last event
 
   HostId id() const { return HostId(record.name()); }
   bool heard() const { return as_of > 0; }
@@ -79,6 +85,8 @@ struct Copy {
 };
 
 struct Vm {
+  std::string_view name;  // its key in the table
+  Host* host = nullptr;   // that its record names
   records::Vm record;
   std::vector<Copy> copies;
   std::set<MigrationId> migrations;  // unfinished
@@ -116,6 +124,7 @@ struct Migration {
     Stamp ordered_at = 0;                         // 0 = not by us
   };
 
+  std::string_view name;  // its key in the table
   records::Migration record;
   Side source;
   Side destination;
@@ -170,13 +179,14 @@ class Inventory {
   Settings settings;
   Time now;
 
-  std::map<HostId, Host> hosts;  // never erased, so they may be pointed to
-  std::map<VmId, Vm> vms;
-  std::map<MigrationId, Migration> migrations;
-  std::map<JobId, Job> jobs;
+  Table<HostId, Host> hosts;  // never erased, so they may be pointed to
+  Table<VmId, Vm> vms;
+  Table<MigrationId, Migration> migrations;
+  Table<JobId, Job> jobs;
   std::map<std::string, Rack> racks;
-  std::set<MigrationId> in_flight;
-  std::deque<MigrationId> history;  // those that have ended, oldest first
+  Members<Migration> in_flight;
+  std::deque<MigrationId> history;                    // those that have ended, oldest first
+  std::map<api::Migration::State, uint32_t> endings;  // how many of those ended in each way
   double peak_flow_bytes_per_s = 0;
 
   Stamp stamp = 1;  // of the next orders
@@ -217,12 +227,17 @@ class Inventory {
   Job* job_of(const Host& host);
   Job* job_of(const Migration& migration);
 
+  // Either may be null. They are quickest for what the host has already.
+  Vm* find_vm(const Host& host, std::string_view name);
+  Migration* find_migration(const Host& host, std::string_view name);
+
   Vm& add_vm(const wire::VmSpec& spec);
   void place(Vm& vm, Host& host, uint64_t incarnation, uint64_t generation);
   void erase(Vm& vm);
   Migration& add_migration(const wire::MigrationSpec& spec);
   void retire(Migration& migration);
   void erase(Migration& migration);  // one that has not ended
+  void forget_oldest_migration();
 
   void save(const Host& host);
   void save(const Vm& vm);
@@ -236,13 +251,9 @@ class Inventory {
 
  private:
   void link(Migration& migration);
+  void unlink(Migration& migration);
+  void remember(const Migration& ended);
 };
-
-template <typename Map>
-auto* find(Map& map, const typename Map::key_type& key) {
-  const auto entry = map.find(key);
-  return entry == map.end() ? nullptr : &entry->second;
-}
 
 inline uint32_t to_mib(uint64_t pages) { return static_cast<uint32_t>(pages * kPageBytes / kMiB); }
 inline double to_bytes(uint64_t pages) { return static_cast<double>(pages) * kPageBytes; }

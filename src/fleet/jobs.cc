@@ -95,7 +95,7 @@ bool may_lack_hosts(const Inventory& inventory, const Job& job) {
 }
 
 void finish(Inventory& inventory, Job& job, api::Job::State state, const std::string& reason) {
-  api::Job view = view_of(inventory, job, /*in_full=*/true);
+  api::Job view = view_of(inventory, job, Query());
   view.set_ended_at(inventory.unix_time());
   view.set_bytes_per_s(0);
   view.set_time_left_s(0);
@@ -123,17 +123,15 @@ void finish(Inventory& inventory, Job& job, api::Job::State state, const std::st
 
 bool has_flights(Inventory& inventory, const Job& job) {
   bool any = false;
-  for (const MigrationId& id :
-       std::vector(inventory.in_flight.begin(), inventory.in_flight.end())) {
-    Migration& migration = inventory.migrations.at(id);
-    if (inventory.job_of(migration) != &job) continue;
+  for (Migration* migration : Members(inventory.in_flight)) {
+    if (inventory.job_of(*migration) != &job) continue;
     if (job.state() == api::Job::running) return true;
-    if (job.state() == api::Job::cancelling && !migration.committed()) {
-      abort_migration(inventory, migration, "its job was cancelled");
-    } else if (migration.ours() && !migration.released) {
-      abort_migration(inventory, migration, "its job was paused");
+    if (job.state() == api::Job::cancelling && !migration->committed()) {
+      abort_migration(inventory, *migration, "its job was cancelled");
+    } else if (migration->ours() && !migration->released) {
+      abort_migration(inventory, *migration, "its job was paused");
     }
-    any |= !migration.ended();
+    any |= !migration->ended();
   }
   return any;
 }
@@ -198,9 +196,8 @@ std::vector<const Vm*> waiting_guests(const Inventory& inventory, const Job& job
   }
   for (const auto& [name, host] : inventory.hosts) {
     if (host.record.job() != job.record.view().id() || !is_to_be_emptied(host)) continue;
-    for (const VmId& id : host.vms) {
-      const Vm& vm = inventory.vms.at(id);
-      if (waits(vm)) guests.push_back(&vm);
+    for (const Vm* vm : host.vms) {
+      if (waits(*vm)) guests.push_back(vm);
     }
   }
   return guests;
@@ -278,7 +275,7 @@ void count_loss(Inventory& inventory, const Vm& vm) {
   if (vm.record.life() != Life::ALIVE) return;
   for (auto& [id, job] : inventory.jobs) {
     if (!job.active()) continue;
-    const Host& host = inventory.host(vm.record.host());
+    const Host& host = *vm.host;
     const bool waiting = job.is(Request::migrate)
                              ? job.request().vm() == vm.id().value
                              : inventory.job_of(host) == &job && is_to_be_emptied(host);

@@ -31,23 +31,22 @@ Orders::Service service_for(const Inventory& inventory, const Host& host) {
   }
 }
 
-void add_guests(const Inventory& inventory, const Host& host, Orders& orders) {
-  for (const VmId& id : host.vms) {
-    const Vm& vm = inventory.vms.at(id);
+void add_guests(Inventory& inventory, const Host& host, Orders& orders) {
+  for (const Vm* vm : host.vms) {
     // Only until the host has answered: a guest that died since must not be made again.
-    if (vm.record.life() == Life::CREATING && vm.asked_here && host.as_of < vm.placed_at) {
+    if (vm->record.life() == Life::CREATING && vm->asked_here && host.as_of < vm->placed_at) {
       Orders::Create& create = *orders.add_create();
-      *create.mutable_spec() = vm.record.spec();
-      create.set_workload(vm.workload);
+      *create.mutable_spec() = vm->record.spec();
+      create.set_workload(vm->workload);
     }
-    if (!vm.verification_id.empty()) {
+    if (!vm->verification_id.empty()) {
       Orders::Verify& verify = *orders.add_verify();
-      verify.set_id(vm.verification_id);
-      verify.set_vm(id.value);
+      verify.set_id(vm->verification_id);
+      verify.set_vm(vm->id().value);
     }
   }
   for (const wire::GuestReport& guest : host.report.guests()) {
-    const Vm* vm = find(inventory.vms, VmId(guest.spec().vm()));
+    const Vm* vm = inventory.find_vm(host, guest.spec().vm());
     if (vm == nullptr) continue;
     const bool outlived = guest.state() == wire::GuestReport::KEPT && vm->tracked &&
                           vm->record.life() == Life::ALIVE && !host.record.quarantined() &&
@@ -94,11 +93,9 @@ Orders orders_for(Inventory& inventory, const Host& host) {
   *orders.mutable_roster() = for_peer(inventory.roster, host.report.roster().size());
   orders.set_service(service_for(inventory, host));
   add_guests(inventory, host, orders);
-  for (const MigrationId& id : host.migrations) {
-    add_migration(inventory, host, inventory.migrations.at(id), orders);
-  }
+  for (Migration* migration : host.migrations) add_migration(inventory, host, *migration, orders);
   for (const wire::MigrationReport& report : host.report.migrations()) {
-    const Migration* migration = find(inventory.migrations, MigrationId(report.spec().id()));
+    const Migration* migration = inventory.find_migration(host, report.spec().id());
     if (migration == nullptr) continue;
     const auto verdict = verdict_for(inventory, *migration, report.role());
     if (verdict && (!host.record.quarantined() || verdict->kind() == Orders::Verdict::ABORT)) {

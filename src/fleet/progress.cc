@@ -108,13 +108,12 @@ void update_state(Inventory& inventory, Migration& migration) {
 
 void measure_uplinks(Inventory& inventory) {
   std::map<std::string_view, std::pair<double, double>> loads;
-  for (const MigrationId& id : inventory.in_flight) {
-    const Migration& migration = inventory.migrations.at(id);
-    if (inventory.now - migration.progress_at > 2 * kSampleTime) continue;
-    const double rate = migration.bytes_per_s;
+  for (const Migration* migration : inventory.in_flight) {
+    if (inventory.now - migration->progress_at > 2 * kSampleTime) continue;
+    const double rate = migration->bytes_per_s;
     inventory.peak_flow_bytes_per_s = std::max(inventory.peak_flow_bytes_per_s, rate);
-    const std::string& from = migration.source.host->record.rack();
-    const std::string& to = migration.destination.host->record.rack();
+    const std::string& from = migration->source.host->record.rack();
+    const std::string& to = migration->destination.host->record.rack();
     if (from == to) continue;
     loads[from].first += rate;
     loads[to].second += rate;

@@ -91,8 +91,8 @@ void review(Inventory& inventory, Migration& migration, Vm& vm) {
 }
 
 // Its host has been heard since we learned that the guest was there, or is dead.
-bool host_has_answered(Inventory& inventory, const Vm& vm) {
-  const Host& host = inventory.host(vm.record.host());
+bool host_has_answered(const Vm& vm) {
+  const Host& host = *vm.host;
   return host.dead() || (host.heard() && host.as_of >= vm.placed_at);
 }
 
@@ -105,12 +105,12 @@ bool is_beyond_hope(Inventory& inventory, const Vm& vm) {
     return !destination_gone(inventory.migrations.at(id), &vm);
   };
   return std::ranges::none_of(vm.copies, could_run) &&
-         std::ranges::none_of(vm.migrations, could_prepare) && host_has_answered(inventory, vm) &&
+         std::ranges::none_of(vm.migrations, could_prepare) && host_has_answered(vm) &&
          accounted_for(inventory, vm);
 }
 
 void lose(Inventory& inventory, Vm& vm) {
-  const Host& host = inventory.host(vm.record.host());
+  const Host& host = *vm.host;
   const std::string reason = vm.death.empty() ? why_gone(host, vm.record.incarnation()) : vm.death;
   // An old record may call a guest new that has long been running.
   if (vm.record.life() == Life::CREATING && vm.migrations.empty() && vm.copies.empty()) {
@@ -127,7 +127,7 @@ void lose(Inventory& inventory, Vm& vm) {
 
 void review_verification(Inventory& inventory, Vm& vm) {
   if (vm.verification_id.empty()) return;
-  const Copy* copy = vm.copy_on(inventory.host(vm.record.host()), vm.record.generation());
+  const Copy* copy = vm.copy_on(*vm.host, vm.record.generation());
   if (copy == nullptr || copy->state != Guest::RUNNING) {
     end_verification(inventory, vm, api::Verification::unverified, "it is no longer running there");
   }
@@ -154,32 +154,30 @@ void note_whole(Vm& vm, uint64_t generation) {
   vm.whole_generation = std::max(vm.whole_generation, generation);
 }
 
-void review(Inventory& inventory, const VmId& id) {
-  Vm* vm = find(inventory.vms, id);
-  if (vm == nullptr) return;
-  for (const MigrationId& unfinished : std::set(vm->migrations)) {
+void review(Inventory& inventory, Vm& vm) {
+  for (const MigrationId& unfinished : std::set(vm.migrations)) {
     Migration& migration = inventory.migrations.at(unfinished);
     for (const Migration::Side* side : {&migration.source, &migration.destination}) {
       inventory.review_orders(*side->host);
     }
-    review(inventory, migration, *vm);
+    review(inventory, migration, vm);
   }
-  review_verification(inventory, *vm);
+  review_verification(inventory, vm);
 
-  if (vm->record.life() == Life::DELETING) {
+  if (vm.record.life() == Life::DELETING) {
     // We may have heard of a migration only after the deletion was asked for.
-    if (!vm->migrations.empty() && is_beyond_hope(inventory, *vm)) lose(inventory, *vm);
-    if (vm->copies.empty() && vm->migrations.empty() && host_has_answered(inventory, *vm)) {
-      inventory.announce("vm", "deleted", id.value + ": deleted").set_vm(id.value);
-      return inventory.erase(*vm);
+    if (!vm.migrations.empty() && is_beyond_hope(inventory, vm)) lose(inventory, vm);
+    if (vm.copies.empty() && vm.migrations.empty() && host_has_answered(vm)) {
+      inventory.announce("vm", "deleted", vm.id().value + ": deleted").set_vm(vm.id().value);
+      return inventory.erase(vm);
     }
     // The record may be older than the guest of that name, so it is no licence to destroy.
-    if (vm->asked_here || vm->copies.empty()) return;
-    set_life(inventory, *vm, Life::ALIVE, "a change of leader interrupted its deletion");
+    if (vm.asked_here || vm.copies.empty()) return;
+    set_life(inventory, vm, Life::ALIVE, "a change of leader interrupted its deletion");
   }
-  const Life::Life life = vm->record.life();
-  const bool settled = (life == Life::FAILED || life == Life::LOST) && vm->migrations.empty();
-  if (!settled && is_beyond_hope(inventory, *vm)) lose(inventory, *vm);
+  const Life::Life life = vm.record.life();
+  const bool settled = (life == Life::FAILED || life == Life::LOST) && vm.migrations.empty();
+  if (!settled && is_beyond_hope(inventory, vm)) lose(inventory, vm);
 }
 
 std::optional<Verdict> verdict_for(const Inventory& inventory, const Migration& migration,
@@ -279,8 +277,7 @@ const Host* presumed_lost_with(const Inventory& inventory, const Vm& vm) {
       return migration.destination.host;
     }
   }
-  const Host* host = find(inventory.hosts, HostId(vm.record.host()));
-  return host && overdue(host) ? host : nullptr;
+  return overdue(vm.host) ? vm.host : nullptr;
 }
 
 }  // namespace ferry::fleet

@@ -14,7 +14,7 @@ void note_started(Inventory& inventory, Vm& vm, Host& host, uint64_t incarnation
 void note_whole(Vm& vm, uint64_t generation);
 
 // Ends whichever of a guest's migrations are over, and calls it lost or deleted if it is.
-void review(Inventory& inventory, const VmId& id);
+void review(Inventory& inventory, Vm& vm);
 
 // What a side that still lists a migration must be told, if anything.
 std::optional<wire::Orders::Verdict> verdict_for(const Inventory& inventory,

@@ -49,12 +49,13 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   return fmt::format("guests that need it: {}", host.report.guests_size());
 }
 
-bool admits(const std::string& wanted, const std::string& value) {
+bool admits(const std::string& wanted, std::string_view value) {
   return wanted.empty() || wanted == value;
 }
 
-bool admits(const std::vector<std::string>& wanted, const std::string& state) {
-  return wanted.empty() || contains(wanted, state);
+// The state is worked out only if it is asked about.
+bool admits_state(const Query& query, auto name_of_state) {
+  return query.states.empty() || contains(query.states, std::string(name_of_state()));
 }
 
 bool admits(const Query& query, const Host& host) {
@@ -63,22 +64,51 @@ bool admits(const Query& query, const Host& host) {
 
 void count_flights(const Inventory& inventory, const Job& job, api::Job& view) {
   api::Job::Vms& vms = *view.mutable_vms();
-  for (const MigrationId& id : inventory.in_flight) {
-    const Migration& migration = inventory.migrations.at(id);
-    if (inventory.job_of(migration) != &job) continue;
-    const api::Migration& move = migration.view();
+  for (const Migration* migration : inventory.in_flight) {
+    if (inventory.job_of(*migration) != &job) continue;
+    const api::Migration& move = migration->view();
     const bool paused = move.state() == api::Migration::paused;
     const double size =
-        move.bytes_total() > 0 ? move.bytes_total() : to_bytes(migration.spec().vm().pages());
+        move.bytes_total() > 0 ? move.bytes_total() : to_bytes(migration->spec().vm().pages());
     vms.set_moving(vms.moving() + 1);
     vms.set_paused(vms.paused() + paused);
     view.set_bytes_total(view.bytes_total() + size);
     view.set_bytes_done(view.bytes_done() + std::min(move.bytes_done(), size));
     view.set_stall_s(view.stall_s() + move.stall_s());
-    if (!paused && inventory.now - migration.progress_at < 2s) {
-      view.set_bytes_per_s(view.bytes_per_s() + migration.bytes_per_s);
+    if (!paused && inventory.now - migration->progress_at < 2s) {
+      view.set_bytes_per_s(view.bytes_per_s() + migration->bytes_per_s);
     }
   }
+}
+
+void list_waiting(std::vector<const Vm*> guests, const Query& page, api::Job& view) {
+  std::erase_if(guests, [&](const Vm* vm) { return !page.spans(vm->name); });
+  if (guests.size() > page.limit) {
+    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
+    guests.resize(page.limit);
+  }
+  for (const Vm* vm : guests) {
+    api::Waiting& waiting = *view.add_waiting();
+    waiting.set_vm(std::string(vm->name));
+    if (page.names_only) continue;
+    waiting.set_host(vm->record.host());
+    waiting.set_fits_nowhere(cannot_fit(vm->wait));
+    waiting.set_reason(
+        fmt::format("{}{}{}", describe(vm->wait),
+                    vm->last_failure.empty() ? "" : "; its last move failed: ", vm->last_failure));
+  }
+}
+
+template <typename State>
+void write_counts(const std::map<State, uint32_t>& counts,
+                  google::protobuf::Map<std::string, uint32_t>& by_name) {
+  uint32_t total = 0;
+  for (const auto& [state, count] : counts) {
+    const auto* value = google::protobuf::GetEnumDescriptor<State>()->FindValueByNumber(state);
+    if (count > 0) by_name[value ? value->name() : ""] = count;
+    total += count;
+  }
+  by_name["total"] = total;
 }
 
 }  // namespace
@@ -117,7 +147,7 @@ api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
 api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
   if (presumed_lost_with(inventory, vm)) return api::Vm::presumed_lost;
   if (!vm.migrations.empty()) return api::Vm::migrating;
-  const Host& host = inventory.hosts.at(HostId(vm.record.host()));
+  const Host& host = *vm.host;
   const Copy* copy = vm.copy_on(host, vm.record.generation());
   if (copy == nullptr || !inventory.reachable(host)) return api::Vm::unknown;
   // The source's word that a move has completed can overtake the destination's report.
@@ -130,7 +160,7 @@ api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
 
 api::Host view_of(const Inventory& inventory, const Host& host) {
   const records::Host& record = host.record;
-  const Job* job = find(inventory.jobs, JobId(record.job()));
+  const Job* job = find(inventory.jobs, record.job());
   api::Host view;
   view.set_id(record.name());
   view.set_rack(record.rack());
@@ -145,8 +175,8 @@ api::Host view_of(const Inventory& inventory, const Host& host) {
   view.set_memory_mib(to_mib(record.memory_pages()));
   view.set_used_mib(to_mib(inventory.used_pages(host)));
   view.set_vms(host.report.guests_size());
-  for (const MigrationId& id : host.migrations) {
-    const bool out = inventory.migrations.at(id).source.host == &host;
+  for (const Migration* migration : host.migrations) {
+    const bool out = migration->source.host == &host;
     view.set_migrations_out(view.migrations_out() + out);
     view.set_migrations_in(view.migrations_in() + !out);
   }
@@ -198,25 +228,21 @@ api::Migration view_of(const Inventory& inventory, const Migration& migration, b
   return view;
 }
 
-api::Job view_of(const Inventory& inventory, const Job& job, bool in_full) {
+api::Job view_of(const Inventory& inventory, const Job& job, const Query& waiting) {
   api::Job view = job.record.view();
-  if (!in_full) view.clear_waiting();
+  if (waiting.limit == 0) view.clear_waiting();
   if (!job.active()) return view;
+
+  const std::vector<const Vm*> guests = waiting_guests(inventory, job);
+  if (waiting.limit > 0) list_waiting(guests, waiting, view);
+  if (waiting.names_only) return view;
 
   view.set_bytes_total(view.bytes_done());
   count_flights(inventory, job, view);
   api::Job::Vms& vms = *view.mutable_vms();
-  for (const Vm* vm : waiting_guests(inventory, job)) {
-    vms.set_waiting(vms.waiting() + 1);
+  vms.set_waiting(vms.waiting() + guests.size());
+  for (const Vm* vm : guests) {
     view.set_bytes_total(view.bytes_total() + to_bytes(vm->record.spec().pages()));
-    if (!in_full) continue;
-    api::Waiting& waiting = *view.add_waiting();
-    waiting.set_vm(vm->record.spec().vm());
-    waiting.set_host(vm->record.host());
-    waiting.set_fits_nowhere(cannot_fit(vm->wait));
-    waiting.set_reason(
-        fmt::format("{}{}{}", describe(vm->wait),
-                    vm->last_failure.empty() ? "" : "; its last move failed: ", vm->last_failure));
   }
   vms.set_total(vms.waiting() + vms.moving() + vms.moved() + vms.lost());
 
@@ -237,25 +263,24 @@ api::Job view_of(const Inventory& inventory, const Job& job, bool in_full) {
 
 bool matches(const Inventory& inventory, const Query& query, const Host& host) {
   return admits(query, host) && admits(query.job, host.record.job()) &&
-         admits(query.states, api::HostState_Name(state_of(inventory, host)));
+         admits_state(query, [&] { return api::HostState_Name(state_of(inventory, host)); });
 }
 
 bool matches(const Inventory& inventory, const Query& query, const Vm& vm) {
-  return admits(query, inventory.hosts.at(HostId(vm.record.host()))) &&
-         admits(query.vm, vm.record.spec().vm()) &&
-         admits(query.states, api::Vm::State_Name(state_of(inventory, vm)));
+  return admits(query, *vm.host) && admits(query.vm, vm.name) &&
+         admits_state(query, [&] { return api::Vm::State_Name(state_of(inventory, vm)); });
 }
 
 bool matches(const Inventory&, const Query& query, const Migration& migration) {
   const api::Migration& view = migration.view();
-  return !(query.active && migration.ended()) && admits(query.job, view.job()) &&
-         admits(query.vm, view.vm()) &&
+  return admits(query.job, view.job()) && admits(query.vm, view.vm()) &&
          (admits(query, *migration.source.host) || admits(query, *migration.destination.host)) &&
-         admits(query.states, api::Migration::State_Name(view.state()));
+         admits_state(query, [&] { return api::Migration::State_Name(view.state()); });
 }
 
 bool matches(const Inventory&, const Query& query, const Job& job) {
-  return (job.active() || !query.active) && admits(query.states, api::Job::State_Name(job.state()));
+  return (job.active() || !query.active) &&
+         admits_state(query, [&] { return api::Job::State_Name(job.state()); });
 }
 
 api::CellStatus status_of(const Inventory& inventory) {
@@ -263,19 +288,17 @@ api::CellStatus status_of(const Inventory& inventory) {
   status.set_id(inventory.reign.cell.value);
   status.set_term(inventory.reign.term.value);
   status.set_ready(inventory.ready);
-  auto& hosts = *status.mutable_hosts();
-  auto& vms = *status.mutable_vms();
-  auto& migrations = *status.mutable_migrations();
-  hosts["total"] = inventory.hosts.size();
-  vms["total"] = inventory.vms.size();
-  migrations["total"] = inventory.migrations.size();
+  std::map<api::HostState, uint32_t> hosts;
+  std::map<api::Vm::State, uint32_t> vms;
+  std::map<api::Migration::State, uint32_t> migrations = inventory.endings;
   for (const auto& [id, host] : inventory.hosts) {
-    ++hosts[api::HostState_Name(state_of(inventory, host))];
+    ++hosts[state_of(inventory, host)];
+    for (const Vm* vm : host.vms) ++vms[state_of(inventory, *vm)];
   }
-  for (const auto& [id, vm] : inventory.vms) ++vms[api::Vm::State_Name(state_of(inventory, vm))];
-  for (const auto& [id, migration] : inventory.migrations) {
-    ++migrations[api::Migration::State_Name(migration.view().state())];
-  }
+  for (const Migration* migration : inventory.in_flight) ++migrations[migration->view().state()];
+  write_counts(hosts, *status.mutable_hosts());
+  write_counts(vms, *status.mutable_vms());
+  write_counts(migrations, *status.mutable_migrations());
   return status;
 }
 

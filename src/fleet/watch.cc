@@ -23,7 +23,7 @@ void watch_host(Inventory& inventory, Host& host) {
   if (host.heard() || silence >= settings.silence_limit) announce_if_changed(inventory, host);
   if (host.dead()) {
     // It sends no report that would have its guests looked at again, when a move of theirs ends.
-    for (const VmId& id : std::set(host.vms)) review(inventory, id);
+    for (Vm* vm : Members(host.vms)) review(inventory, *vm);
     return;
   }
 
@@ -34,7 +34,7 @@ void watch_host(Inventory& inventory, Host& host) {
         {host.id(), Incarnation(host.record.incarnation()), host.reports});
   }
   if (silence >= settings.presume_lost_after) {
-    for (const VmId& id : host.vms) watch_presumption(inventory, inventory.vms.at(id));
+    for (Vm* vm : host.vms) watch_presumption(inventory, *vm);
   }
 }
 
@@ -95,19 +95,18 @@ void take_census(Inventory& inventory) {
     host.record.clear_relearned();
     inventory.save(host);
   }
-  std::vector<VmId> hearsay;
-  for (const auto& [id, vm] : inventory.vms) {
-    if (!vm.tracked) hearsay.push_back(id);
+  std::vector<Vm*> hearsay;
+  for (auto& [id, vm] : inventory.vms) {
+    if (!vm.tracked) hearsay.push_back(&vm);
   }
-  for (const VmId& id : hearsay) review(inventory, id);
+  for (Vm* vm : hearsay) review(inventory, *vm);
 }
 
-double gib_being_reserved(const Inventory& inventory, const Host& destination) {
+double gib_being_reserved(const Host& destination) {
   double gib = 0;
-  for (const MigrationId& id : destination.migrations) {
-    const Migration& migration = inventory.migrations.at(id);
-    if (migration.destination.host != &destination || migration.committed()) continue;
-    gib += to_bytes(migration.spec().vm().pages()) / kGiB;
+  for (const Migration* migration : destination.migrations) {
+    if (migration->destination.host != &destination || migration->committed()) continue;
+    gib += to_bytes(migration->spec().vm().pages()) / kGiB;
   }
   // Sizes are a host's word, and may be too large to count in nanoseconds.
   return std::min(gib, 1e4);
@@ -133,7 +132,7 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
   }
   // A destination reserves memory for one guest after another, and this may be the last.
   double& gib = migration.most_gib_being_reserved;
-  gib = std::max(gib, gib_being_reserved(inventory, *migration.destination.host));
+  gib = std::max(gib, gib_being_reserved(*migration.destination.host));
   const Duration allowance = inventory.settings.stuck_prepare + from_seconds(3 * gib);
   // Patience grows, so that hosts which are merely slow get there in the end.
   if (stuck > allowance * (1 + inventory.vms.at(migration.vm()).failed_moves)) {
@@ -143,9 +142,7 @@ void watch_prepare(Inventory& inventory, Migration& migration) {
 
 void forget_old_records(Inventory& inventory) {
   while (inventory.history.size() > inventory.settings.ended_migrations_kept) {
-    inventory.unsaved_migrations.insert(inventory.history.front());
-    inventory.migrations.erase(inventory.history.front());
-    inventory.history.pop_front();
+    inventory.forget_oldest_migration();
   }
   while (inventory.jobs.size() > inventory.settings.ended_jobs_kept) {
     const auto oldest = std::ranges::min_element(inventory.jobs, {}, [](const auto& entry) {
@@ -164,12 +161,10 @@ void keep_watch(Inventory& inventory) {
   take_census(inventory);
   check_own_hearing(inventory);
   for (auto& [id, host] : inventory.hosts) watch_host(inventory, host);
-  for (const MigrationId& id :
-       std::vector(inventory.in_flight.begin(), inventory.in_flight.end())) {
-    Migration& migration = inventory.migrations.at(id);
-    watch_presumption(inventory, inventory.vms.at(migration.vm()));
-    migration.committed() ? update_state(inventory, migration)
-                          : watch_prepare(inventory, migration);
+  for (Migration* migration : Members(inventory.in_flight)) {
+    watch_presumption(inventory, inventory.vms.at(migration->vm()));
+    migration->committed() ? update_state(inventory, *migration)
+                           : watch_prepare(inventory, *migration);
   }
   measure_uplinks(inventory);
   forget_old_records(inventory);

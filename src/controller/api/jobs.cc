@@ -5,11 +5,13 @@
 
 #include "controller/api/handlers.h"
 #include "controller/job_parts.h"
+#include "controller/paging.h"
 
 namespace ferry::controller {
 namespace {
 
-using OnParts = std::function<void(const std::vector<Answer>&, const api::Job& whole)>;
+using OnParts =
+    std::function<void(const std::vector<Answer>&, api::Job whole, const std::string& through)>;
 
 size_t waiting_wanted(const Call& call) {
   return call.parameter("limit").empty() ? UINT32_MAX : call.limit();
@@ -20,19 +22,20 @@ void find_job(const CallPtr& call, OnParts on_parts) {
   question.set_job(call->id);
   question.mutable_waiting()->set_after(call->parameter("after"));
   question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
-  call->parts.leaders.ask_all(question, [=](const std::vector<Answer>& answers) {
+  const auto join = [=](const std::vector<Answer>& answers, const std::string& through) {
     const std::vector<api::Job> parts = job_parts_in(answers);
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
     if (!whole && call->failed(answers)) return;
-    const auto job = join_job(parts);
+    auto job = join_job(parts);
     if (!job) return call->refuse(404, "there is no job " + call->id);
-    on_parts(answers, *job);
-  });
+    on_parts(answers, std::move(*job), through);
+  };
+  ask_for_page(call->parts.leaders, question, &Question::mutable_waiting, join);
 }
 
 void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
   if (!call->may_change()) return;
-  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
     std::vector<Question> commands;
     for (const Answer& answer : found) {
       // A part that has ended would refuse, which is the right answer only if they all have.
@@ -82,9 +85,10 @@ void list_jobs(const CallPtr& call) {
 }
 
 void show_job(const CallPtr& call) {
-  find_job(call, [call](const auto&, api::Job job) {
-    const bool more = page_waiting(job, call->parameter("after"), waiting_wanted(*call));
+  find_job(call, [call](const auto&, api::Job job, const std::string& through) {
+    const bool more = page_waiting(job, {.through = through, .limit = waiting_wanted(*call)});
     json::object body = to_json(job);
+    if (!through.empty()) body["next"] = through;
     if (more) body["next"] = job.waiting().rbegin()->vm();
     call->respond(200, body);
   });

@@ -2,6 +2,7 @@
 #include <sstream>
 
 #include "controller/api/handlers.h"
+#include "controller/paging.h"
 #include "controller/system.h"
 
 namespace ferry::controller {
@@ -30,7 +31,8 @@ json::object cell_summary(const Answer& answer, const Leadership& leadership) {
 }
 
 template <typename Item>
-void respond_with_page(Call& call, const std::vector<Answer>& answers, ItemsOf<Item> items_of) {
+void respond_with_page(Call& call, const std::vector<Answer>& answers, const std::string& through,
+                       ItemsOf<Item> items_of) {
   if (!call.flag("partial") && call.failed(answers)) return;
   std::vector<const Item*> items;
   json::array unavailable_cells;
@@ -39,7 +41,9 @@ void respond_with_page(Call& call, const std::vector<Answer>& answers, ItemsOf<I
       if (answer.cell().empty() && call.failed(answer)) return;
       unavailable_cells.emplace_back(answer.cell());
     }
-    for (const Item& item : (answer.*items_of)()) items.push_back(&item);
+    for (const Item& item : (answer.*items_of)()) {
+      if (through.empty() || item.id() <= through) items.push_back(&item);
+    }
   }
   const size_t count = std::min(items.size(), call.limit());
   std::ranges::partial_sort(items, items.begin() + count, {}, &Item::id);
@@ -47,13 +51,14 @@ void respond_with_page(Call& call, const std::vector<Answer>& answers, ItemsOf<I
   json::object page;
   json::array& listed = page["items"].emplace_array();
   for (size_t index = 0; index < count; ++index) listed.push_back(to_json(*items[index]));
+  if (!through.empty()) page["next"] = through;
   if (count < items.size()) page["next"] = items[count - 1]->id();
   if (!unavailable_cells.empty()) page["unavailable_cells"] = std::move(unavailable_cells);
   call.respond(200, page);
 }
 
 template <typename Item>
-void list(const CallPtr& call, Question::List* (Question::*kind)(), ItemsOf<Item> items_of) {
+void list(const CallPtr& call, ListIn kind, ItemsOf<Item> items_of) {
   Question question;
   Question::List& list = *(question.*kind)();
   list.set_after(call->parameter("after"));
@@ -65,17 +70,19 @@ void list(const CallPtr& call, Question::List* (Question::*kind)(), ItemsOf<Item
   list.set_job(call->parameter("job"));
   list.set_vm(call->parameter("vm"));
 
-  const auto respond = [call, items_of](const std::vector<Answer>& answers) {
-    respond_with_page(*call, answers, items_of);
+  const auto respond = [call, items_of](const std::vector<Answer>& answers,
+                                        const std::string& through) {
+    respond_with_page(*call, answers, through, items_of);
   };
   const std::string cell = call->parameter("cell");
-  if (cell.empty()) return call->parts.leaders.ask_all(question, respond);
+  if (cell.empty()) return ask_for_page(call->parts.leaders, question, kind, respond);
   const auto leadership = call->parts.services.election.leadership();
   if (leadership->store_reachable(now()) && !leadership->cells.contains(CellId(cell))) {
     return call->refuse(404, "there is no cell " + cell);
   }
   question.set_cell(cell);
-  call->parts.leaders.ask_each({question}, respond);
+  call->parts.leaders.ask_each({question},
+                               [respond](const auto& answers) { respond(answers, ""); });
 }
 
 template <typename Item>
