@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "guest/vcpu.h"
 
 namespace ferry::guest {
@@ -78,9 +79,9 @@ void Machine::release() {
 void Machine::stop(Hold hold) {
   phase_ = Phase::kStopping;
   gate_.close();
-  const Time give_up = std::chrono::steady_clock::now() + kStopSpin;
+  const Time give_up = now() + kStopSpin;
   while (!gate_.is_empty()) {
-    if (std::chrono::steady_clock::now() > give_up) return;
+    if (now() > give_up) return;
   }
   phase_ = Phase::kStill;
   record_run(Event::Kind::kRunStops, hold);

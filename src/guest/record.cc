@@ -8,11 +8,11 @@
 #include <cstdio>
 #include <string>
 
+#include "base/clock.h"
+
 namespace ferry::guest {
 
-uint64_t unix_time_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+uint64_t unix_time_ns() { return unix_time().count(); }
 
 Result<Record> Record::create(const std::filesystem::path& folder, const Identity& identity) {
   const uint64_t now_ns = unix_time_ns();

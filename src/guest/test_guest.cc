@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "guest/server.h"
 #include "wire/packet.h"
 
@@ -38,9 +39,9 @@ std::optional<Value> read_at(const Fd& file, uint64_t offset) {
 }  // namespace
 
 bool eventually(const std::function<bool()>& condition) {
-  const Time give_up = std::chrono::steady_clock::now() + 20s;
+  const Time give_up = now() + 20s;
   while (!condition()) {
-    if (std::chrono::steady_clock::now() > give_up) return false;
+    if (now() > give_up) return false;
     std::this_thread::sleep_for(1ms);
   }
   return true;

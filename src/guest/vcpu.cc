@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
 #include "guest/program.h"
 #include "guest/tempo.h"
 
@@ -33,8 +34,6 @@ class FaultMeter {
   int64_t faults_ = 0;
   int64_t sleeps_ = 0;
 };
-
-Time now() { return std::chrono::steady_clock::now(); }
 
 class Vcpu {
  public:

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace ferry::cli {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRestBetweenRounds = 250ms;
 constexpr Duration kLongestSilence = 16s;
@@ -50,7 +50,7 @@ Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest req
 
 HttpResponse Api::send(HttpRequest request) {
   const auto& controllers = settings_.controllers;
-  const Time deadline = Clock::now() + settings_.patience;
+  const Time deadline = now() + settings_.patience;
   bool may_have_arrived = false;
   while (true) {
     std::vector<std::string> reasons;
@@ -66,12 +66,12 @@ HttpResponse Api::send(HttpRequest request) {
     may_have_arrived |= untrusted < controllers.size();
     const auto why = fmt::format("{}", fmt::join(reasons, "; "));
     if (!may_have_arrived) throw CommandError{Exit::kUsage, why};
-    if (Clock::now() >= deadline) {
+    if (now() >= deadline) {
       throw CommandError{Exit::kUnreachable, "no controller could answer: " + why};
     }
     // A frozen controller is passed over quickly, but if all are slow they are given time.
     request.silence_limit = std::min({request.silence_limit * 2, kLongestSilence,
-                                      std::max(request.silence_limit, deadline - Clock::now())});
+                                      std::max(request.silence_limit, deadline - now())});
     std::this_thread::sleep_for(kRestBetweenRounds);
   }
 }

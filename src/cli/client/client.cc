@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/files.h"
 #include "cli/config_file.h"
 #include "cli/server.h"
@@ -13,7 +14,6 @@ namespace ferry::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollEvery = 250ms;
 constexpr Duration kPatienceWhileWaiting = 1s;
@@ -111,7 +111,7 @@ Json Client::wait_for(const std::string& path, const std::function<bool(const Js
                       const std::function<void(const std::string&)>& on_outage) {
   Api impatient = impatient_api();
   const Time deadline =
-      options.timeout_s > 0 ? Clock::now() + from_seconds(options.timeout_s) : Time::max();
+      options.timeout_s > 0 ? now() + from_seconds(options.timeout_s) : Time::max();
   std::string outage;
   do {
     try {
@@ -128,7 +128,7 @@ Json Client::wait_for(const std::string& path, const std::function<bool(const Js
       outage = error.why;
     }
     std::this_thread::sleep_for(kPollEvery);
-  } while (Clock::now() < deadline);
+  } while (now() < deadline);
   if (!outage.empty()) throw CommandError{Exit::kUnreachable, outage};
   throw CommandError{Exit::kNotYet, fmt::format("stopped waiting after {}; nothing was cancelled",
                                                 duration_text(options.timeout_s))};

@@ -5,16 +5,16 @@
 
 #include <memory>
 
+#include "base/clock.h"
+
 namespace ferry::cli {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 struct Transfer {
   const HttpRequest& request;
   CURL* handle;
   HttpResponse response;
-  Time heard = Clock::now();
+  Time heard = now();
 };
 
 // One for each thread, because a handle keeps its connections open between requests.
@@ -35,12 +35,12 @@ size_t on_bytes(char* bytes, size_t, size_t count, Transfer* transfer) {
       transfer->request.on_line(std::string_view(body).substr(0, end));
     }
   }
-  transfer->heard = Clock::now();
+  transfer->heard = now();
   return count;
 }
 
 int give_up_if_silent(Transfer* transfer, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
-  return Clock::now() - transfer->heard > transfer->request.silence_limit;
+  return now() - transfer->heard > transfer->request.silence_limit;
 }
 
 Result<HttpResponse> perform(CURL* curl, const HttpRequest& request) {

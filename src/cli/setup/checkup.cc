@@ -11,6 +11,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
 #include "cli/setup/certificates.h"
@@ -140,8 +141,8 @@ Finding check_api(const Api& api, const std::string& url) {
   if (!flag(status, "store_reachable")) {
     return finding(Finding::kFailed, "it can't reach the store");
   }
-  const double now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  if (const double skew = std::abs(number(status, "time") - now); skew > kTolerableSkewSeconds) {
+  if (const double skew = std::abs(number(status, "time") - unix_seconds());
+      skew > kTolerableSkewSeconds) {
     return finding(Finding::kWarning,
                    "its clock is " + duration_text(skew) + " off ours, so logs will mislead");
   }

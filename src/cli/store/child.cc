@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/units.h"
 
 namespace ferry::cli {
@@ -32,8 +33,8 @@ Child::Child(std::vector<std::string> command, int output) {
 Child::~Child() {
   if (running()) ::kill(pid_, SIGTERM);
   // etcd uses the time to hand over its leadership.
-  const auto deadline = std::chrono::steady_clock::now() + 5s;
-  while (running() && std::chrono::steady_clock::now() < deadline) {
+  const auto deadline = now() + 5s;
+  while (running() && now() < deadline) {
     std::this_thread::sleep_for(10ms);
   }
   if (running()) ::kill(pid_, SIGKILL);

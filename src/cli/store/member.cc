@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "cli/store/child.h"
@@ -16,8 +17,6 @@
 
 namespace ferry::cli {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kLookForNewStoreEvery = 2s;
@@ -138,10 +137,10 @@ class Member {
 
   // After `ferry store recover` on another member, what this one runs is obsolete.
   Result<> yield_to_later_store() {
-    if (Clock::now() < next_look_) return {};
+    if (now() < next_look_) return {};
     const auto standings = ask_for_standings(settings_, Detail::kBrief);
     if (latest_store(standings) > disk_.store()) stop("there is a later store");
-    next_look_ = Clock::now() + kLookForNewStoreEvery;
+    next_look_ = now() + kLookForNewStoreEvery;
     return {};
   }
 
@@ -208,8 +207,7 @@ class Member {
 }  // namespace
 
 uint64_t new_store_number(uint64_t highest_known) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  return std::max<uint64_t>(highest_known + 1, now / 1ms);
+  return std::max<uint64_t>(highest_known + 1, unix_time() / 1ms);
 }
 
 Result<> run_store_member(const StoreSettings& settings, const std::atomic<bool>& stop) {

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace ferry::cli {
 namespace {
 
@@ -22,10 +24,9 @@ LiveView::LiveView() : is_terminal_(can_redraw()) {}
 
 void LiveView::show(const std::vector<std::string>& lines, const std::string& situation) {
   if (is_terminal_) return redraw(lines);
-  const Time now = std::chrono::steady_clock::now();
-  if (situation == situation_ && now - written_ < kPlainLineEvery) return;
+  if (situation == situation_ && now() - written_ < kPlainLineEvery) return;
   situation_ = situation;
-  written_ = now;
+  written_ = now();
   fmt::print(stderr, "{}\n", lines.front());
 }
 
