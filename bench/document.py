@@ -18,8 +18,12 @@ def write(results):
         "floor": _floor(results),
         "failures": _failures(results),
     }
+    fill(PATH, sections)
+
+
+def fill(path, sections):
     filled = lambda match: f"<!-- {match[1]} -->\n{sections[match[1]]}\n<!-- -->"
-    PATH.write_text(_SECTION.sub(filled, PATH.read_text()))
+    path.write_text(_SECTION.sub(filled, path.read_text()))
 
 
 def number(value):
@@ -28,7 +32,7 @@ def number(value):
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def _table(heads, rows):
+def table(heads, rows):
     return "\n".join(f"| {' | '.join(row)} |" for row in [heads, ["---"] * len(heads), *rows])
 
 
@@ -45,7 +49,7 @@ def _targets(results, chosen):
         ]
 
     heads = ["scenario", "figure, over the runs", "reached", "worst run", "at most", "verdict"]
-    return _table(heads, map(row, chosen))
+    return table(heads, map(row, chosen))
 
 
 def _case(results, case):
@@ -61,7 +65,7 @@ def _case(results, case):
     alone = ("yes" if all(r["alone"] == "1" for r in runs[n]) else "no" for n in names)
     rows.append(["alone on the machine", *alone])
     rows.append(["measured at", *(runs[name][0]["commit"] for name in names)])
-    return _table(["median (worst)", *(SYSTEMS[name][0] for name in names)], rows)
+    return table(["median (worst)", *(SYSTEMS[name][0] for name in names)], rows)
 
 
 def _floor(results):
@@ -76,11 +80,11 @@ def _floor(results):
     names = [n for n in CASES["main-job"].systems.split() if results.newest("main-job", n)]
     heads = ["mean over the seeds", "`stall_s.mean`", "split across an outage", "the rest"]
     heads.append(f"stall over the floor of {number(targets.main_job_floor_s())} s")
-    return _table(heads, map(row, names))
+    return table(heads, map(row, names))
 
 
 def _failures(results):
     keys = ("commit", "case", "system", "seed", "violations")
     failed = [[run[key] for key in keys] for run in results.runs if run["violations"]]
     count = f"{len(results.runs)} runs are kept, and {len(failed) or 'none'} failed."
-    return count + (f"\n\n{_table(keys, failed)}" if failed else "")
+    return count + (f"\n\n{table(keys, failed)}" if failed else "")

@@ -1,4 +1,4 @@
-ferry_protos(ferry_fleet_messages api.proto forecast.proto records.proto)
+ferry_protos(ferry_fleet_messages api.proto records.proto)
 target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)
 
 ferry_library(ferry_planner
@@ -10,12 +10,8 @@ ferry_library(ferry_fleet
   verdicts.cc views.cc watch.cc
   LINKS ferry_fleet_messages ferry_planner)
 
-ferry_library(ferry_forecast forecast/cells.cc forecast/forecast.cc forecast/roll.cc
-  LINKS ferry_fleet_messages ferry_planner)
-
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 
 ferry_test(fleet_test
   cell_test.cc dead_ends_test.cc jobs_test.cc verdicts_test.cc planner/planner_test.cc
-  forecast/forecast_test.cc
-  LINKS ferry_fleet_testing ferry_forecast)
+  LINKS ferry_fleet_testing)

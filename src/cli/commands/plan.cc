@@ -1,10 +1,11 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
+#include <malloc.h>
 
 #include "base/check.h"
 #include "base/files.h"
 #include "cli/commands/commands.h"
-#include "fleet/forecast/forecast.h"
+#include "forecast/forecast.h"
 
 namespace ferry::cli {
 namespace {
@@ -59,6 +60,9 @@ std::string forecast_text(const forecast::Forecast& forecast) {
        fmt::format("{:.1f} switch reboots froze {:.1f} guests, at most {} at once; {:.1f} flaps",
                    forecast.switch_reboots(), forecast.frozen_by_reboots(),
                    forecast.most_frozen_by_one(), forecast.flaps())},
+      {"Pauses", fmt::format("{:.1f}, resumed at worst in {} and for {}", forecast.pauses(),
+                             duration_text(forecast.resume_s().max()),
+                             bytes_text(forecast.reconcile_bytes().max()))},
   });
 }
 
@@ -71,6 +75,8 @@ void add_plan_command(CLI::App& program, Client& client) {
   command.add_option("INVENTORY", *path, "A JSON file of hosts, guests and links")->required();
   on_run(command, [&client, path] {
     const forecast::Inventory inventory = read_inventory(*path);
+    // Page maps are large and mostly untouched. Reused from the heap, all of each would be cleared.
+    if (inventory.exact()) ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
     const Result<forecast::Forecast> forecast = forecast::predict(inventory);
     if (!forecast) throw CommandError{Exit::kUsage, *path + ": " + forecast.error()};
     client.print(forecast_json(*forecast),

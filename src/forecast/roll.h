@@ -1,10 +1,9 @@
 #pragma once
 
-#include <random>
 #include <vector>
 
-#include "fleet/forecast.pb.h"
 #include "fleet/planner/layout.h"
+#include "forecast/figures.h"
 
 namespace ferry::forecast {
 
@@ -13,8 +12,11 @@ struct Tally {
   double seconds = 0;
   std::vector<double> moves;  // for each guest
   std::vector<double> stall_s;
+  std::vector<double> calm_stall_s;
+  std::vector<double> split_s;   // for each move
+  std::vector<double> resume_s;  // for each resume
+  std::vector<double> reconcile_bytes;
   uint32_t hosts_unpatched = 0;
-  double split_s = 0;
   double bytes = 0;
   uint32_t cross_rack_moves = 0;
   uint32_t peak_in_flight = 0;
@@ -23,8 +25,9 @@ struct Tally {
   uint32_t flaps = 0;
 };
 
-// Runs a cell's rolling job to its end. The planner is the real one; a migration is a fluid that
-// gets an equal share of each link on its path. `share` is the cell's part of the fleet's racks.
-Tally roll(fleet::Layout cell, const Inventory& inventory, double share, std::mt19937_64& random);
+// Runs a cell's job to its end under fake time, with the real planner, and the real protocol for
+// each move. `share` is the cell's part of the fleet's racks.
+Tally roll(fleet::Layout cell, const Inventory& inventory, const Figures& figures, double share,
+           uint64_t seed);
 
 }  // namespace ferry::forecast

@@ -4,12 +4,12 @@
 #include <vector>
 
 #include "base/result.h"
-#include "fleet/forecast.pb.h"
 #include "fleet/planner/layout.h"
+#include "forecast/forecast.pb.h"
 
 namespace ferry::forecast {
 
-// Each cell, with one rolling job that has yet to begin.
+// Each cell, with one job that has yet to begin.
 Result<std::vector<fleet::Layout>> lay_out_cells(const Inventory& inventory,
                                                  std::mt19937_64& random);
 

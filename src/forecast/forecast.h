@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/result.h"
-#include "fleet/forecast.pb.h"
+#include "forecast/forecast.pb.h"
 
 namespace ferry::forecast {
 
-// Rolls a patch through the whole inventory with the real planner, under made-up time and faults.
+// Runs the inventory's job with the real planner and protocol, under made-up time and faults.
 // The same inventory gives the same answer.
 Result<Forecast> predict(const Inventory& inventory);
 

@@ -1,4 +1,4 @@
-#include "fleet/forecast/cells.h"
+#include "forecast/cells.h"
 
 #include <fmt/format.h>
 
@@ -14,6 +14,7 @@ namespace {
 using fleet::Index;
 using fleet::Layout;
 using Cells = std::vector<Layout>;
+using HostIndex = std::map<std::string, std::pair<Index, Index>>;  // its cell, and its place there
 
 constexpr uint64_t kMaxSketchHosts = 1'000'000;
 
@@ -32,11 +33,39 @@ void add_guest(Layout& cell, const Layout::Guest& guest) {
   cell.guests.push_back(guest);
 }
 
+// The job empties these hosts, and leaves the others and their guests alone.
+void narrow_to(Layout& cell, const std::vector<Index>& hosts) {
+  for (Index index = 0; index < cell.hosts.size(); ++index) {
+    Layout::Host& host = cell.hosts[index];
+    host.open = !fleet::contains(hosts, index);
+    host.stage = host.open ? Layout::Host::Stage::kSettled : Layout::Host::Stage::kEmptying;
+    host.job = host.open ? fleet::kNone : 0;
+  }
+  std::erase_if(cell.guests,
+                [&](const Layout::Guest& guest) { return cell.hosts[guest.host].open; });
+}
+
+Result<> choose_hosts(Cells& cells, const Inventory& inventory, const HostIndex& host_index) {
+  std::vector<std::vector<Index>> chosen(cells.size());
+  for (const std::string& name : inventory.evacuate()) {
+    bool known = false;
+    for (const api::Host& host : inventory.hosts()) {
+      if (host.id() != name && host.rack() != name) continue;
+      const auto [cell, index] = host_index.at(host.id());
+      chosen[cell].push_back(index);
+      known = true;
+    }
+    if (!known) return fail(fmt::format("'{}' is neither a listed host nor a rack", name));
+  }
+  for (Index cell = 0; cell < cells.size(); ++cell) narrow_to(cells[cell], chosen[cell]);
+  return {};
+}
+
 Result<Cells> from_lists(const Inventory& inventory) {
   Cells cells;
   std::map<std::string, Index> cell_index;
   std::map<std::pair<Index, std::string>, Index> rack_index;
-  std::map<std::string, std::pair<Index, Index>> host_index;
+  HostIndex host_index;
   for (const api::Host& host : inventory.hosts()) {
     const Index cell = cell_index.try_emplace(host.cell(), cells.size()).first->second;
     cells.resize(cell_index.size());
@@ -64,6 +93,9 @@ Result<Cells> from_lists(const Inventory& inventory) {
                             .priority = vm.priority(),
                             .label = fleet::label_of(vm.anti_affinity())});
   }
+  if (inventory.evacuate().empty()) return cells;
+  const Result<> chosen = choose_hosts(cells, inventory, host_index);
+  if (!chosen) return fail(chosen.error());
   return cells;
 }
 
@@ -132,6 +164,9 @@ Result<Cells> lay_out_cells(const Inventory& inventory, std::mt19937_64& random)
   if (inventory.has_sketch() == (inventory.hosts_size() > 0)) {
     return fail("give either hosts and vms, or a sketch");
   }
+  if (inventory.has_sketch() && !inventory.evacuate().empty()) {
+    return fail("a sketch's hosts have no names to evacuate");
+  }
   Result<Cells> cells =
       inventory.has_sketch() ? from_sketch(inventory.sketch(), random) : from_lists(inventory);
   if (!cells) return cells;
@@ -148,7 +183,7 @@ Result<Cells> lay_out_cells(const Inventory& inventory, std::mt19937_64& random)
                          .max_per_host = inventory.max_per_host(),
                          .max_hosts_down = share(inventory.max_hosts_down()),
                          .fill = inventory.fill(),
-                         .rolling = true});
+                         .rolling = inventory.evacuate().empty()});
   }
   return cells;
 }
