@@ -22,6 +22,10 @@ def fleet(file, old, new):
     return (f"src/fleet/{file}", old, new)
 
 
+def host(file, old, new):
+    return (f"src/host/{file}", old, new)
+
+
 BUGS = [
     Bug(
         "no-epoch-check",
@@ -187,8 +191,8 @@ BUGS = [
     ),
     Bug(
         "old-leader",
-        "an agent obeys an old leader (planted in the simulator's mirror of the agent)",
-        [("sim/agent.cc", "if (orders.term() < state.highest_term())", "if (orders.term() == 0)")],
+        "an agent obeys an old leader",
+        [host("state.cc", "if (orders.term() < state_.highest_term())", "if (orders.term() == 0)")],
     ),
     Bug(
         "silence-is-death",

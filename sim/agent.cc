@@ -1,30 +1,49 @@
 #include "sim/agent.h"
 
+#include "sim/tenant.h"
 #include "sim/world.h"
-#include "wire/roster.h"
 
 namespace ferry::sim {
 
-Agent::Agent(World& world, Machine& machine) : world_(world), machine_(machine) {
-  machine.state.set_orders_sequence(0);
-  adopt_guests();
-  machine.process.after(0ns, [this] { tick(); });
+Agent::Agent(World& world, sim::Machine& machine)
+    : world_(world), machine_(machine), host_(*this, open_state(), machine.saved_outcomes()) {
+  std::erase_if(machine_.guests, [this](const auto& entry) {
+    Guest& guest = *entry.second;
+    if (guest.process.alive()) {
+      host_.adopt(std::make_shared<Tenant>(world_, machine_, guest, /*found=*/true), guest.epitaph);
+    } else {
+      host_.bury(guest.epitaph);
+    }
+    return !guest.process.alive();
+  });
+  after(0ns, [this] { tick(); });
+}
+
+host::State Agent::open_state() {
+  wire::Report description;
+  description.set_host(machine_.name);
+  description.set_rack(fmt::format("r{}", machine_.node / 2));
+  description.set_address(machine_.name);
+  description.set_memory_pages(machine_.memory_pages);
+  description.set_patch_level(machine_.patch_level);
+  const bool rebooted = machine_.state.incarnation() == 0;
+  return *host::State::open(*this, description,
+                            rebooted ? std::nullopt : std::optional(machine_.state));
 }
 
 void Agent::tick() {
   keep_link();
-  if (!migrations_.empty() || machine_.process.now() - reported_at_ >= 600ms) report_soon();
-  machine_.process.after(200ms, [this] { tick(); });
+  host_.tick();
+  after(host::kTickInterval, [this] { tick(); });
 }
 
 // It may well find a replica that only believes that it leads.
 void Agent::keep_link() {
-  const Time now = machine_.process.now();
-  if (link_ && link_->hears_peer()) link_heard_at_ = now;
-  if (link_ && now - link_heard_at_ < 2s) return;
+  if (link_ && link_->hears_peer()) link_heard_at_ = now();
+  if (link_ && now() - link_heard_at_ < 2s) return;
   if (link_) link_->close();
   linked_ = false;
-  link_heard_at_ = now;
+  link_heard_at_ = now();
   link_ = nullptr;
   for (size_t tries = 0; tries < world_.controllers.size() && !link_; ++tries) {
     link_ = world_.random.pick(world_.controllers).accept(machine_);
@@ -37,98 +56,99 @@ void Agent::keep_link() {
     }
     linked_ = std::holds_alternative<Handshake>(packet);
     if (!linked_) link_ = nullptr;
-    report_soon();
+    if (linked_ && newest_report_) link_->send(*newest_report_);
   };
   link_->send(Handshake{});
 }
 
-void Agent::report_soon() {
-  if (std::exchange(report_due_, true)) return;
-  machine_.process.after(3ms, [this] {
-    report_due_ = false;
-    reported_at_ = machine_.process.now();
-    wire::Report& state = machine_.state;
-    if (guests_.empty() && migrations_.empty() && draining_ && state.cordoned()) {
-      state.set_safe_to_reboot(true);
-    }
-    if (linked_) link_->send(report());
-  });
-}
-
-wire::Report Agent::report() {
-  wire::Report report = machine_.state;
-  *report.mutable_roster() = for_peer(machine_.state.roster(), known_to_leader_);
-  for (const auto& [key, tenant] : guests_) {
-    wire::GuestReport& entry = *report.add_guests();
-    *entry.mutable_spec() = tenant.guest->spec;
-    entry.set_generation(key.second);
-    entry.set_state(tenant.state());
-  }
-  for (const auto& [id, migration] : migrations_) *report.add_migrations() = migration->report();
-  for (const auto& [id, outcome] : machine_.outcomes) *report.add_outcomes() = outcome;
-  return report;
-}
-
-void Agent::add_outcome(const wire::Outcome& outcome) {
-  machine_.may_crash(CrashPoint::kHostWork);
-  machine_.save(outcome);
-  report_soon();
-  machine_.may_crash(CrashPoint::kHostWork);
+void Agent::publish(wire::Report report) {
+  newest_report_ = std::move(report);
+  if (linked_) link_->send(*newest_report_);
 }
 
 void Agent::replay_orders() {
   if (past_orders_.empty()) return;
-  machine_.process.after(0ns, [this] { on_orders(world_.random.pick(past_orders_)); });
+  after(0ns, [this] { on_orders(world_.random.pick(past_orders_)); });
 }
 
 void Agent::on_orders(const wire::Orders& orders) {
-  const bool admitted = admit(orders);
-  if (world_.tracing) {
-    world_.trace("{} {} {}", machine_.name, admitted ? "obeys" : "refuses",
-                 orders.ShortDebugString());
-  }
-  if (admitted) obey(orders);
-  report_soon();
+  if (world_.tracing) world_.trace("{} is told {}", machine_.name, orders.ShortDebugString());
+  host_.on_leaders_orders(orders);
 }
 
-bool Agent::admit(const wire::Orders& orders) {
-  wire::Report& state = machine_.state;
-  if (orders.incarnation() != state.incarnation()) return false;
-  if (orders.term() < state.highest_term()) {
+uint64_t Agent::random_name() { return world_.random.word() | 1; }
+
+void Agent::note(Level /*level*/, std::string_view event, const LogFields& fields) {
+  if (world_.tracing) world_.trace("{}: {}", machine_.name, describe(event, fields));
+  if (event == "guest_deleted") world_.reach("guest deleted");
+  if (event == "reopened") world_.reach("kept image served again");
+  if (event == "refused_order" && fields[0].json == R"("from an old leader")") {
     world_.reach("old leader's orders refused");
-    return false;
   }
-  if (orders.term() > state.highest_term()) state.set_orders_sequence(0);
-  state.set_highest_term(orders.term());
-  if (orders.sequence() < state.orders_sequence()) return false;
-  state.set_orders_sequence(orders.sequence());
-  known_to_leader_ = orders.roster().size();
-  if (extends(orders.roster(), state.roster())) *state.mutable_roster() = orders.roster();
+}
+
+bool Agent::save_state(const wire::Report& state) {
+  machine_.record([&] { machine_.state = state; });
   return true;
 }
 
-void Agent::obey(const wire::Orders& orders) {
-  for (const std::string& id : orders.acknowledged_outcomes()) {
-    if (machine_.outcomes.erase(id) > 0) acknowledged_.insert(id);
+void Agent::save_outcome(const wire::Outcome& outcome) {
+  machine_.record([&] { machine_.save(outcome); });
+}
+
+void Agent::erase_outcome(const std::string& id) {
+  machine_.record([&] { machine_.outcomes.erase(id); });
+}
+
+Result<host::GuestPtr> Agent::reserve(const wire::VmSpec& spec, Generation generation) {
+  return std::make_shared<Tenant>(world_, machine_, machine_.make_guest(spec, generation.value),
+                                  /*found=*/false);
+}
+
+Result<host::GuestPtr> Agent::make_stand_in(const wire::VmSpec& spec, Generation generation) {
+  world_.reach("refused for want of room");
+  return reserve(spec, generation);
+}
+
+void Agent::on_exit(Guest& guest) {
+  const auto found = host_.guests().find({VmId(guest.spec.vm()), Generation(guest.generation)});
+  if (found == host_.guests().end()) return;
+  const host::GuestPtr tenant = found->second;
+  if (static_cast<Tenant&>(*tenant).is(guest)) host_.on_exit(tenant, "it was killed");
+}
+
+std::shared_ptr<Outbound> Agent::make_outbound(Guest& guest) {
+  return outbounds_.emplace_back(std::make_shared<Outbound>(world_, machine_, guest));
+}
+
+std::shared_ptr<Inbound> Agent::make_inbound(Guest& guest) {
+  return inbounds_.emplace_back(std::make_shared<Inbound>(world_, machine_, guest));
+}
+
+Socket& Agent::accept_lane(sim::Machine& caller) {
+  Socket& theirs = world_.network.connect(Socket::Use::kLane, caller.node, caller.process,
+                                          machine_.node, machine_.process);
+  theirs.peer().on_packet = [this, &socket = theirs.peer()](const Packet& packet) {
+    if (std::holds_alternative<Handshake>(packet)) socket.send(Handshake{});
+    if (const auto* parcel = std::get_if<Parcel>(&packet)) on_first_frame(socket, parcel->frame);
+  };
+  return theirs;
+}
+
+void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
+  socket.on_packet = [](Packet&) {};
+  const auto [source, farewell] = host_.switchboard().route(frame.message.hello());
+  if (source) return static_cast<Outbound&>(*source).greet(socket, frame);
+  if (!farewell) {
+    world_.reach("farewell withheld");
+    return socket.close();
   }
-  if (orders.service() != wire::Orders::UNCHANGED) {
-    draining_ = orders.service() == wire::Orders::DRAINING;
-    const bool cordoned = orders.service() != wire::Orders::IN_SERVICE;
-    if (cordoned != machine_.state.cordoned()) machine_.state.set_safe_to_reboot(false);
-    machine_.state.set_cordoned(cordoned);
-  }
-  for (const auto& order : orders.remove()) remove(order);
-  for (const auto& order : orders.create()) create(order.spec());
-  for (const auto& order : orders.migrate()) migrate(order);
-  for (const auto& verdict : orders.verdicts()) {
-    const auto found = migrations_.find(verdict.migration());
-    if (found == migrations_.end()) continue;
-    Migration& migration = *found->second;
-    migration.step([&](Time) {
-      if (verdict.kind() == verdict.COMPLETED) world_.reach("completion relayed by the controller");
-      migration.side().on_verdict(verdict);
-    });
-  }
+  world_.reach("farewell from an agent with no record");
+  say_farewell(socket, frame.epoch);
+}
+
+void Agent::replay_hello() {
+  if (!inbounds_.empty()) inbounds_.back()->replay_hello();
 }
 
 }  // namespace ferry::sim

@@ -8,26 +8,28 @@ using migration::Install;
 using migration::LaneId;
 using migration::PageRange;
 
-Inbound::Inbound(World& world, Machine& machine, ControlBlock& block, Guest* guest)
-    : Migration(world, machine, block.inbound, wire::DESTINATION),
-      block_(block),
+Inbound::Inbound(World& world, Machine& machine, Guest& guest)
+    : Migration(world, machine, guest.block.inbound, wire::DESTINATION),
       guest_(guest),
-      core_(block.inbound, block.held.set(), block.provisional.set(), world.mix.bulk_lanes, {},
+      block_(guest.block),
+      core_(block_.inbound, block_.held.set(), block_.provisional.set(), world.mix.bulk_lanes, {},
             machine.process.now()) {}
 
-void Inbound::check() {
-  if (guest_) world_.referee.on_destination_step(*guest_);
+void Inbound::check() { world_.referee.on_destination_step(guest_); }
+
+void Inbound::refuse(const std::string& reason) {
+  step([&](Time) { core_.refuse(reason); });
 }
 
 void Inbound::on_attached() {
   attached_ = true;
   const bool needs_memory = block_.inbound.phase == migration::DestinationPhase::kPrepared;
   step();
-  guest_->on_fault = [this](PageIndex page) {
+  guest_.on_fault = [this](PageIndex page) {
     machine_.process.after(20us,
                            [this, page] { step([&](Time now) { core_.on_fault(page, now); }); });
   };
-  guest_->repeat_faults();
+  guest_.repeat_faults();
   if (!needs_memory) return;
   machine_.process.after(world_.random.scale(100us, 200ms),
                          [this] { step([&](Time) { core_.on_prepared(); }); });
@@ -37,15 +39,15 @@ void Inbound::carry_out(migration::Effect& effect) {
   if (const auto* wanted = std::get_if<migration::Dial>(&effect)) return dial(wanted->lane);
   if (!attached_) return;
   if (const auto* start = std::get_if<migration::StartGuest>(&effect)) {
-    guest_->start(start->state);
-    machine_.await_answer(*guest_, [this] { step([&](Time) { core_.on_guest_started(); }); });
+    guest_.start(start->state);
+    machine_.await_answer(guest_, [this] { step([&](Time) { core_.on_guest_started(); }); });
   } else if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
     for (const PageRange& range : map->pages) {
       machine_.may_crash(CrashPoint::kMapping);
-      guest_->map(range);
+      guest_.map(range);
     }
   } else if (std::holds_alternative<migration::ReleaseMemory>(effect)) {
-    guest_->release();
+    guest_.release();
   }
 }
 
@@ -112,13 +114,13 @@ void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
 
 void Inbound::write(const Install& install, const std::vector<Contents>& payload, Epoch epoch) {
   const auto write_range = [&](PageRange range, auto contents_of) {
-    world_.referee.on_install(*guest_, range, epoch);
+    world_.referee.on_install(guest_, range, epoch);
     const bool dies = machine_.fuse_ends_at(CrashPoint::kBytes);
     if (dies) range.end = range.begin + world_.random.below(range.size());
-    if (guest_->pages[range.begin] != kGarbage) world_.reach("warm copy replaced");
-    for (uint64_t i = 0; i < range.size(); ++i) guest_->pages.at(range.begin + i) = contents_of(i);
+    if (guest_.pages[range.begin] != kGarbage) world_.reach("warm copy replaced");
+    for (uint64_t i = 0; i < range.size(); ++i) guest_.pages.at(range.begin + i) = contents_of(i);
     if (!dies) return;
-    guest_->pages[range.end] = kGarbage;
+    guest_.pages[range.end] = kGarbage;
     throw Crash{&machine_};
   };
   for (const Install::Copy& copy : install.copies) {

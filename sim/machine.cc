@@ -19,12 +19,6 @@ void Machine::power_on() {
   world_.network.set_power(node, true);
   ++boots;
   state.Clear();
-  state.set_host(name);
-  state.set_rack(fmt::format("r{}", node / 2));
-  state.set_address(name);
-  state.set_memory_pages(memory_pages);
-  state.set_incarnation(world_.random.word() | 1);
-  state.set_patch_level(patch_level);
   start_agent();
 }
 
@@ -39,9 +33,9 @@ void Machine::power_off() {
 
 void Machine::start_agent() {
   if (!powered || agent) return;
-  world_.trace("{} starts an agent, in boot {}", name, state.incarnation());
   process.start();
   agent = std::make_unique<Agent>(world_, *this);
+  world_.trace("{} starts an agent, in boot {}", name, state.incarnation());
 }
 
 void Machine::kill_agent() {
@@ -63,10 +57,8 @@ void Machine::swap_disk(Disk disk) {
   for (size_t i = first; i <= last; ++i) outcomes[every_outcome_[i].id()] = every_outcome_[i];
 }
 
-Guest& Machine::spawn(const wire::VmSpec& spec, uint64_t generation) {
-  Guest& guest = every_guest_.emplace_back(world_, world_.referee, node, spec, generation);
-  guests[{spec.vm(), generation}] = &guest;
-  return guest;
+Guest& Machine::make_guest(const wire::VmSpec& spec, uint64_t generation) {
+  return every_guest_.emplace_back(world_, world_.referee, node, spec, generation);
 }
 
 void Machine::kill_guest(Guest& guest) {
@@ -86,6 +78,19 @@ void Machine::await_answer(Guest& guest, Task then) {
 void Machine::save(const wire::Outcome& outcome) {
   outcomes[outcome.id()] = outcome;
   every_outcome_.push_back(outcome);
+}
+
+std::vector<wire::Outcome> Machine::saved_outcomes() const {
+  std::vector<wire::Outcome> saved;
+  for (const auto& [id, outcome] : outcomes) saved.push_back(outcome);
+  return saved;
+}
+
+// An agent that is still starting can't be killed.
+void Machine::record(const Task& change) {
+  if (agent) may_crash(CrashPoint::kHostWork);
+  change();
+  if (agent) may_crash(CrashPoint::kHostWork);
 }
 
 bool Machine::fuse_ends_at(CrashPoint point) {

@@ -36,11 +36,15 @@ class Machine {
   void kill_agent();
   void swap_disk(Disk disk);
 
-  Guest& spawn(const wire::VmSpec& spec, uint64_t generation);
+  // It is on the machine only once it has been put among `guests`.
+  Guest& make_guest(const wire::VmSpec& spec, uint64_t generation);
   void kill_guest(Guest& guest);
   // Runs in the present agent, once the guest has carried out its commands so far.
   void await_answer(Guest& guest, Task then);
   void save(const wire::Outcome& outcome);
+  std::vector<wire::Outcome> saved_outcomes() const;
+  // Makes a change that outlives the agent, which may die just before it or just after.
+  void record(const Task& change);
 
   // The agent will die on passing that kind of place this many more times.
   void light_fuse(CrashPoint point, uint64_t passes) { fuse_ = {point, passes}; }

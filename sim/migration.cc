@@ -11,16 +11,16 @@ using migration::LaneId;
 // The cores look only at a payload's length.
 std::array<std::byte, wire::kMaxFramePages * kPageBytes> any_payload;
 
-std::string describe(const migration::Note& note) {
-  std::string line(note.event);
-  for (const LogField& field : note.fields) line += fmt::format(" {}={}", field.key, field.json);
+}  // namespace
+
+std::string describe(std::string_view event, const LogFields& fields) {
+  std::string line(event);
+  for (const LogField& field : fields) line += fmt::format(" {}={}", field.key, field.json);
   return line;
 }
 
-}  // namespace
-
 Migration::Migration(World& world, Machine& machine, migration::Record& record, wire::Role role)
-    : world_(world), machine_(machine), record_(record), role_(role) {}
+    : host::Migration(record.spec(), role), world_(world), machine_(machine), record_(record) {}
 
 void Migration::step(const std::function<void(Time)>& input) {
   if (side().ended()) return;
@@ -47,6 +47,17 @@ wire::MigrationReport Migration::report() {
   return last_report_ ? *last_report_ : side().report(machine_.process.now());
 }
 
+void Migration::on_verdict(const wire::Orders::Verdict& verdict) {
+  step([&](Time) {
+    if (verdict.kind() == verdict.COMPLETED) world_.reach("completion relayed by the controller");
+    side().on_verdict(verdict);
+  });
+}
+
+void Migration::on_guest_died() {
+  step([&](Time) { side().on_guest_died(); });
+}
+
 void Migration::perform(migration::Effect& effect) {
   const wire::MigrationSpec& spec = side().spec();
   if (auto* send = std::get_if<migration::Send>(&effect)) {
@@ -59,12 +70,12 @@ void Migration::perform(migration::Effect& effect) {
     if (note->event == "progress") return;
     if (world_.tracing) {
       world_.trace("{} {} epoch {}: {}", machine_.name, spec.id(), note->epoch.value,
-                   describe(*note));
+                   describe(note->event, note->fields));
     }
     world_.referee.on_note(spec, *note);
     if (note->event == "flowing" || note->event == "stale_frame") return;
     world_.nemesis.on_milestone(spec);
-    machine_.agent->report_soon();
+    machine_.agent->host().report_soon();
   } else if (const auto* end = std::get_if<migration::End>(&effect)) {
     finish(end->outcome);
   } else {
@@ -93,12 +104,12 @@ void Migration::finish(const wire::Outcome& outcome) {
   world_.referee.on_end(outcome, record_);
   world_.nemesis.on_milestone(outcome.migration());
   last_report_ = outcome.last_report();
-  if (role_ == wire::DESTINATION) {
+  if (role() == wire::DESTINATION) {
     for (const auto& [id, socket] : lanes_) socket->close();
   }
   lanes_.clear();
   machine_.process.after(world_.random.up_to(2ms),
-                         [this, outcome] { machine_.agent->on_end(outcome); });
+                         [this, outcome] { machine_.agent->host().on_end(outcome); });
 }
 
 void Migration::listen(LaneId lane, Socket& socket) {

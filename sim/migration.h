@@ -1,21 +1,23 @@
 // The real protocol cores, with their effects carried out on the fake network and guests.
 #pragma once
 
+#include "host/migration.h"
 #include "migration/destination.h"
 #include "migration/source.h"
 #include "sim/machine.h"
 
 namespace ferry::sim {
 
-class Migration {
- public:
-  virtual ~Migration() = default;
+std::string describe(std::string_view event, const LogFields& fields);
 
+class Migration : public host::Migration {
+ public:
   virtual migration::Side& side() = 0;
   // Gives the core one input and carries out what follows, unless it has ended.
   void step(const std::function<void(Time)>& input = [](Time) {});
-  wire::MigrationReport report();
-  wire::Role role() const { return role_; }
+  wire::MigrationReport report() override;
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override;
 
  protected:
   Migration(World& world, Machine& machine, migration::Record& record, wire::Role role);
@@ -41,7 +43,6 @@ class Migration {
   void set_alarm(Time now);
 
   migration::Record& record_;
-  const wire::Role role_;
   Time alarm_at_ = Time::max();
   std::optional<wire::MigrationReport> last_report_;
 };
@@ -53,6 +54,8 @@ class Outbound final : public Migration {
   Outbound(World& world, Machine& machine, Guest& guest);
 
   migration::Source& side() override { return core_; }
+  void begin(size_t others) override;
+  void allow_handover() override;
   void greet(Socket& socket, const wire::Frame& hello);
 
  private:
@@ -68,10 +71,10 @@ class Outbound final : public Migration {
 
 class Inbound final : public Migration {
  public:
-  // There is no guest if there was no room for one.
-  Inbound(World& world, Machine& machine, ControlBlock& block, Guest* guest);
+  Inbound(World& world, Machine& machine, Guest& guest);
 
   migration::Destination& side() override { return core_; }
+  void refuse(const std::string& reason) override;
   void on_attached();
   // Sends one of its earlier hellos again, on a connection that then goes quiet.
   void replay_hello();
@@ -87,8 +90,8 @@ class Inbound final : public Migration {
   void write(const migration::Install& install, const std::vector<Contents>& payload, Epoch epoch);
   void commit(const migration::Install& install);
 
+  Guest& guest_;
   ControlBlock& block_;
-  Guest* const guest_;
   migration::Destination core_;
   bool attached_ = false;
   std::vector<Parcel> hellos_;

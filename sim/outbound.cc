@@ -13,6 +13,16 @@ Outbound::Outbound(World& world, Machine& machine, Guest& guest)
       core_(guest.block.outbound, guest.block.copied.set(), guest, {}, machine.process.now()),
       last_phase_(guest.block.outbound.phase) {}
 
+void Outbound::begin(size_t others) {
+  guest_.wake();
+  step([&](Time) { core_.expect_company(others); });
+  world_.nemesis.on_milestone(spec());
+}
+
+void Outbound::allow_handover() {
+  step([&](Time) { core_.allow_handover(); });
+}
+
 void Outbound::check() {
   using migration::SourcePhase;
   world_.referee.on_source_step(guest_);

@@ -36,13 +36,14 @@ void World::command(const api::Command& command) {
 
 void World::place_guests() {
   for (size_t index = 0; index < mix.guests; ++index) {
-    wire::VmSpec spec;
+    wire::Orders orders;
+    wire::VmSpec& spec = *orders.add_create()->mutable_spec();
     spec.set_vm(fmt::format("vm{}", index));
     spec.set_pages(random.percent(30) ? random.one_of({1, 2, 63, 64, 65, 128, 129})
                                       : random.between(1, kMostPages));
     spec.set_vcpus(random.between(1, 3));
     spec.set_huge_pages(random.percent(50));
-    random.pick(machines).agent->create(spec);
+    random.pick(machines).agent->host().obey(orders);
   }
 }
 
@@ -89,7 +90,7 @@ std::string World::unrest(const fleet::Cell& leader) const {
     if (nemesis.is_gone(machine)) continue;
     const std::optional<api::Host> view = leader.host(HostId(machine.name));
     if (!machine.agent || !view || !view->reachable()) return machine.name + " is not back";
-    if (!machine.agent->idle()) return machine.name + " still has a migration";
+    if (machine.agent->host().has_migrations()) return machine.name + " still has a migration";
   }
   for (const api::Job& job : leader.jobs({.active = true})) return job.id() + " does not end";
   for (const api::Migration& migration : leader.migrations({.active = true})) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "host/guest.h"
+#include "sim/machine.h"
+
+namespace ferry::sim {
+
+// One agent's hold on a model guest.
+class Tenant final : public host::Guest, public std::enable_shared_from_this<Tenant> {
+ public:
+  Tenant(World& world, Machine& machine, sim::Guest& guest, bool found);
+
+  bool is(const sim::Guest& guest) const { return &guest == &guest_; }
+
+ private:
+  migration::DestinationRecord& inbound_record() const override { return guest_.block.inbound; }
+  migration::SourceRecord& outbound_record() const override { return guest_.block.outbound; }
+  void clear_copied() override;
+  Result<> launch(const std::string& workload) override;
+  void attach() override;
+  Result<> verify(OnVerified) override { return fail("the referee checks every access"); }
+  void kill() override;
+  void save_epitaph(const wire::Outcome& epitaph) override;
+  void erase() override;
+  host::MigrationPtr make_outbound() override;
+  host::MigrationPtr make_inbound() override;
+  void introduce_to(host::Migration& inbound) override;
+
+  void note_what_was_found();
+
+  World& world_;
+  Machine& machine_;
+  sim::Guest& guest_;
+  const bool found_;
+};
+
+}  // namespace ferry::sim
