@@ -26,6 +26,7 @@ class History:
         self.job_start = moments["job_start"]["time"]
         self.end = moments["end"]["time"]
         self.clock_doubt_s = moments["end"].get("clock_doubt_s", 0)  # between two machines
+        self.on_many_machines = "clock_doubt_s" in moments["end"]
         self.job = records.read("job")
         ended = moments["job_end"]["job_ended"]
         self.job_end = (self.job[-1] if ended and self.job else moments["job_end"])["time"]
@@ -53,6 +54,11 @@ class History:
             LandedFault(line, ends.get(line["id"]), self.plan.topology)
             for line in records.read("faults")
         ]
+
+        faults = enumerate(self.plan.scenario.faults)
+        crowds = {index for index, fault in faults if fault.when.in_flight}
+        fired = {line.get("index"): line["time"] for line in records.read("firings")}
+        self.bulk_held_until = max((fired.get(index, math.inf) for index in crowds), default=0)
 
         self.deadly_faults = [f for f in self.faults if f.do in ("power_off", "kill_guest")]
 

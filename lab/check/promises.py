@@ -3,6 +3,7 @@
 import collections
 
 from lab.check import losses
+from lab.check.crawl import crawls
 from lab.check.recovery import RESUME_LIMIT_S
 
 
@@ -73,15 +74,18 @@ def _uncounted_frames(history):
             yield f"{host} rejected frames of an old epoch without counting them"
 
 
-def transfer_resumes(_, recoveries):
+def transfer_resumes(history, recoveries):
     for recovery in recoveries:
         migration = recovery.migration
+        moving = f"{migration.vm}, from {migration.source} to {migration.destination},"
         for seconds in recovery.resume_s:
             if seconds > RESUME_LIMIT_S:
-                yield (
-                    f"{migration.vm}, from {migration.source} to {migration.destination},"
-                    f" had not resumed {seconds:.1f} s after its path healed"
-                )
+                yield f"{moving} had not resumed {seconds:.1f} s after its path healed"
+        for began, most_mbit, due_mbit in crawls(history, recovery):
+            yield (
+                f"{moving} only crawled from {began - history.job_start:.1f} s on:"
+                f" at most {most_mbit:.2f} Mbit/s, where {due_mbit:.2f} were due"
+            )
 
 
 def loss_is_reported_truly(history, _):

@@ -121,6 +121,21 @@ def test_a_slow_resume(story):
     assert_broken(story.finish(116, epoch=2), 4, "10.1 s after")
 
 
+@pytest.mark.parametrize(
+    "cap_mbit, slowed, ok", [(None, False, False), (10, False, True), (None, True, True)]
+)
+def test_a_crawl_is_no_resume_unless_a_cap_or_the_link_explains_it(story, cap_mbit, slowed, ok):
+    story.scenario["job"] |= {"bandwidth_mbit": cap_mbit} if cap_mbit else {}
+    story.fault("cut", "r1", 102, 105)
+    if slowed:
+        story.fault("slow", SOURCE, 102, 165, mbit=10)
+    story.resume(103, 105.1)
+    for step in range(1, 65):
+        story.log(105 + step, "progress", 2, data_pages=25600, data_pages_arrived=400 * step)
+    report = story.finish(170, epoch=2)
+    assert report["ok"] == ok == all("only crawled" not in s for s in report["violations"])
+
+
 @pytest.mark.parametrize("was_hit_too", [False, True])
 def test_a_resume_while_a_reset_is_still_landing(story, was_hit_too):
     story.fault("reset", "r1", 102, 102.01)
