@@ -78,3 +78,17 @@ the lab had *finished* noting that the host's power was back. On a busy machine 
 new boot's agent had been up for 0.6 s and in service when it rightly took a guest. The word now ends when
 the lab *begins* to restore the power, by when the boot that gave it is certainly over. The same record
 was judged again, not run again.
+
+## With the drills
+**A crawl no longer passes for a resume** ([crawl.py](../lab/check/crawl.py)). It only adds a demand. The
+simpler rule, some share of the link in every second, is unsound: agents log progress in 64ths of a guest,
+hold points stop bulk on purpose, and pages that a warm move copies again are not counted. So it takes the
+most that can have arrived, and misses a crawl that is shorter than 10 s or than one such step.
+
+**`old-store-new-boot`** was wrong in its first run. It cut the power of the source's whole rack, the
+planner had chosen a destination in that rack, and the guest was rightly lost. Now there are two hosts and
+only the source loses power, so every host that answers has still rebooted. Seed and expectation are the same.
+
+**`outcomes_are_true`** met a move that had completed and was later called lost. Its guest had been deleted,
+and the store then restored to the middle of the move, so nothing in the fleet knew better. Only that case
+is excused: a restored backup, a move begun before it, a deletion asked for by then, and the word `lost`.

@@ -1,53 +1,31 @@
 """A short audit must pass, and its checker must catch each way of doctoring that run's record."""
 
-import copy
-import subprocess
-import sys
 from types import SimpleNamespace
 
 import pytest
 
-from audit import check
-from audit.record import Record
-from lab import system
+from audit.check import guests, hosts, jobs, listings
+from tests.rigs.audited import Audited, Doctors, add_call, last_call
 
 pytestmark = pytest.mark.xdist_group("audit")  # they share one record
 
-DOCTORS = []
-
-
-def caught_by(name):
-    return lambda doctor: DOCTORS.append(pytest.param(name, doctor, id=doctor.__name__))
+DOCTORS = Doctors()
+caught_by = DOCTORS.caught_by
 
 
 @pytest.fixture(scope="module")
 def audited(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("audit")
-    command = [sys.executable, "-m", "audit", "--seed=1", "--minutes=1", f"--keep={folder}"]
-    return folder, subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+    return Audited(tmp_path_factory.mktemp("audit"), "--seed=1", "--minutes=1")
 
 
 def handover(record):
     return next(runs[:2] for runs in record.runs.values() if runs[1:])
 
 
-def last_call(record, kind):
-    return next(call for call in record.calls if call.last == kind and call.done)
-
-
 def survivor(record):
     """A guest that has moved, and ends up running."""
     vms = record.last("vms").values()
     return next(vm for vm in vms if vm["state"] == "running" and record.runs[vm["id"]][1:])
-
-
-def add_call(record, path, answer, sent=None, **fields):
-    """By default an answered GET, after all the others."""
-    call = copy.copy(last_call(record, "vms"))
-    sent = sent or record.calls[-1].got + 1
-    vars(call).update(path=f"/v1/{path}", parts=path.split("/"), answer=answer, last=None)
-    vars(call).update(sent=sent, got=sent + 0.001, settled=sent + 0.001, **fields)
-    record.calls = sorted([*record.calls, call], key=lambda call: call.got)
 
 
 def submission(record):
@@ -225,16 +203,13 @@ def the_trail_is_wiped(record):
 
 
 def test_the_promises_hold(audited):
-    assert audited[1].returncode == 0, audited[1].stdout + audited[1].stderr
+    audited.assert_passed()
 
 
 def test_every_check_is_shown_to_bite():
-    assert {case.values[0] for case in DOCTORS} == {each.__name__ for each in check.CHECKS}
+    assert DOCTORS.cover(guests, hosts, jobs, listings)
 
 
 @pytest.mark.parametrize("name, doctor", DOCTORS)
 def test_a_doctored_record_is_caught(audited, name, doctor):
-    record = Record(audited[0])
-    doctor(record)
-    (judge,) = (each for each in check.CHECKS if each.__name__ == name)
-    assert not all(held for held, _ in judge(record))
+    assert audited.catches(name, doctor)

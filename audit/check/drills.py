@@ -96,7 +96,7 @@ def a_failed_patch_keeps_its_host_out(record):
 def a_backup_keeps_jobs(record):
     for command in record.store_commands:
         said = f"store {command.verb} exited with {command.exit}: {command.err}"
-        yield (command.exit == 0) == command.expect_success, said
+        yield (command.exit == 0) == command.due, said
     if record.backups:
         restored = min((loss.began for loss in record.amnesia), default=math.inf)
         saved = max(backup.began for backup in record.backups if backup.began < restored)

@@ -177,8 +177,19 @@ def the_api_knows_where_guests_run(record):
             newest.append(max([generation, *newest[-1:]]))
 
 
+def _outlived_by_a_backup(record, call, move):
+    """The store went back into a move whose guest had since been deleted: no host can tell."""
+    return move["state"] == "lost" and any(
+        move["started_at"] < loss.began < call.got and deletion.sent < loss.time
+        for loss in record.amnesia
+        if loss.disk == "backup"
+        for deletion in record.writes("DELETE", "vms", move["vm"])
+    )
+
+
 def outcomes_are_true(record):
     for migration, sightings in record.sightings("migrations").items():
+        sightings = [seen for seen in sightings if not _outlived_by_a_backup(record, *seen)]
         events = {line["event"] for line in record.moves.get(migration, [])}
         ends = {item["state"] for _, item in sightings} & {"completed", "aborted", "lost"}
         yield len(ends) <= 1, f"{migration} ended as each of {sorted(ends)}"

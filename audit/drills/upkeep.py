@@ -20,14 +20,14 @@ class Janitor(Operator):
 
     def back_up(self):
         began = time.time()
-        self._ask_store(self._any_controller(), "backup", _BACKUP, expect_success=True)
+        self._ask_store(self._any_controller(), "backup", _BACKUP, due=True)
         self.fleet.records.add("backups", began=began)
 
     def recover_by_mistake(self):
         machine = self._any_controller()
         machine.stop_store()
         time.sleep(3)  # the others may have lost their leader
-        self._ask_store(machine, "recover", expect_success=False)
+        self._ask_store(machine, "recover", due=False)
         machine.boot()
 
     def restore(self):
@@ -35,7 +35,7 @@ class Janitor(Operator):
         began, machines = time.time(), self.fleet.controllers.values()
         for machine in machines:
             machine.stop_store()
-        self._ask_store(self._any_controller(), "recover", "--from", _BACKUP, expect_success=True)
+        self._ask_store(self._any_controller(), "recover", "--from", _BACKUP, due=True)
         for machine in machines:
             machine.boot()
         self.expect("the store", lambda: self._any_controller().store_status() == "whole")
@@ -77,9 +77,10 @@ class Janitor(Operator):
     def _any_controller(self):
         return self.draw.choice(list(self.fleet.controllers.values()))
 
-    def _ask_store(self, machine, *arguments, expect_success):
+    def _ask_store(self, machine, *arguments, due):
+        """`due` is whether it ought to succeed."""
         done = machine.ask_store(*arguments)
-        said = {"exit": done.returncode, "err": done.stderr, "expect_success": expect_success}
+        said = {"exit": done.returncode, "err": done.stderr, "due": due}
         self.fleet.records.add("store_commands", verb=arguments[0], **said)
 
     def _status(self, machine, token="admin"):
