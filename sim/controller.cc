@@ -176,6 +176,9 @@ void Controller::poll() {
   }
   for (const auto& [id, reply] : effects.replies) {
     if (reply.has_error()) world_.trace("c{} answers: {}", node, reply.error().message());
+    if (reply.vm().state() == api::Vm::deleting && world_.referee.knows(reply.vm().id())) {
+      world_.referee.on_delete_accepted(reply.vm().id());
+    }
   }
   for (auto& [host, orders] : effects.orders) {
     if (links_.contains(host)) links_[host].socket->send(std::move(orders));
@@ -185,11 +188,6 @@ void Controller::poll() {
     Machine& host = world_.machine(patch.host.value);
     if (leading_cell() && host.state.incarnation() == patch.incarnation.value) {
       world_.referee.on_called_safe(host.node);
-    }
-  }
-  for (const fleet::Write& one : effects.writes) {
-    if (one.record && one.record->has_migration()) {
-      world_.referee.on_planned(one.record->migration().spec());
     }
   }
   if (!effects.writes.empty()) write(std::move(effects.writes));
@@ -205,7 +203,10 @@ void Controller::write(std::vector<fleet::Write> writes) {
             return step_down("a write was refused");
           }
           const auto count = world_.random.percent(20) ? 1 : std::ssize(writes);
-          for (const fleet::Write& one : std::span(writes).first(count)) world_.store.apply(one);
+          for (const fleet::Write& one : std::span(writes).first(count)) {
+            world_.store.apply(one);
+            if (one.record && one.record->has_vm()) world_.referee.on_recorded(one.record->vm());
+          }
           writes.erase(writes.begin(), writes.begin() + count);
           if (!writes.empty()) return write(std::move(writes));
           later(world_.random.up_to(world_.mix.store_latency), [this] {

@@ -35,6 +35,8 @@ Nemesis::Nemesis(World& world)
       {"freeze controller", &Nemesis::freeze_controller},
       {"cut controller", &Nemesis::cut_controller},
       {"roll back store", &Nemesis::roll_back_store},
+      {"forget host", &Nemesis::forget_host},
+      {"bury alive", &Nemesis::bury_alive},
   };
   const uint64_t share = world.random.one_of({15, 30, 60});
   for (const Kind& kind : every_kind) {
@@ -254,9 +256,25 @@ void Nemesis::cut_controller(Machine& host, Machine& /*other*/) {
   sever({node}, from, false, a_while());
 }
 
+// Often just after a write that later ones undid: a move not yet ended, or a host called dead.
+size_t Nemesis::moment_to_restore() {
+  const auto& log = world_.store.log;
+  if (world_.random.percent(30)) return 0;
+  const bool seeks_death = world_.random.percent(50);
+  std::vector<size_t> moments;
+  for (size_t count = 1; count <= log.size(); ++count) {
+    const std::optional<records::Record>& record = log[count - 1].second.record;
+    if (!record) continue;
+    const bool planned = record->has_migration() && record->migration().view().ended_at() == 0;
+    if (seeks_death ? record->host().declared_dead() : planned) moments.push_back(count);
+  }
+  return moments.empty() || world_.random.percent(30) ? world_.random.below(log.size() + 1)
+                                                      : world_.random.pick(moments);
+}
+
 void Nemesis::roll_back_store(Machine& host, Machine& other) {
   Store& store = world_.store;
-  store.roll_back(world_.random.percent(40) ? 0 : world_.random.below(store.log.size() + 1));
+  store.roll_back(moment_to_restore());
   world_.referee.on_rollback();
   world_.trace("  to {} writes", store.log.size());
   // Replicas that restart with it remember no term either.
@@ -266,6 +284,20 @@ void Nemesis::roll_back_store(Machine& host, Machine& other) {
     controller.kill();
     undo_after(a_while(), [&controller] { controller.start(); });
   }
+}
+
+// It stays silent for minutes, while all that could remember it loses its memory.
+void Nemesis::forget_host(Machine& host, Machine& other) {
+  sever({host.node}, every_node_, false, world_.random.scale(5s, 90s));
+  for (Machine& machine : world_.machines) {
+    if (&machine != &host && world_.random.percent(80)) power_off(machine, other);
+  }
+  roll_back_store(host, other);
+}
+
+// Cut off for so long that a careless operator will declare it dead.
+void Nemesis::bury_alive(Machine& host, Machine& /*other*/) {
+  sever({host.node}, every_node_, false, 4s + world_.random.up_to(4s));
 }
 
 }  // namespace ferry::sim

@@ -37,6 +37,8 @@ class Nemesis {
              Duration length);
   void freeze_all(const std::vector<Process*>& processes);
   Controller& some_controller();
+  // How many of the store's writes a rollback is to keep.
+  size_t moment_to_restore();
 
   void cut_host(Machine& host, Machine& other);
   void cut_pair(Machine& host, Machine& other);
@@ -59,6 +61,10 @@ class Nemesis {
   void freeze_controller(Machine& host, Machine& other);
   void cut_controller(Machine& host, Machine& other);
   void roll_back_store(Machine& host, Machine& other);
+
+  // Several faults at once, which would hardly ever meet by chance.
+  void forget_host(Machine& host, Machine& other);
+  void bury_alive(Machine& host, Machine& other);
 
   World& world_;
   std::vector<Kind> kinds_;

@@ -18,7 +18,7 @@ api::Command command_to(Fill fill) {
 
 Operator::Operator(World& world)
     : world_(world),
-      careless_(world.random.percent(10)),
+      careless_(world.random.percent(15)),
       meddle_percent_(world.random.one_of({0, 10, 40})) {}
 
 void Operator::tick() {
@@ -86,7 +86,7 @@ void Operator::declare_dead(const api::Host& host) {
                                                             : 0;
   if (!(truly || careless_) || !world_.random.percent(chance)) return;
   truly ? world_.reach("host declared dead") : world_.reach("live host declared dead");
-  if (!truly) world_.referee.on_false_testimony();
+  if (!truly) world_.referee.on_false_testimony(machine.node);
   send(command_to([&](auto& command) {
     command.mutable_declare_dead()->set_host(host.id());
     command.mutable_declare_dead()->set_incarnation(host.incarnation());
@@ -162,7 +162,6 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
 
 void Operator::delete_vm(const api::Vm& vm) {
   if (vm.state() == api::Vm::migrating || !world_.referee.knows(vm.id())) return;
-  world_.referee.on_delete_asked(vm.id());
   send(command_to([&](auto& command) { command.set_delete_vm(vm.id()); }));
 }
 

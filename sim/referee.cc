@@ -49,6 +49,11 @@ bool Referee::needs(const Vm& vm, const Guest& image) {
          receiver_of(vm, image) == &owner;
 }
 
+bool Referee::lives(const Vm& vm) {
+  return vm.owner->process.alive() && !has_committed(*vm.owner) &&
+         vm.whole_generation == vm.owner->generation;
+}
+
 void Referee::on_boot(Guest& guest) {
   Vm& vm = vms_[guest.spec.vm()];
   // A creation is repeated only if nothing was ever heard of the first.
@@ -56,9 +61,13 @@ void Referee::on_boot(Guest& guest) {
          kOneHost, "{} was created again", guest.name());
   vm = {.memory = guest.pages, .images = {&guest}, .owner = &guest, .deleted = vm.deleted};
   vm.doomed = vm.deleted;
+  vm.misled = falsely_dead_.contains(guest.node);
 }
 
-void Referee::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
+void Referee::on_incoming(Guest& guest) {
+  vm_of(guest).images.push_back(&guest);
+  vm_of(guest).misled |= falsely_dead_.contains(guest.node);
+}
 
 void Referee::on_run(const Guest& guest, uint64_t steps) {
   const Vm& vm = vm_of(guest);
@@ -174,7 +183,7 @@ void Referee::on_end(const wire::Outcome& outcome, const migration::Record& spea
          "{} aborted after its start", outcome.id());
   if (outcome.result() == wire::Outcome::LOST && outcome.role() == wire::DESTINATION) {
     stage_.reach("lost with pages missing");
-    demand(!finished_.contains(outcome.id()) && (vm.doomed || misled_), kNoFalseLoss,
+    demand(!finished_.contains(outcome.id()) && (vm.doomed || vm.misled), kNoFalseLoss,
            "{} is called lost by its destination", outcome.id());
   } else if (outcome.result() == wire::Outcome::LOST) {
     stage_.reach("lost with its destination");
@@ -188,7 +197,7 @@ void Referee::on_end(const wire::Outcome& outcome, const migration::Record& spea
 void Referee::on_destroyed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!needs(vm, guest)) return;
-  demand(vm.doomed || misled_, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
+  demand(vm.doomed || vm.misled, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
   vm.doomed = true;
 }
 
@@ -201,34 +210,49 @@ void Referee::on_killed(const Guest& guest) {
   }
 }
 
-void Referee::on_planned(const wire::MigrationSpec& spec) {
-  routes_[spec.id()] = fmt::format("{}.{} {} {}", spec.vm().vm(), spec.generation(), spec.source(),
-                                   spec.destination());
+void Referee::on_recorded(const records::Vm& record) {
+  const auto found = vms_.find(record.spec().vm());
+  if (found != vms_.end()) found->second.in_store |= record.life() == records::Vm::ALIVE;
 }
 
-// A store that went back in time can't tell an attempt from its retry between the same two hosts.
-bool Referee::may_pass_as_finished(const std::string& id) const {
-  if (finished_.contains(id)) return true;
-  const auto old = routes_before_rollback_.find(id);
-  return old != routes_before_rollback_.end() &&
-         std::ranges::any_of(
-             finished_, [&](const std::string& other) { return routes_.at(other) == old->second; });
+void Referee::on_rollback() {
+  for (auto& [name, vm] : vms_) vm.in_store = false;
+}
+
+void Referee::on_delete_accepted(const std::string& name) {
+  vms_.at(name).doomed = vms_.at(name).deleted = true;
+}
+
+void Referee::on_false_testimony(Node node) {
+  falsely_dead_.insert(node);
+  for (auto& [name, vm] : vms_) {
+    vm.misled |= std::ranges::any_of(vm.images, [&](const Guest* image) {
+      return image->node == node && image->process.alive();
+    });
+  }
+}
+
+void Referee::on_given_up(const std::string& name) const {
+  const Vm& vm = vms_.at(name);
+  demand((vm.doomed || vm.misled) && !lives(vm), kNoFalseLoss, "{} is presumed lost in the calm",
+         vm.owner->name());
 }
 
 void Referee::on_event(const api::Event& event) {
   if (event.kind() == "migration") {
     const std::string& id = event.migration();
-    demand(event.state() != "completed" || may_pass_as_finished(id), kTrueOutcome,
+    demand(event.state() != "completed" || finished_.contains(id), kTrueOutcome,
            "the API calls {} completed, and it is not", id);
     demand(event.state() != "aborted" || !started_.contains(id), kTrueOutcome,
            "the API calls {} aborted after its start", id);
-  } else if (event.kind() == "vm" && event.state() == "lost" && !misled_) {
+  } else if (event.kind() == "vm" && event.state() == "lost") {
     Vm& vm = vms_.at(event.vm());
-    const bool lives = vm.owner->process.alive() && !has_committed(*vm.owner) &&
-                       vm.whole_generation == vm.owner->generation;
-    demand(vm.deleted || (vm.doomed && !lives), kNoFalseLoss, "the API calls {} lost",
+    demand(vm.misled || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
+  } else if (event.kind() == "vm" && event.state() == "failed" && knows(event.vm())) {
+    const Vm& vm = vms_.at(event.vm());
+    demand(vm.misled || !lives(vm), kNoFalseLoss, "the API calls {} failed", vm.owner->name());
   }
 }
 
@@ -249,7 +273,7 @@ void Referee::demand_progress() {
         continue;
       }
       const Guest* receiver = receiver_of(vm, *source);
-      if (receiver == nullptr || !receiver->process.alive() || misled_) continue;
+      if (receiver == nullptr || !receiver->process.alive()) continue;
       const uint64_t held = held_at_last_look_[receiver] = receiver->block.held.count();
       demand(!before.contains(receiver) || held > before.at(receiver), kResume,
              "nothing has passed from {} to {} for 10 s", source->name(), receiver->name());
@@ -269,7 +293,7 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
   const Guest& owner = *vm.owner;
   for (const Guest* image : vm.images) {
     const SourcePhase outbound = image->block.outbound.phase;
-    if (!image->process.alive() || outbound == SourcePhase::kKept) continue;
+    if (!image->process.alive() || (outbound == SourcePhase::kKept && !lives(vm))) continue;
     if (image != &owner) return "has a leftover image, " + image->name();
     if (outbound != SourcePhase::kNone || image->block.inbound.phase != DestinationPhase::kNone) {
       return "is still migrating, as " + image->name();
@@ -280,14 +304,19 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
   const std::optional<api::Vm> view = leader.vm(VmId(name));
   const std::string shown = view ? api::Vm::State_Name(view->state()) : "unheard of";
   if (!owner.running()) {
-    demand(vm.doomed || misled_, kNoFalseLoss, "{} is gone for no reason", owner.name());
-    // A store may forget a guest of which no host has a trace.
-    const bool told = !view || view->state() == api::Vm::lost || view->state() == api::Vm::failed;
+    demand(vm.doomed || vm.misled, kNoFalseLoss, "{} is gone for no reason", owner.name());
+    // Nothing can tell of a guest that has left no trace on a host or in the store.
+    const bool told = !view ? vm.deleted || !vm.in_store
+                            : view->state() == api::Vm::lost ||
+                                  (view->state() == api::Vm::failed && !vm.in_store);
     return told ? "" : "is lost, and shown as " + shown;
   }
   demand(owner.pages == vm.memory, kRightMemory, "{} ends with wrong memory", owner.name());
-  demand(!vm.called_lost || vm.deleted || misled_, kNoFalseLoss, "{} was called lost, and runs",
+  demand(!vm.called_lost || vm.misled, kNoFalseLoss, "{} was called lost, and runs",
          owner.name());
+  if (!leader.migrations({.states = {"lost"}, .vm = name}).empty()) {
+    return "runs, and a move of it is shown as lost";
+  }
   const bool agrees = view && view->state() == api::Vm::running &&
                       view->generation() == owner.generation &&
                       view->host() == fmt::format("h{}", owner.node);

@@ -34,18 +34,20 @@ class Referee {
   void on_destroyed(const Guest& guest);
 
   // Controllers.
-  void on_planned(const wire::MigrationSpec& spec);
+  void on_recorded(const records::Vm& record);
   void on_event(const api::Event& event);
   void on_called_safe(Node node) const;
+  // Long after the last fault, when every host that will ever answer has.
+  void on_given_up(const std::string& vm) const;
 
   // What may excuse something later.
   void on_fault() { faults_began_ = true; }
   void on_killed(const Guest& guest);
   void on_ledger_broken(const std::string& vm);
-  void on_rollback() { routes_before_rollback_ = routes_; }
+  void on_rollback();
   void on_garbled() { garbled_ = true; }
-  void on_delete_asked(const std::string& vm) { vms_.at(vm).doomed = vms_.at(vm).deleted = true; }
-  void on_false_testimony() { misled_ = true; }
+  void on_delete_accepted(const std::string& vm);
+  void on_false_testimony(Node node);
 
   // Once every fault has ended. Called 10 s apart, it demands that each handover has got further.
   void demand_progress();
@@ -63,27 +65,27 @@ class Referee {
     bool doomed = false;  // a fault took an image that it needed
     bool deleted = false;
     bool called_lost = false;
+    bool in_store = false;  // as having run
+    // A host of its images was declared dead, and was not. It may be lost, never wrong or doubled.
+    bool misled = false;
     std::optional<uint64_t> ledger_broken_in;  // the destination's epoch then
   };
 
   Vm& vm_of(const Guest& guest) { return vms_.at(guest.spec.vm()); }
   static const Guest* receiver_of(const Vm& vm, const Guest& source);
   static bool needs(const Vm& vm, const Guest& image);
-  bool may_pass_as_finished(const std::string& id) const;
+  static bool lives(const Vm& vm);
   std::string unrest(const std::string& name, const Vm& vm, const fleet::Cell& leader) const;
 
   Stage& stage_;
   Contents last_contents_ = 0;
   std::map<std::string, Vm> vms_;
-  std::map<std::string, std::string> routes_;  // by migration
-  std::map<std::string, std::string> routes_before_rollback_;
   std::map<std::string, const migration::Record*> started_;
   std::set<std::string> finished_;
   std::map<const Guest*, uint64_t> held_at_last_look_;
   bool faults_began_ = false;
   bool garbled_ = false;
-  // An operator declared a live host dead. Guests may then be lost, but never wrong or doubled.
-  bool misled_ = false;
+  std::set<Node> falsely_dead_;
 };
 
 }  // namespace ferry::sim
