@@ -205,11 +205,26 @@ BUGS = [
         "a guest that an old record places on a dead host is lost at once",
         [
             fleet(
-                "verdicts.cc",
-                "return vm.tracked || inventory.census_done;",
-                "return vm.tracked || inventory.ready;",
+                "evidence.cc",
+                "(inventory.census_done && inventory.hosts_are_listed);",
+                "inventory.ready;",
             )
         ],
+    ),
+    Bug(
+        "census-from-memory",
+        "a census of the hosts that happen to be remembered proves a loss",
+        [fleet("evidence.cc", "census_done && inventory.hosts_are_listed", "census_done")],
+    ),
+    Bug(
+        "dead-for-ever",
+        "a stored declaration of death is taken to be about every boot of its host",
+        [fleet("inventory.h", "return proven_off || declared_here;", "return dead();")],
+    ),
+    Bug(
+        "any-attempt",
+        "a move is called completed if its guest reached its destination by any move",
+        [fleet("verdicts.cc", "vm.arrived_by != migration.spec().id()", "false")],
     ),
     Bug(
         "safe-too-soon",

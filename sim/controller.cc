@@ -86,6 +86,13 @@ void Controller::take_seat() {
   cell_.emplace(fleet::Reign{CellId("default"), Term(highest_term_), process.now(), unix_s,
                              [&random = world_.random] { return random.word(); }},
                 fleet::Settings{.power_probe = world_.mix.power_probe}, records);
+  if (world_.mix.hosts_file) {
+    std::vector<fleet::ListedHost> hosts;
+    for (const Machine& machine : world_.machines) {
+      hosts.push_back({machine.name, machine.state.rack()});
+    }
+    cell_->set_hosts(hosts);
+  }
   poll_due_ = false;
   tick();
 }
@@ -143,6 +150,10 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
 void Controller::command(const api::Command& command) {
   if (world_.tracing) world_.trace("c{} is asked: {}", node, command.ShortDebugString());
   cell_->handle_command(fleet::CommandId(), command, process.now());
+  if (const std::string& name = command.delete_vm(); world_.referee.knows(name)) {
+    const std::optional<api::Vm> vm = cell_->vm(VmId(name));
+    if (!vm || vm->state() == api::Vm::deleting) world_.referee.on_delete_accepted(name);
+  }
   poll();
 }
 
@@ -176,9 +187,6 @@ void Controller::poll() {
   }
   for (const auto& [id, reply] : effects.replies) {
     if (reply.has_error()) world_.trace("c{} answers: {}", node, reply.error().message());
-    if (reply.vm().state() == api::Vm::deleting && world_.referee.knows(reply.vm().id())) {
-      world_.referee.on_delete_accepted(reply.vm().id());
-    }
   }
   for (auto& [host, orders] : effects.orders) {
     if (links_.contains(host)) links_[host].socket->send(std::move(orders));

@@ -63,10 +63,31 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
     if (!view.reachable() && view.state() != api::dead) declare_dead(view);
   }
   if (world_.storming()) return;
+  if (world_.nemesis.is_spent()) settle_presumptions(cell);
   if (last_job_ && !cell.job(JobId(last_job_->submit_job().id()))) send(*last_job_);
   for (const api::Job& job : cell.jobs(kActive)) {
     if (job.state() != api::Job::paused) continue;
     send(command_to([&](auto& command) { command.set_resume_job(job.id()); }));
+  }
+}
+
+// Every host that will ever answer is back, or soon will be.
+void Operator::settle_presumptions(const fleet::Cell& cell) {
+  const std::vector<api::Vm> vms = cell.vms({.states = {"presumed_lost"}});
+  if (vms.empty()) return;
+  for (const Machine& machine : world_.machines) {
+    const std::optional<api::Host> host = cell.host(HostId(machine.name));
+    if (!world_.nemesis.is_gone(machine)) {
+      if (!host || !host->reachable()) return;
+    } else if (host && host->state() == api::dead) {
+      declare_dead(*host);  // again, since this leader may have it only from the store
+    }
+  }
+  for (const api::Vm& vm : vms) {
+    if (vm.reason().find("without a hosts file") == std::string::npos) continue;
+    world_.reach("vanished guest given up");
+    world_.referee.on_given_up(vm.id());
+    send(command_to([&](auto& command) { command.set_delete_vm(vm.id()); }));
   }
 }
 

@@ -19,6 +19,7 @@ class Operator {
  private:
   void tick();
   void follow_runbook(const fleet::Cell& cell);
+  void settle_presumptions(const fleet::Cell& cell);
   void meddle(const fleet::Cell& cell);
   void meddle_with_guests(const fleet::Cell& cell);
   void submit_some_job(const fleet::Cell& cell);

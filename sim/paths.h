@@ -19,6 +19,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "lost with its destination",
     "kept image served again",
     "loss retracted",
+    "vanished guest given up",
     "source died after the last install",
     "completion relayed by the controller",
     "farewell from an agent with no record",

@@ -233,6 +233,7 @@ void Referee::on_false_testimony(Node node) {
 }
 
 void Referee::on_given_up(const std::string& name) const {
+  if (!knows(name)) return;  // it was never created
   const Vm& vm = vms_.at(name);
   demand((vm.doomed || vm.misled) && !lives(vm), kNoFalseLoss, "{} is presumed lost in the calm",
          vm.owner->name());
@@ -250,6 +251,9 @@ void Referee::on_event(const api::Event& event) {
     demand(vm.misled || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
+  } else if (event.kind() == "vm" && event.message().find("retracted") != std::string::npos) {
+    stage_.reach("loss retracted");
+    demand(vms_.at(event.vm()).misled, kNoFalseLoss, "the loss of {} was not final", event.vm());
   } else if (event.kind() == "vm" && event.state() == "failed" && knows(event.vm())) {
     const Vm& vm = vms_.at(event.vm());
     demand(vm.misled || !lives(vm), kNoFalseLoss, "the API calls {} failed", vm.owner->name());
@@ -312,9 +316,8 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
     return told ? "" : "is lost, and shown as " + shown;
   }
   demand(owner.pages == vm.memory, kRightMemory, "{} ends with wrong memory", owner.name());
-  demand(!vm.called_lost || vm.misled, kNoFalseLoss, "{} was called lost, and runs",
-         owner.name());
-  if (!leader.migrations({.states = {"lost"}, .vm = name}).empty()) {
+  demand(!vm.called_lost || vm.misled, kNoFalseLoss, "{} was called lost, and runs", owner.name());
+  if (!vm.deleted && !leader.migrations({.states = {"lost"}, .vm = name}).empty()) {
     return "runs, and a move of it is shown as lost";
   }
   const bool agrees = view && view->state() == api::Vm::running &&

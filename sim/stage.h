@@ -19,6 +19,7 @@ struct Mix {
   size_t controllers;
   bool roomy;  // any host can take every guest
   bool power_probe;
+  bool hosts_file;
   uint32_t bulk_lanes;
   uint64_t warm_percent;  // of jobs
   Duration latency;

@@ -1,11 +1,18 @@
 """A machine that runs a controller, and beside it a member of the store, whose disk it has."""
 
+import functools
 import subprocess
 
 from lab import system
 from lab.fleet import credentials
 from lab.fleet.machine import POWER_DIR, Machine
 from lab.plan.topology import API_PORT, CONTROL_PORT, METRICS_PORT, STORE_PORT
+
+
+@functools.cache
+def _takes_hosts_file():
+    """The benchmarks also run the first working version, which does not."""
+    return "--hosts-file" in system.run(system.program("ferry-controller"), "--help")
 
 
 class Controller(Machine):
@@ -17,6 +24,7 @@ class Controller(Machine):
         self.flags = {
             "tls-dir": credentials.tls_dir("controllers", self.name),
             "tokens": credentials.TOKENS,
+            "hosts-file": credentials.HOSTS_FILE if _takes_hosts_file() else None,
             "store": ",".join(f"{member.address}:{STORE_PORT}" for member in self._members),
             "listen": f"{place.address}:{CONTROL_PORT}",
             "api-listen": f"{place.address}:{API_PORT}",

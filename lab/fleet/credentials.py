@@ -1,10 +1,13 @@
-"""The fleet's certificates and tokens, made by `ferry init` as an operator would."""
+"""The fleet's certificates, tokens and hosts file, made as an operator would."""
+
+from pathlib import Path
 
 from lab import sandbox, system
 
 FOLDER = sandbox.ROOT / "fleet"
 AUTHORITY = FOLDER / "ca.pem"
 TOKENS = FOLDER / "tokens"
+HOSTS_FILE = FOLDER / "hosts.txt"
 ADMIN_TOKEN = FOLDER / "admin.token"
 READ_ONLY_TOKEN = FOLDER / "read-only.token"
 CLI_CONFIG = FOLDER / "admin.toml"
@@ -20,3 +23,5 @@ def make(topology, folder=FOLDER):
     for name, place in topology.controllers.items():
         arguments += [f"--{kind}={name}={place.address}" for kind in ("controller", "store")]
     system.run(system.program("ferry"), "init", folder, *arguments)
+    lines = (f"{host.name} {host.rack} {host.cell}\n" for host in topology.hosts.values())
+    Path(folder, HOSTS_FILE.name).write_text("".join(lines))

@@ -81,6 +81,8 @@ net::Monitoring monitoring_of(const Services& services) {
   }
   Tokens tokens;
   or_exit(tokens.load(options.tokens));
+  HostsFile hosts_file;
+  or_exit(hosts_file.load(options.hosts_file));
   const auto store = or_exit(store::Client::open(options.tls_dir, options.store));
 
   Election election(*store, name, options.advertise);
@@ -88,8 +90,8 @@ net::Monitoring monitoring_of(const Services& services) {
   Metrics metrics;
   HostCommand power_probe(options.power_probe, kProbesAtOnce, kProbeTimeLimit);
   HostCommand patch_command(options.patch_command, kPatchesAtOnce, std::nullopt);
-  const Services services{options, name,    *credentials, *store,       election,
-                          events,  metrics, power_probe,  patch_command};
+  const Services services{options, name,    *credentials, *store,        election,
+                          events,  metrics, power_probe,  patch_command, hosts_file};
   Housekeeping housekeeping(*store, election, name);
   Desks desks(services);
   FleetPort port(services, desks);
@@ -118,6 +120,7 @@ net::Monitoring monitoring_of(const Services& services) {
     Result<> reloaded = credentials->reload();
     if (reloaded) reloaded = store->reload();
     if (reloaded) reloaded = tokens.load(options.tokens);
+    if (reloaded) reloaded = hosts_file.load(options.hosts_file);
     reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});
   }
   election.withdraw();

@@ -11,6 +11,7 @@ namespace ferry::controller {
 struct Options {
   std::filesystem::path tls_dir;
   std::filesystem::path tokens;
+  std::filesystem::path hosts_file;
   std::vector<std::string> store;
   std::string listen = "0.0.0.0:7400";
   std::string advertise;

@@ -68,6 +68,7 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
       .ended_migrations_kept = services_.options.migrations_kept};
   mind_.emplace(fleet::Reign{cell_, term_, now(), unix_seconds(), random_number}, settings,
                 records);
+  follow_hosts_file();
 
   api::Event elected;
   elected.set_kind("leader");
@@ -84,7 +85,15 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
 void Reign::renew(Time lease_end, uint32_t max_in_flight) {
   lease_end_ = lease_end;
   max_in_flight_ = max_in_flight;
-  if (mind_) mind_->set_max_in_flight(max_in_flight);
+  if (!mind_) return;
+  mind_->set_max_in_flight(max_in_flight);
+  follow_hosts_file();
+}
+
+void Reign::follow_hosts_file() {
+  const auto cells = services_.hosts_file.cells();
+  if (std::exchange(listed_, cells) == cells) return;
+  mind_->set_hosts(cells->contains(cell_) ? cells->at(cell_) : std::vector<fleet::ListedHost>());
 }
 
 void Reign::handle_connected(const HostId& host) { mind_->handle_connected(host, now()); }

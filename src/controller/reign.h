@@ -57,6 +57,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   auto resuming(Step step);
 
   void begin(const Result<std::vector<store::Entry>>& entries);
+  void follow_hosts_file();
   void poll_soon();
   void poll();
   void write(const std::vector<fleet::Write>& writes);
@@ -74,6 +75,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   const Hooks hooks_;
   const std::shared_ptr<store::CellRecords> records_;
   std::optional<fleet::Cell> mind_;
+  std::shared_ptr<const HostsFile::Cells> listed_;  // as the mind last heard
   Time lease_end_;
   uint32_t max_in_flight_ = 1;
   net::Timer poll_timer_{loop_};

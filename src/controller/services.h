@@ -5,6 +5,7 @@
 #include "controller/election.h"
 #include "controller/event_log.h"
 #include "controller/host_command.h"
+#include "controller/hosts_file.h"
 #include "controller/metrics.h"
 #include "controller/options.h"
 #include "net/tls.h"
@@ -23,6 +24,7 @@ struct Services {
   Metrics& metrics;
   HostCommand& power_probe;
   HostCommand& patch_command;
+  const HostsFile& hosts_file;
 };
 
 }  // namespace ferry::controller

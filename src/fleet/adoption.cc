@@ -4,7 +4,6 @@
 #include "fleet/jobs.h"
 #include "fleet/progress.h"
 #include "fleet/verdicts.h"
-#include "wire/roster.h"
 
 namespace ferry::fleet {
 namespace {
@@ -127,7 +126,8 @@ class Adoption {
       vm->whole_generation = 0;
       inventory_.place(*vm, host_, host_.record.incarnation(), generation);
     }
-    note_started(inventory_, *vm, host_, host_.record.incarnation(), generation);
+    note_started(inventory_, *vm, host_, host_.record.incarnation(), generation,
+                 guest.arrived_by());
     if (guest.state() != Guest::SPLIT) note_whole(*vm, generation);
     if (!runs || generation != vm->record.generation()) return;
 
@@ -139,7 +139,7 @@ class Adoption {
     const Life::Life life = vm->record.life();
     const bool deleting = life == Life::DELETING && vm->asked_here;
     if (life != Life::ALIVE && !deleting && guest.state() == Guest::RUNNING) {
-      set_life(inventory_, *vm, Life::ALIVE, "");
+      note_alive(inventory_, *vm);
     }
   }
 
@@ -171,7 +171,8 @@ class Adoption {
     Vm& vm = inventory_.vms.at(migration.vm());
     const wire::MigrationSpec& spec = migration.spec();
     if (report.role() == wire::DESTINATION && report.committed()) {
-      note_started(inventory_, vm, host_, spec.destination_incarnation(), spec.generation() + 1);
+      note_started(inventory_, vm, host_, spec.destination_incarnation(), spec.generation() + 1,
+                   spec.id());
       if (report.state() == wire::FINISHING) note_whole(vm, spec.generation() + 1);
     }
     note_figures(inventory_, migration, report);
@@ -214,7 +215,7 @@ class Adoption {
                           (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
     if (stopped || outcome.result() == Outcome::COMPLETED) {
       note_started(inventory_, vm, *migration.destination.host, spec.destination_incarnation(),
-                   next);
+                   next, spec.id());
     }
     if (stopped && vm.record.generation() == next) vm.tracked = true;  // it can't have moved on
 
@@ -274,7 +275,7 @@ void note_identity(Inventory& inventory, Host& host, const wire::Report& report)
     record.set_quarantined(true);
   }
   record.set_declared_dead(false);
-  host.proven_off = false;
+  host.proven_off = host.declared_here = false;
   if (rebooted) {
     record.set_evacuated(false);
     host.unsteady_until = inventory.now;
@@ -309,13 +310,7 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
   const auto of_a_job = [](const Outcome& outcome) { return !outcome.migration().job().empty(); };
   const bool was_led =
       (term.value > 0 && !our_term) || std::ranges::any_of(report.outcomes(), of_a_job);
-  if (!host.in_store && !host.heard() && was_led) {
-    if (!std::exchange(inventory.store_forgot, true)) {
-      inventory.not_waiting = inventory.now - inventory.reign.start;
-    }
-    host.record.set_relearned(true);
-    inventory.save(host);
-  }
+  inventory.store_forgot |= !host.in_store && !host.heard() && was_led;
 
   host.connected = true;
   inventory.review_orders(host);
@@ -334,10 +329,6 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
   if (host.as_of >= host.lift_stamp && !report.cordoned()) host.lift_cordon = false;
   inventory.changed |= first || differs_for_planner(host.report, report);
 
-  if (extends(report.roster(), inventory.roster)) {
-    inventory.roster = report.roster();
-    inventory.census_done = false;
-  }
   Adoption(inventory, host).replace_report(report);
   if (first) join_covering_job(inventory, host);
 }

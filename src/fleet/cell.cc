@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "fleet/adoption.h"
+#include "fleet/census.h"
 #include "fleet/commands.h"
 #include "fleet/dispatch.h"
 #include "fleet/inventory.h"
@@ -101,7 +102,6 @@ struct Cell::Parts {
   Inventory& at(Time now) {
     const Duration gap = now - inventory.now;
     if (gap > kOwnStall) {
-      inventory.not_waiting += gap;
       for (auto& [id, host] : inventory.hosts) host.heard_at += gap;
       for (Migration* migration : inventory.in_flight) migration->last_healthy_at += gap;
     }
@@ -190,6 +190,8 @@ Effects Cell::poll(Time now) {
   let_go(inventory.outbox, parts_->writing ? parts_->held : effects);
   return effects;
 }
+
+void Cell::set_hosts(const std::vector<ListedHost>& hosts) { list_hosts(parts_->inventory, hosts); }
 
 void Cell::set_max_in_flight(uint32_t share) { parts_->inventory.settings.max_in_flight = share; }
 

@@ -23,6 +23,12 @@ struct Reign {
   std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
 };
 
+// A line of the hosts file.
+struct ListedHost {
+  std::string name;
+  std::string rack;
+};
+
 // Which part of a list to show, in order of name. An empty filter matches everything.
 struct Query {
   std::string after;
@@ -66,6 +72,9 @@ class Cell {
   // to 50 ms besides; it costs next to nothing when nothing is due.
   Effects poll(Time now);
 
+  // All that may ever be given a guest. Call it before any other input, and again when it changes.
+  // Without it, a guest that this leader has never seen is at worst presumed lost (census.h).
+  void set_hosts(const std::vector<ListedHost>& hosts);
   // The cell's share of the fleet's ceiling changes as cells appear.
   void set_max_in_flight(uint32_t share);
 

@@ -6,6 +6,7 @@
 #include "fleet/adoption.h"
 #include "fleet/dispatch.h"
 #include "fleet/events.h"
+#include "fleet/evidence.h"
 #include "fleet/jobs.h"
 #include "fleet/verdicts.h"
 #include "fleet/views.h"
@@ -244,7 +245,10 @@ Reply verify(Inventory& inventory, Vm& vm) {
 }
 
 Reply destroy(Inventory& inventory, Vm& vm) {
-  if (!vm.migrations.empty()) {
+  if (has_vanished(inventory, vm)) {
+    vm.tracked = true;  // on the operator's word
+    count_loss(inventory, vm);
+  } else if (!vm.migrations.empty()) {
     return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.id().value);
   }
   vm.asked_here = true;
@@ -285,6 +289,7 @@ Reply declare_dead(Inventory& inventory, Host& host, uint64_t incarnation) {
     return refuse(Error::conflict, "{} is reporting, so it is not dead", host.record.name());
   }
   host.record.set_declared_dead(true);
+  host.declared_here = true;
   inventory.save(host);
   absorb_death(inventory, host);
   return show(inventory, host);

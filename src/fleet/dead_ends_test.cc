@@ -96,48 +96,6 @@ TEST_F(DeadEnds, AGuestOnADeadHostIsLostOnceItsParkedMoveIsGivenUp) {
   EXPECT_EQ(rig.finish().vms().lost(), 2u);
 }
 
-// The guest has moved to a host that is now silent, and that neither the store nor a roster names.
-class AfterAmnesia : public DeadEnds {
- protected:
-  AfterAmnesia() {
-    const records::Record old = rig.store.at("vm/vm");
-    move_to("r0h1", "job");
-    rig.finish();
-    rig.run(1s);
-    destination.cut = true;
-    rig.store = {{"vm/vm", old}};
-    for (auto& [name, host] : rig.hosts.hosts) host.self.clear_roster();
-    rig.elect();
-  }
-
-  void TearDown() override {
-    rig.run(30s);
-    EXPECT_NE(rig.vm("vm").state(), api::Vm::lost);
-  }
-};
-
-TEST_F(AfterAmnesia, TheNextLeaderTooWaitsForHostsThatTheStoreForgot) {
-  rig.run(1s);
-  for (auto& [name, host] : rig.hosts.hosts) host.self.clear_roster();
-  rig.elect();
-}
-
-TEST_F(AfterAmnesia, TimeInWhichTheLeaderWasFrozenIsNoWait) {
-  rig.run(1s);
-  rig.now += 100s;
-}
-
-TEST_F(AfterAmnesia, TheWaitBeginsWithTheFirstSignOfIt) {
-  source.cut = rig.hosts["r0h2"].cut = true;
-  rig.run(100s);
-  source.cut = false;
-}
-
-TEST_F(AfterAmnesia, AnOldOutcomeShowsThatRebootedHostsAreNotNew) {
-  for (auto& [name, host] : rig.hosts.hosts) host.self.clear_highest_term();
-  source.self.add_outcomes()->mutable_migration()->set_job("job");
-}
-
 TEST_F(DeadEnds, AHostIsNotSafeWhileAnOrderToReopenItMayBeOnItsWay) {
   rig.submit("hosts: 'r0h1'", "empty");
   rig.finish("empty");
@@ -170,6 +128,67 @@ TEST_F(DeadEnds, AnOldRecordOfAnAbortedMoveIsNotCalledCompleted) {
   EXPECT_EQ(rig.vm("vm").generation(), 3u);
   EXPECT_TRUE(rig.cell->migrations({.states = {"completed"}}).empty());
   EXPECT_TRUE(rig.cell->migrations({.active = true}).empty());
+}
+
+TEST_F(DeadEnds, AnAbortedMoveIsNotTakenForItsRetryBetweenTheSameHosts) {
+  destination.refuses = true;
+  move_to("r0h1", "refused");
+  rig.await("vm", Guest::INCOMING);
+  const Store old = rig.store;
+  rig.finish("refused");
+  destination.refuses = false;
+  move_to("r0h1", "again");
+  rig.finish("again");
+  rig.run(2s);
+
+  rig.store = old;
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h1");
+  EXPECT_EQ(rig.cell->migrations().at(0).state(), api::Migration::aborted);
+}
+
+TEST_F(DeadEnds, AMoveWhoseOutcomesWereLostIsKnownByTheGuestThatItBrought) {
+  move_to("r0h1", "job");
+  rig.await("vm", Guest::INCOMING);
+  rig.run_until([&] { return source.images.at("vm").allowed; });
+  rig.depose();
+  rig.run(60s);
+  source.self.clear_outcomes();
+  destination.self.clear_outcomes();
+  rig.elect();
+  EXPECT_EQ(rig.finish().vms().moved(), 1u);
+  EXPECT_EQ(rig.cell->migrations().at(0).state(), api::Migration::completed);
+}
+
+// Its answer to orders that lacked the guest would be taken for a failure, while it made the guest.
+TEST_F(DeadEnds, AGuestIsNotCreatedOnALaterBootOfItsHost) {
+  rig.hosts.power_off(destination);
+  rig.hosts.power_on(destination);
+  destination.cut = true;
+  rig.cell->handle_report(rig.hosts.report(destination), rig.now);
+  const auto answer_orders = [&] {
+    const Effects effects = rig.cell->poll(rig.now);
+    if (!effects.writes.empty()) rig.cell->handle_written();
+    for (const auto& [host, orders] : effects.orders) {
+      if (host.value == "r0h1") rig.hosts.obey(destination, orders);
+    }
+  };
+  answer_orders();
+  const wire::Report first_answer = rig.hosts.report(destination);
+  api::Command command;
+  command.mutable_create_vm()->set_id("new");
+  command.mutable_create_vm()->set_host("r0h1");
+  command.mutable_create_vm()->set_memory_mib(1);
+  rig.cell->handle_command(CommandId(1), command, rig.now);
+  rig.cell->handle_report(first_answer, rig.now);
+  answer_orders();
+  answer_orders();
+
+  destination.cut = false;
+  rig.run(2s);
+  EXPECT_EQ(rig.vm("new").state(), api::Vm::failed);
+  EXPECT_TRUE(destination.images.empty());
 }
 
 }  // namespace

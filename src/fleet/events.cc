@@ -49,6 +49,13 @@ void announce(Inventory& inventory, const Job& job) {
   inventory.announce("job", state, sentence(subject, state, view.reason())).set_job(view.id());
 }
 
+void announce_if_presumed_lost(Inventory& inventory, Vm& vm) {
+  const bool presumed = state_of(inventory, vm) == api::Vm::presumed_lost;
+  if (std::exchange(vm.announced_presumed_lost, presumed) != presumed && presumed) {
+    announce(inventory, vm);
+  }
+}
+
 void announce_if_changed(Inventory& inventory, Host& host) {
   const std::string& state = api::HostState_Name(state_of(inventory, host));
   if (state == host.announced) return;

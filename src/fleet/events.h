@@ -10,6 +10,7 @@ namespace ferry::fleet {
 void announce(Inventory& inventory, const Vm& vm, const std::string& detail = "");
 void announce(Inventory& inventory, const Migration& migration);
 void announce(Inventory& inventory, const Job& job);
+void announce_if_presumed_lost(Inventory& inventory, Vm& vm);
 void announce_if_changed(Inventory& inventory, Host& host);
 
 }  // namespace ferry::fleet

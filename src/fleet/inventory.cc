@@ -54,7 +54,6 @@ Inventory::Inventory(Reign new_reign, Settings chosen, const std::vector<records
       Host& loaded = host(record.host().name());
       loaded.record = record.host();
       loaded.in_store = true;
-      store_forgot |= record.host().relearned();
     } else if (record.has_vm()) {
       Vm& loaded = find_or_add(vms, record.vm().spec().vm());
       loaded.record = record.vm();
@@ -115,6 +114,7 @@ std::vector<Label> Inventory::labels(const Host& host) const {
 bool Inventory::takes_guests(const Host& host) const {
   const records::Host& record = host.record;
   if (host.dead() || record.quarantined() || record.cordoned() || record.evacuated()) return false;
+  if (hosts_are_listed && !host.listed) return false;
   if (host.report.cordoned() || host.report.safe_to_reboot()) return false;
   return !job_of(host) || record.phase() == Phase::WAITING || record.phase() == Phase::DONE;
 }
@@ -161,6 +161,7 @@ void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generatio
   vm.record.set_host(to.record.name());
   vm.record.set_incarnation(incarnation);
   vm.record.set_generation(generation);
+  vm.arrived_by.clear();
   vm.placed_at = vm.copy_on(to, generation) ? 0 : ask(to);
   save(vm);
 }
@@ -221,6 +222,13 @@ void Inventory::remember(const Migration& ended) {
 void Inventory::retire(Migration& migration) {
   unlink(migration);
   remember(migration);
+}
+
+void Inventory::reopen(Migration& migration) {
+  std::erase(history, migration.id());
+  --endings[api::Migration::lost];
+  link(migration);
+  save(migration);
 }
 
 void Inventory::erase(Migration& migration) {

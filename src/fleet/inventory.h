@@ -34,6 +34,7 @@ struct Migration;
 struct Host {
   records::Host record;
   bool in_store = false;  // when this term began
+  bool listed = false;    // in the hosts file
 
   wire::Report report;               // the last one believed; emptied if the host is proven dead
   Stamp as_of = 0;                   // the orders that it echoed; 0 = not heard in this term
@@ -45,8 +46,9 @@ struct Host {
   bool connected = false;
   Time heard_at;
   Time outage_ended_at = Time::min();
-  Time unsteady_until;      // it must be heard after this: it may be down again unnoticed
-  bool proven_off = false;  // by the probe, in this term
+  Time unsteady_until;         // it must be heard after this: it may be down again unnoticed
+  bool proven_off = false;     // by the probe, in this term
+  bool declared_here = false;  // dead, to this leader
   Time next_probe_at;
   bool contradicted = false;  // it has claimed another's guest in this term
 
@@ -69,11 +71,14 @@ struct Host {
   HostId id() const { return HostId(record.name()); }
   bool heard() const { return as_of > 0; }
   bool dead() const { return proven_off || record.declared_dead(); }
+  // Whichever boot it was in. The store's word is only about the boot that it names.
+  bool proven_dead() const { return proven_off || declared_here; }
   // Its word counts only if no order that would take it back can still be on its way.
   bool says_safe() const { return report.safe_to_reboot() && !lift_cordon && as_of >= lift_stamp; }
   // That boot is over, and its memory with it.
   bool lost_boot(uint64_t incarnation) const {
-    return dead() || (heard() && record.incarnation() != incarnation);
+    if (dead()) return proven_dead() || record.incarnation() == incarnation;
+    return heard() && record.incarnation() != incarnation;
   }
 };
 
@@ -94,6 +99,7 @@ struct Vm {
   bool tracked = false;           // its latest generation was seen in this term: it is not hearsay
   Stamp placed_at = 0;            // when we learned of its host, if not from that host
   uint64_t whole_generation = 0;  // the latest known to have held every page
+  std::string arrived_by;         // the migration that started its latest generation, if we know
   bool asked_here = false;        // its creation or deletion was asked of this leader
   uint64_t born_batch = 0;        // the writes that record that it has run
   std::string workload;           // until its host has it
@@ -111,6 +117,10 @@ struct Vm {
 
   VmId id() const { return VmId(record.spec().vm()); }
   bool is_alive() const { return record.life() <= Life::CREATING; }
+  // Nothing more is expected of it.
+  bool is_settled() const {
+    return (record.life() == Life::FAILED || record.life() == Life::LOST) && migrations.empty();
+  }
   const Copy* copy_on(const Host& host) const;
   const Copy* copy_on(const Host& host, uint64_t generation) const;
 };
@@ -191,11 +201,9 @@ class Inventory {
 
   Stamp stamp = 1;  // of the next orders
   bool ready = false;
-  bool census_done = false;  // every host has been heard in this term, or is proven dead
-  wire::Roster roster;       // the longest that we or any host have
-  Time roster_due_at;
-  // Not counted as waiting for unknown hosts: while we were frozen, or saw no sign of amnesia.
-  Duration not_waiting{};
+  bool hosts_are_listed = false;  // so there is none that we don't know of
+  bool census_done = false;  // every host that we know has been heard in this term, or proven dead
+  bool census_overdue = false;
   bool store_forgot = false;
   bool hard_of_hearing = false;  // most hosts have had gaps lately, so the fault is likely ours
   bool changed = true;           // since the planner last ran
@@ -236,6 +244,7 @@ class Inventory {
   void erase(Vm& vm);
   Migration& add_migration(const wire::MigrationSpec& spec);
   void retire(Migration& migration);
+  void reopen(Migration& migration);  // one that was lost
   void erase(Migration& migration);  // one that has not ended
   void forget_oldest_migration();
 

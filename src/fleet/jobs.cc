@@ -85,13 +85,15 @@ void advance_rolled(Inventory& inventory, const Job& job, Host& host, uint32_t& 
   }
 }
 
-// A store that forgot some hosts can't say whether a rack has more, which are silent just now.
+// A store that forgot some hosts can't say whether a rack has more, which are silent just now. A
+// hosts file can.
 bool may_lack_hosts(const Inventory& inventory, const Job& job) {
   const auto is_host = [&](const std::string& name) {
     return inventory.hosts.contains(HostId(name));
   };
-  return inventory.store_forgot && !std::ranges::all_of(job.request().hosts(), is_host) &&
-         inventory.now - inventory.reign.start < inventory.settings.amnesia_census_time;
+  return inventory.store_forgot && !inventory.hosts_are_listed &&
+         !std::ranges::all_of(job.request().hosts(), is_host) &&
+         inventory.now - inventory.reign.start < kPatienceForHosts;
 }
 
 void finish(Inventory& inventory, Job& job, api::Job::State state, const std::string& reason) {
@@ -271,7 +273,7 @@ void count_move(Inventory& inventory, const Migration& ended) {
   inventory.save(*job);
 }
 
-void count_loss(Inventory& inventory, const Vm& vm) {
+void count_loss(Inventory& inventory, Vm& vm) {
   if (vm.record.life() != Life::ALIVE) return;
   for (auto& [id, job] : inventory.jobs) {
     if (!job.active()) continue;
@@ -285,8 +287,28 @@ void count_loss(Inventory& inventory, const Vm& vm) {
     if (!waiting && !moving) continue;
     api::Job::Vms& counts = *job.record.mutable_view()->mutable_vms();
     counts.set_lost(counts.lost() + 1);
+    vm.record.add_counted_lost_by(id.value);
     inventory.save(job);
   }
+}
+
+void uncount_move(Inventory& inventory, const Migration& reopened) {
+  Job* job = inventory.job_of(reopened);
+  if (job == nullptr) return;
+  api::Job& view = *job->record.mutable_view();
+  view.set_stall_s(std::max(0.0, view.stall_s() - reopened.view().stall_s()));
+  inventory.save(*job);
+}
+
+void uncount_loss(Inventory& inventory, Vm& vm) {
+  for (const std::string& id : vm.record.counted_lost_by()) {
+    Job* job = find(inventory.jobs, JobId(id));
+    if (job == nullptr || !job->active()) continue;
+    api::Job::Vms& counts = *job->record.mutable_view()->mutable_vms();
+    counts.set_lost(std::max(counts.lost(), 1u) - 1);
+    inventory.save(*job);
+  }
+  vm.record.clear_counted_lost_by();
 }
 
 void set_state(Inventory& inventory, Job& job, api::Job::State state, const std::string& reason) {

@@ -29,7 +29,10 @@ void note_reboot(Inventory& inventory, Host& host, const wire::Report& report);
 void note_patch(Inventory& inventory, Host& host, const std::string& failure);
 
 void count_move(Inventory& inventory, const Migration& ended);
-void count_loss(Inventory& inventory, const Vm& vm);
+void count_loss(Inventory& inventory, Vm& vm);
+// After a false loss. A job that has ended keeps the figures that it ended with.
+void uncount_move(Inventory& inventory, const Migration& reopened);
+void uncount_loss(Inventory& inventory, Vm& vm);
 
 void set_state(Inventory& inventory, Job& job, api::Job::State state,
                const std::string& reason = "");

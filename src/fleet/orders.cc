@@ -1,7 +1,6 @@
 #include "fleet/orders.h"
 
 #include "fleet/verdicts.h"
-#include "wire/roster.h"
 
 namespace ferry::fleet {
 namespace {
@@ -33,8 +32,10 @@ Orders::Service service_for(const Inventory& inventory, const Host& host) {
 
 void add_guests(Inventory& inventory, const Host& host, Orders& orders) {
   for (const Vm* vm : host.vms) {
-    // Only until the host has answered: a guest that died since must not be made again.
-    if (vm->record.life() == Life::CREATING && vm->asked_here && host.as_of < vm->placed_at) {
+    // Only until the host has answered: a guest that died since must not be made again. And only to
+    // the boot that was meant, for a later one may answer orders that lacked it.
+    if (vm->record.life() == Life::CREATING && vm->asked_here && host.as_of < vm->placed_at &&
+        vm->record.incarnation() == host.record.incarnation()) {
       Orders::Create& create = *orders.add_create();
       *create.mutable_spec() = vm->record.spec();
       create.set_workload(vm->workload);
@@ -45,11 +46,12 @@ void add_guests(Inventory& inventory, const Host& host, Orders& orders) {
       verify.set_vm(vm->id().value);
     }
   }
+  if (host.record.quarantined()) return;  // it destroys nothing until an operator has looked
   for (const wire::GuestReport& guest : host.report.guests()) {
     const Vm* vm = inventory.find_vm(host, guest.spec().vm());
     if (vm == nullptr) continue;
     const bool outlived = guest.state() == wire::GuestReport::KEPT && vm->tracked &&
-                          vm->record.life() == Life::ALIVE && !host.record.quarantined() &&
+                          vm->record.life() == Life::ALIVE &&
                           vm->whole_generation > guest.generation();
     if (outlived || (vm->record.life() == Life::DELETING && vm->asked_here)) {
       Orders::Delete& remove = *orders.add_remove();
@@ -84,13 +86,11 @@ Orders orders_for(Inventory& inventory, const Host& host) {
   Orders orders;
   orders.set_term(inventory.reign.term.value);
   orders.set_incarnation(host.claimed.value);
-  orders.mutable_roster()->set_size(inventory.roster.size());
   // Until we know what this boot of the host has, we ask only for an echo.
   if (!host.heard() || host.dead() || host.claimed.value != host.record.incarnation()) {
     return orders;
   }
 
-  *orders.mutable_roster() = for_peer(inventory.roster, host.report.roster().size());
   orders.set_service(service_for(inventory, host));
   add_guests(inventory, host, orders);
   for (Migration* migration : host.migrations) add_migration(inventory, host, *migration, orders);

@@ -18,11 +18,7 @@ struct Settings {
   Duration flap_memory = 5s;  // how long a link that broke twice must hold before it is used
 
   Duration settle_time = 2s;  // how long a new leader waits for its hosts before it plans
-  // How long it waits for hosts that neither its store nor a roster names, before it believes
-  // that a guest is on none of them; and the same, once the store has shown that it forgot some.
-  Duration census_time = 5s;
-  Duration amnesia_census_time = 60s;
-  Duration roster_interval = 1s;
+  Duration census_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
 
   Duration stuck_prepare = 10s;     // plus 3 s a GiB: then the guest is tried elsewhere
   Duration stuck_warm_pass = 120s;  // the same, once there are pages to lose

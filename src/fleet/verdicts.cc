@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fleet/events.h"
+#include "fleet/evidence.h"
 #include "fleet/jobs.h"
 #include "fleet/progress.h"
 
@@ -16,53 +17,17 @@ using View = api::Migration;
 // The agents normally finish by themselves; a relay is only for when they can't.
 constexpr Duration kRelayDelay = 1s;
 
-std::string why_gone(const Host& host, uint64_t incarnation) {
-  const std::string& name = host.record.name();
-  if (host.record.declared_dead()) return name + " was declared dead";
-  if (host.proven_off) return name + " has no power";
-  if (host.lost_boot(incarnation)) return name + " has rebooted";
-  return name + " no longer has the image";
-}
-
-// The source had the image before the migration existed, so any believed report will do.
-bool source_gone(const Migration& migration, const Vm* vm) {
-  const Host& host = *migration.source.host;
-  if (host.lost_boot(migration.spec().source_incarnation())) return true;
-  return host.heard() && !migration.source.listed &&
-         !(vm && vm->copy_on(host, migration.spec().generation()));
-}
-
-// It has no image for this migration, and will never have one.
-bool destination_gone(const Migration& migration, const Vm* vm) {
-  const Migration::Side& side = migration.destination;
-  if (side.host->lost_boot(migration.spec().destination_incarnation())) return true;
-  if (side.listed || (vm && vm->copy_on(*side.host, migration.spec().generation() + 1))) {
-    return false;
-  }
-  if (migration.ours() && side.ordered_at == 0) return migration.ticket.empty();
-  return side.host->heard() &&
-         side.host->as_of >= std::max(side.ordered_at, migration.committed_at);
-}
-
-// The guest runs on at the source, and the source knows nothing of the migration.
-bool source_gave_up(const Migration& migration, const Vm& vm) {
-  const Migration::Side& side = migration.source;
-  const Copy* copy = vm.copy_on(*side.host, migration.spec().generation());
-  return copy && copy->state == Guest::RUNNING && !side.listed &&
-         side.host->as_of >= side.ordered_at;
-}
-
-// Whether the guest can't have gone anywhere that we don't know of.
-bool accounted_for(const Inventory& inventory, const Vm& vm) {
-  return vm.tracked || inventory.census_done;
-}
-
 void review(Inventory& inventory, Migration& migration, Vm& vm) {
   const uint64_t next = migration.spec().generation() + 1;
   const uint64_t latest = vm.record.generation();
-  const bool here = latest == next && vm.record.host() == migration.spec().destination();
+  // An attempt and its retry may well be between the same two hosts.
+  const bool by_another = vm.record.host() != migration.spec().destination() ||
+                          (!vm.arrived_by.empty() && vm.arrived_by != migration.spec().id());
 
-  if (here && vm.whole_generation >= next) {
+  if (latest == next && by_another) {
+    end_migration(inventory, migration, View::aborted, "another migration moved the guest");
+  } else if (latest == next && vm.whole_generation >= next) {
+    if (vm.arrived_by.empty() && !migration.committed()) return inventory.erase(migration);
     end_migration(inventory, migration, View::completed, "");
   } else if (latest > next) {  // it has moved on, which it could do only with all of its pages
     const auto& word =
@@ -71,8 +36,6 @@ void review(Inventory& inventory, Migration& migration, Vm& vm) {
     if (!word) return inventory.erase(migration);
     end_migration(inventory, migration, word->committed() ? View::completed : View::aborted,
                   "the guest has since moved on");
-  } else if (latest == next && !here) {
-    end_migration(inventory, migration, View::aborted, "another migration moved the guest");
   } else if (latest < next && source_gave_up(migration, vm)) {
     const std::string& reason = migration.abort_reason;
     end_migration(inventory, migration, View::aborted,
@@ -90,25 +53,6 @@ void review(Inventory& inventory, Migration& migration, Vm& vm) {
   }
 }
 
-// Its host has been heard since we learned that the guest was there, or is dead.
-bool host_has_answered(const Vm& vm) {
-  const Host& host = *vm.host;
-  return host.dead() || (host.heard() && host.as_of >= vm.placed_at);
-}
-
-// No image of it runs, or ever can. A frozen one can't once a later generation has started.
-bool is_beyond_hope(Inventory& inventory, const Vm& vm) {
-  const auto could_run = [&](const Copy& copy) {
-    return copy.state != Guest::KEPT && copy.generation >= vm.record.generation();
-  };
-  const auto could_prepare = [&](const MigrationId& id) {
-    return !destination_gone(inventory.migrations.at(id), &vm);
-  };
-  return std::ranges::none_of(vm.copies, could_run) &&
-         std::ranges::none_of(vm.migrations, could_prepare) && host_has_answered(vm) &&
-         accounted_for(inventory, vm);
-}
-
 void lose(Inventory& inventory, Vm& vm) {
   const Host& host = *vm.host;
   const std::string reason = vm.death.empty() ? why_gone(host, vm.record.incarnation()) : vm.death;
@@ -118,11 +62,39 @@ void lose(Inventory& inventory, Vm& vm) {
   }
 
   count_loss(inventory, vm);
+  vm.record.clear_lost_in();
   for (const MigrationId& id : std::set(vm.migrations)) {
-    vm.record.set_lost_in(id.value);
+    vm.record.add_lost_in(id.value);
     end_migration(inventory, inventory.migrations.at(id), View::lost, reason);
   }
   if (vm.record.life() != Life::DELETING) set_life(inventory, vm, Life::LOST, reason);
+}
+
+std::vector<Migration*> lost_moves(Inventory& inventory, const Vm& vm) {
+  std::vector<Migration*> moves;
+  for (const std::string& id : vm.record.lost_in()) {
+    Migration* migration = find(inventory.migrations, MigrationId(id));
+    if (migration && migration->view().state() == View::lost) moves.push_back(migration);
+  }
+  return moves;
+}
+
+void reopen(Inventory& inventory, Migration& migration) {
+  View& view = *migration.record.mutable_view();
+  view.set_state(View::reconciling);
+  view.clear_reason();
+  view.clear_ended_at();
+  migration.source.ended = migration.destination.ended = false;
+  inventory.reopen(migration);
+  uncount_move(inventory, migration);
+  if (!migration.committed()) abort_migration(inventory, migration, "a host was called dead");
+}
+
+// A false declaration or probe is all that can undo a loss. Its move then finds its true end.
+void reconsider_loss(Inventory& inventory, Vm& vm) {
+  if (vm.record.life() == Life::LOST && has_both_halves(vm)) note_alive(inventory, vm);
+  if (vm.record.life() != Life::ALIVE) return;
+  for (Migration* migration : lost_moves(inventory, vm)) reopen(inventory, *migration);
 }
 
 void review_verification(Inventory& inventory, Vm& vm) {
@@ -144,10 +116,20 @@ Verdict verdict(const Migration& migration, Verdict::Kind kind, std::string reas
 }  // namespace
 
 void note_started(Inventory& inventory, Vm& vm, Host& host, uint64_t incarnation,
-                  uint64_t generation) {
-  if (generation <= vm.record.generation()) return;
+                  uint64_t generation, const std::string& arrived_by) {
+  if (generation > vm.record.generation()) {
+    vm.death.clear();
+    inventory.place(vm, host, incarnation, generation);
+  }
+  if (generation == vm.record.generation() && !arrived_by.empty()) vm.arrived_by = arrived_by;
+}
+
+void note_alive(Inventory& inventory, Vm& vm) {
+  const bool was_lost = vm.record.life() == Life::LOST;
+  if (was_lost) uncount_loss(inventory, vm);
   vm.death.clear();
-  inventory.place(vm, host, incarnation, generation);
+  set_life(inventory, vm, Life::ALIVE,
+           was_lost ? "its loss is retracted: a host that was called dead is not" : "");
 }
 
 void note_whole(Vm& vm, uint64_t generation) {
@@ -155,6 +137,7 @@ void note_whole(Vm& vm, uint64_t generation) {
 }
 
 void review(Inventory& inventory, Vm& vm) {
+  reconsider_loss(inventory, vm);
   for (const MigrationId& unfinished : std::set(vm.migrations)) {
     Migration& migration = inventory.migrations.at(unfinished);
     for (const Migration::Side* side : {&migration.source, &migration.destination}) {
@@ -173,11 +156,10 @@ void review(Inventory& inventory, Vm& vm) {
     }
     // The record may be older than the guest of that name, so it is no licence to destroy.
     if (vm.asked_here || vm.copies.empty()) return;
-    set_life(inventory, vm, Life::ALIVE, "a change of leader interrupted its deletion");
+    set_life(inventory, vm, lost_moves(inventory, vm).empty() ? Life::ALIVE : Life::LOST,
+             "a change of leader interrupted its deletion");
   }
-  const Life::Life life = vm.record.life();
-  const bool settled = (life == Life::FAILED || life == Life::LOST) && vm.migrations.empty();
-  if (!settled && is_beyond_hope(inventory, vm)) lose(inventory, vm);
+  if (!vm.is_settled() && is_beyond_hope(inventory, vm)) lose(inventory, vm);
 }
 
 std::optional<Verdict> verdict_for(const Inventory& inventory, const Migration& migration,
@@ -203,7 +185,7 @@ std::optional<Verdict> verdict_for(const Inventory& inventory, const Migration& 
     if (inventory.now < migration.ended_at + kRelayDelay) return std::nullopt;
     return verdict(migration, Verdict::COMPLETED, "");
   }
-  if (destination_gone(migration, vm) && accounted_for(inventory, *vm)) {
+  if (destination_gone(migration, vm) && is_accounted_for(inventory, *vm)) {
     return verdict(migration, Verdict::DESTINATION_DEAD,
                    why_gone(*migration.destination.host, spec.destination_incarnation()));
   }
@@ -260,24 +242,9 @@ void set_life(Inventory& inventory, Vm& vm, Life::Life life, const std::string& 
   if (vm.record.life() == Life::CREATING) vm.born_batch = inventory.batch;
   vm.record.set_life(life);
   vm.record.set_reason(life == Life::ALIVE ? "" : reason);
-  if (life == Life::ALIVE) vm.record.clear_lost_in();
   vm.workload.clear();
   inventory.save(vm);
   announce(inventory, vm, reason);
-}
-
-const Host* presumed_lost_with(const Inventory& inventory, const Vm& vm) {
-  const auto overdue = [&](const Host* host) {
-    return inventory.silence(*host) >= inventory.settings.presume_lost_after;
-  };
-  for (const MigrationId& id : vm.migrations) {
-    const Migration& migration = inventory.migrations.at(id);
-    if (overdue(migration.source.host)) return migration.source.host;
-    if (migration.committed() && overdue(migration.destination.host)) {
-      return migration.destination.host;
-    }
-  }
-  return overdue(vm.host) ? vm.host : nullptr;
 }
 
 }  // namespace ferry::fleet

@@ -1,4 +1,4 @@
-// What the evidence proves. Silence proves nothing, and neither does the store.
+// What follows from the evidence: how migrations end, and which guests are lost.
 #pragma once
 
 #include <optional>
@@ -8,10 +8,13 @@
 
 namespace ferry::fleet {
 
-// That generation has run on that host; and, has held all of its pages.
+// That generation has run on that host, brought by that migration if it is known; and, has held all
+// of its pages.
 void note_started(Inventory& inventory, Vm& vm, Host& host, uint64_t incarnation,
-                  uint64_t generation);
+                  uint64_t generation, const std::string& arrived_by = "");
 void note_whole(Vm& vm, uint64_t generation);
+// It runs, whatever was said of it. Only a false declaration or probe can have called it lost.
+void note_alive(Inventory& inventory, Vm& vm);
 
 // Ends whichever of a guest's migrations are over, and calls it lost or deleted if it is.
 void review(Inventory& inventory, Vm& vm);
@@ -28,8 +31,5 @@ void end_migration(Inventory& inventory, Migration& migration, api::Migration::S
 void end_verification(Inventory& inventory, Vm& vm, api::Verification::Result result,
                       const std::string& reason);
 void set_life(Inventory& inventory, Vm& vm, Life::Life life, const std::string& reason);
-
-// The host that a guest depends on, if it has been silent for too long.
-const Host* presumed_lost_with(const Inventory& inventory, const Vm& vm);
 
 }  // namespace ferry::fleet

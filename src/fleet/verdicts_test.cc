@@ -106,6 +106,73 @@ TEST_F(VerdictsWithoutProbe, AHostDeclaredDeadComesBackQuarantined) {
   EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
 }
 
+TEST_F(VerdictsWithoutProbe, ALossIsRetractedInFullWhenItsDeadDestinationReturns) {
+  rig.create("other", "r0h0", 512);
+  rig.hosts["r0h2"].cut = true;  // so that the job lasts
+  rig.run(4s);
+  rig.submit("hosts: 'r0h0' max_in_flight: 1");
+  rig.await("vm", Guest::SPLIT);
+  destination.cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h1' }");
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  EXPECT_EQ(rig.job().vms().lost(), 1u);
+  const MigrationId move(rig.vm("vm").migration());
+
+  rig.elect();
+  destination.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::migrating));
+  EXPECT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.cell->migration(move)->state(), api::Migration::completed);
+  EXPECT_EQ(rig.job().vms().lost(), 0u);
+  EXPECT_EQ(rig.host("r0h1").state(), api::quarantined);
+}
+
+TEST_F(VerdictsWithoutProbe, AQuarantinedHostDestroysNothing) {
+  source.cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  source.cut = false;
+  rig.run(3s);
+  rig.command("delete_vm: 'vm'");
+  rig.run(10s);
+  EXPECT_EQ(source.images.size(), 1u);
+  rig.command("uncordon_host: 'r0h0'");
+  EXPECT_TRUE(rig.run_until([&] { return source.images.empty(); }));
+}
+
+TEST_F(VerdictsWithoutProbe, AnOldDeclarationIsNotAboutALaterBoot) {
+  rig.hosts.power_off(destination);
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h1' }");
+  const Store old = rig.store;
+  rig.hosts.power_on(destination);
+  rig.run(1s);
+  rig.command("uncordon_host: 'r0h1'");
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
+  ModelHosts::Host& third = rig.await("vm", Guest::SPLIT);
+  destination.cut = true;
+  rig.store = old;
+  rig.elect();
+  EXPECT_FALSE(becomes(api::Vm::lost, 100s));
+  EXPECT_EQ(third.images.size(), 1u);
+  destination.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(Verdicts, AnInterruptedDeletionLeavesALostGuestLost) {
+  move_until(Guest::FROZEN);
+  rig.hosts.power_off(destination);
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  rig.run(1s);
+  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::DELETING);
+  rig.hosts["r0h2"].cut = true;
+  rig.elect();
+  EXPECT_TRUE(becomes(api::Vm::lost, 5s));
+}
+
 TEST_F(Verdicts, ALaterMoveProvesToACutSourceThatItsOwnCompleted) {
   move_until(Guest::SPLIT);
   rig.await("vm", Guest::RUNNING);

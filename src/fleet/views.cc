@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "fleet/evidence.h"
 #include "fleet/jobs.h"
-#include "fleet/verdicts.h"
 
 namespace ferry::fleet {
 namespace {
@@ -34,6 +34,7 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   if (state == api::quarantined) {
     return "it came back after being called dead; look, then uncordon it";
   }
+  if (inventory.hosts_are_listed && !host.listed) return "it is not in the controller's hosts file";
   if (record.cordoned() && !record.patch_failure().empty()) {
     return "its patch failed: " + record.patch_failure();
   }
@@ -127,6 +128,7 @@ api::HostState state_of(const Inventory& inventory, const Host& host) {
 }
 
 api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
+  if (has_vanished(inventory, vm)) return api::Vm::presumed_lost;
   switch (vm.record.life()) {
     case Life::CREATING:
       return api::Vm::creating;
@@ -145,7 +147,7 @@ api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
 }
 
 api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
-  if (presumed_lost_with(inventory, vm)) return api::Vm::presumed_lost;
+  if (!why_presumed_lost(inventory, vm).empty()) return api::Vm::presumed_lost;
   if (!vm.migrations.empty()) return api::Vm::migrating;
   const Host& host = *vm.host;
   const Copy* copy = vm.copy_on(host, vm.record.generation());
@@ -196,12 +198,10 @@ api::Vm view_of(const Inventory& inventory, const Vm& vm) {
   view.set_vcpus(record.spec().vcpus());
   view.set_priority(record.spec().priority());
   view.set_anti_affinity(record.spec().anti_affinity());
-  view.set_migration(vm.migrations.empty() ? record.lost_in() : vm.migrations.rbegin()->value);
+  if (!vm.is_alive() && !record.lost_in().empty()) view.set_migration(*record.lost_in().rbegin());
+  if (!vm.migrations.empty()) view.set_migration(vm.migrations.rbegin()->value);
   view.set_reason(record.reason());
-  if (view.state() == api::Vm::presumed_lost) {
-    view.set_reason(presumed_lost_with(inventory, vm)->record.name() +
-                    " has long been silent; the guest will carry on if it returns");
-  }
+  if (view.state() == api::Vm::presumed_lost) view.set_reason(why_presumed_lost(inventory, vm));
   if (vm.verification) *view.mutable_verification() = *vm.verification;
   return view;
 }
@@ -211,7 +211,7 @@ api::Migration view_of(const Inventory& inventory, const Migration& migration, b
   view.set_source_rack(migration.source.host->record.rack());
   view.set_destination_rack(migration.destination.host->record.rack());
   if (!migration.ended()) {
-    view.set_presumed_lost(presumed_lost_with(inventory, inventory.vms.at(migration.vm())));
+    view.set_presumed_lost(!why_presumed_lost(inventory, inventory.vms.at(migration.vm())).empty());
     const Duration unheard = std::min(inventory.silence(*migration.source.host),
                                       inventory.silence(*migration.destination.host));
     if (unheard >= inventory.settings.silence_limit) {

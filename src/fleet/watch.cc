@@ -1,21 +1,13 @@
 #include "fleet/watch.h"
 
-#include <sstream>
-
 #include "fleet/adoption.h"
+#include "fleet/census.h"
 #include "fleet/events.h"
 #include "fleet/progress.h"
 #include "fleet/verdicts.h"
 
 namespace ferry::fleet {
 namespace {
-
-void watch_presumption(Inventory& inventory, Vm& vm) {
-  const bool presumed = vm.record.life() == Life::ALIVE && presumed_lost_with(inventory, vm);
-  if (std::exchange(vm.announced_presumed_lost, presumed) != presumed && presumed) {
-    announce(inventory, vm);
-  }
-}
 
 void watch_host(Inventory& inventory, Host& host) {
   const Settings& settings = inventory.settings;
@@ -24,17 +16,19 @@ void watch_host(Inventory& inventory, Host& host) {
   if (host.dead()) {
     // It sends no report that would have its guests looked at again, when a move of theirs ends.
     for (Vm* vm : Members(host.vms)) review(inventory, *vm);
-    return;
+    if (host.proven_dead()) return;
   }
 
-  if (settings.power_probe && silence >= settings.quiet_limit &&
+  // While a new fleet's hosts are being started, there is nothing to prove.
+  const bool may_matter = host.record.incarnation() != 0 || !inventory.vms.empty();
+  if (settings.power_probe && may_matter && silence >= settings.quiet_limit &&
       inventory.now >= host.next_probe_at) {
     host.next_probe_at = inventory.now + settings.probe_interval;
     inventory.outbox.probes.push_back(
         {host.id(), Incarnation(host.record.incarnation()), host.reports});
   }
   if (silence >= settings.presume_lost_after) {
-    for (Vm* vm : host.vms) watch_presumption(inventory, *vm);
+    for (Vm* vm : host.vms) announce_if_presumed_lost(inventory, *vm);
   }
 }
 
@@ -48,58 +42,6 @@ void check_own_hearing(Inventory& inventory) {
     with_gaps_less_without += gap ? 1 : -1;
   }
   inventory.hard_of_hearing = with_gaps_less_without > 0;
-}
-
-// Not for every host that appears, since each new roster goes to all of them.
-void update_roster(Inventory& inventory) {
-  if (inventory.hosts.size() <= inventory.roster.size() ||
-      inventory.now < inventory.roster_due_at) {
-    return;
-  }
-  inventory.roster_due_at = inventory.now + inventory.settings.roster_interval;
-  std::string names;
-  for (const auto& [id, host] : inventory.hosts) names += id.value + ' ';
-  inventory.roster.set_size(static_cast<uint32_t>(inventory.hosts.size()));
-  inventory.roster.set_names(std::move(names));
-}
-
-// Those that the store has forgotten are then waited for, probed and declared dead like any other.
-bool recall_hosts(Inventory& inventory) {
-  const size_t known = inventory.hosts.size();
-  std::istringstream names(inventory.roster.names());
-  for (std::string name; names >> name;) {
-    if (is_valid_name(name)) inventory.host(name);
-  }
-  return inventory.hosts.size() > known;
-}
-
-void take_census(Inventory& inventory) {
-  if (inventory.census_done && inventory.ready) return;
-  const Settings& settings = inventory.settings;
-  const Duration waited = inventory.now - inventory.reign.start;
-  const bool all_heard = std::ranges::all_of(inventory.hosts, [](const auto& entry) {
-    return entry.second.heard() || entry.second.dead();
-  });
-  const bool store_seems_whole =
-      !inventory.hosts.empty() &&
-      std::ranges::all_of(inventory.hosts, [](const auto& entry) { return entry.second.in_store; });
-  inventory.ready |= (all_heard && store_seems_whole) || waited >= settings.settle_time;
-
-  const Duration patience =
-      inventory.not_waiting +
-      (inventory.store_forgot ? settings.amnesia_census_time : settings.census_time);
-  if (!all_heard || waited < patience || inventory.census_done || recall_hosts(inventory)) return;
-  inventory.census_done = true;
-  for (auto& [id, host] : inventory.hosts) {
-    if (!host.record.relearned()) continue;
-    host.record.clear_relearned();
-    inventory.save(host);
-  }
-  std::vector<Vm*> hearsay;
-  for (auto& [id, vm] : inventory.vms) {
-    if (!vm.tracked) hearsay.push_back(&vm);
-  }
-  for (Vm* vm : hearsay) review(inventory, *vm);
 }
 
 double gib_being_reserved(const Host& destination) {
@@ -157,12 +99,11 @@ void forget_old_records(Inventory& inventory) {
 }  // namespace
 
 void keep_watch(Inventory& inventory) {
-  update_roster(inventory);
   take_census(inventory);
   check_own_hearing(inventory);
   for (auto& [id, host] : inventory.hosts) watch_host(inventory, host);
   for (Migration* migration : Members(inventory.in_flight)) {
-    watch_presumption(inventory, inventory.vms.at(migration->vm()));
+    announce_if_presumed_lost(inventory, inventory.vms.at(migration->vm()));
     migration->committed() ? update_state(inventory, *migration)
                            : watch_prepare(inventory, *migration);
   }
@@ -173,7 +114,8 @@ void keep_watch(Inventory& inventory) {
 void absorb_probe(Inventory& inventory, const Probe& probe, Power power) {
   Host* host = find(inventory.hosts, probe.host);
   // If it has spoken since, it may have been off only before the boot that we now know.
-  if (host == nullptr || power != Power::kOff || host->dead() || host->reports != probe.asked) {
+  if (host == nullptr || power != Power::kOff || host->proven_dead() ||
+      host->reports != probe.asked) {
     return;
   }
   host->proven_off = true;

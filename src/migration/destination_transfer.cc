@@ -87,6 +87,10 @@ Result<Install> Destination::claim(const wire::Frame& frame) {
   const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data);
   if (!kind) return fail(kind.error());
   puller_.on_review(*good);
+  if (*kind == wire::Fetch::FINAL) {
+    puller_.on_final(*data);
+    puller_.on_final(*zeros);
+  }
   Install install = gate_.claim(*kind == wire::Fetch::PROVISIONAL, *data, *zeros, *good);
   install.fetch = answer.fetch();
   return install;

@@ -144,6 +144,11 @@ void Puller::on_review(const PageRanges& good) {
   }
 }
 
+void Puller::on_final(const PageRanges& pages) {
+  if (!warm_ || !awaits(Fetch::PROVISIONAL)) return;
+  credited_.insert(credited_.end(), pages.begin(), pages.end());
+}
+
 void Puller::forget(const Question& question) {
   if (question.lane == kUrgentLane) return;
   if (question.kind == Fetch::FINAL) final_order_.forget(question.pages);
@@ -191,8 +196,14 @@ wire::Ledger Puller::ledger() const {
   ledger.set_next_fetch(next_fetch_);
   ledger.mutable_unanswered()->Add(unanswered_.begin(), unanswered_.end());
   Tally tally = gate_.held().tally();
-  for (const PageRange& range : credited_) {
-    for (const PageRange& run : gate_.held().pages().absent(range)) tally.add(run);
+  PageRanges credited = credited_;
+  std::ranges::sort(credited, {}, &PageRange::begin);
+  uint64_t counted_to = 0;
+  for (const PageRange& range : credited) {
+    if (range.end <= counted_to) continue;
+    const PageRange fresh{std::max(range.begin, counted_to), range.end};
+    for (const PageRange& run : gate_.held().pages().absent(fresh)) tally.add(run);
+    counted_to = range.end;
   }
   ledger.set_held_count(tally.count);
   ledger.set_held_digest(tally.digest);

@@ -32,6 +32,8 @@ class Puller {
 
   // The pages that an accepted review calls good.
   void on_review(const PageRanges& good);
+  // The pages of an accepted answer that are no warm copies.
+  void on_final(const PageRanges& pages);
 
   struct Unblocked {
     PageRanges pages;
@@ -85,8 +87,9 @@ class Puller {
   uint64_t next_fetch_ = 0;
   std::vector<uint64_t> settled_;
   std::vector<uint64_t> unanswered_;
-  // Called good by a review, though their copies never came. The source's mirror has them, so the
-  // ledger counts them too; they are fetched like any other.
+  // Called good by a review, though their copies never came; or dropped at the gate, where a warm
+  // copy was being written. The source's mirror has them, so the ledger counts them too; they are
+  // fetched like any other.
   PageRanges credited_;
 };
 

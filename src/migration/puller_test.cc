@@ -58,5 +58,38 @@ TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
   EXPECT_TRUE(server.reconcile(puller.ledger()));
 }
 
+TEST(Ledger, AgreesAfterAFaultsAnswerMetAWarmCopyAtTheGate) {
+  constexpr uint64_t kPages = 100;
+  testing::ModelMemory memory(kPages);
+  PageServer server(memory, PageSet(kPages));
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  puller.on_busy_pages({});
+  const auto claim = [&](const wire::Fetch& fetch) {
+    wire::Pages answer;
+    const PageRanges data = server.answer(fetch, answer).value();
+    const PageRanges zeros = decode_ranges(answer.zeros(), kPages).value();
+    const bool warm = puller.accept_answer(answer, data).value() == wire::Fetch::PROVISIONAL;
+    if (!warm) puller.on_final(data);
+    if (!warm) puller.on_final(zeros);
+    return gate.claim(warm, data, zeros, {});
+  };
+
+  const wire::Fetch warm = puller.next_warm(1, Time(1000s)).value();
+  const Install slow = claim(warm);
+  const PageIndex page(decode_ranges(warm.ranges(), kPages)->front().begin);
+  puller.on_fault(page, Time());
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const wire::Fetch urgent = puller.next_urgent().value();
+    gate.commit(claim(urgent));
+    puller.settle(urgent.id(), Time());
+  }
+  gate.commit(slow);
+  puller.settle(warm.id(), Time());
+
+  EXPECT_FALSE(gate.held().pages().contains(page));
+  EXPECT_TRUE(server.reconcile(puller.ledger()));
+}
+
 }  // namespace
 }  // namespace ferry::migration

@@ -24,8 +24,12 @@ Result<std::vector<std::string>> host_names(const InitOptions& options) {
   if (!options.hosts_file.empty()) {
     const auto text = read_file(options.hosts_file == "-" ? "/dev/stdin" : options.hosts_file);
     if (!text) return fail(text.error());
-    std::istringstream words(*text);
-    for (std::string name; words >> name;) names.insert(name);
+    // The controllers' file will do, in which a rack and a cell follow each name.
+    std::istringstream lines(*text);
+    for (std::string line; std::getline(lines, line);) {
+      std::istringstream words(line.substr(0, line.find('#')));
+      if (std::string name; words >> name) names.insert(name);
+    }
   }
   for (const auto& name : names) {
     if (is_valid_name(name)) continue;

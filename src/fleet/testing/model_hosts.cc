@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "wire/roster.h"
-
 namespace ferry::fleet::testing {
 namespace {
 
@@ -59,8 +57,6 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
   }
   self.set_highest_term(orders.term());
   self.set_orders_sequence(orders.sequence());
-  host.known_to_leader = orders.roster().size();
-  if (extends(orders.roster(), self.roster())) *self.mutable_roster() = orders.roster();
   if (orders.service() != wire::Orders::UNCHANGED) {
     self.set_cordoned(orders.service() != wire::Orders::IN_SERVICE);
     host.draining = orders.service() == wire::Orders::DRAINING;
@@ -103,6 +99,7 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
     *image.guest.mutable_spec() = spec.vm();
     image.guest.set_generation(spec.generation() + 1);
     image.guest.set_state(Guest::INCOMING);
+    image.guest.set_arrived_by(spec.id());
     image.inbound = side_of(spec, wire::DESTINATION);
     if (host.self.cordoned() || host.refuses) image.inbound->set_state(wire::REFUSING);
   }
@@ -147,8 +144,13 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
   if (out && out->spec().id() != in.spec().id()) out = nullptr;
 
   const bool path = host.online() && source.online();
+  if (path && origin && origin->guest.state() == Guest::KEPT) {
+    origin->guest.set_state(Guest::FROZEN);
+    out = &origin->outbound.emplace(side_of(in.spec(), wire::SOURCE));
+    out->set_committed(true);
+  }
   if (out) out->set_ready(path);
-  if (!path || (origin && origin->guest.state() == Guest::KEPT)) {
+  if (!path) {
     if (image.guest.state() == Guest::SPLIT) in.set_state(wire::PAUSED);
     return;
   }
@@ -188,7 +190,6 @@ void ModelHosts::step() {
 
 wire::Report ModelHosts::report(const Host& host) const {
   wire::Report report = host.self;
-  *report.mutable_roster() = for_peer(host.self.roster(), host.known_to_leader);
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;
     if (image.inbound) *report.add_migrations() = *image.inbound;
@@ -208,7 +209,6 @@ void ModelHosts::power_on(Host& host) {
   host.self.set_incarnation(++serial_);
   host.self.clear_highest_term();
   host.self.clear_orders_sequence();
-  host.self.clear_roster();
   host.self.clear_cordoned();
   host.self.clear_safe_to_reboot();
 }

@@ -27,7 +27,6 @@ class ModelHosts {
     bool draining = false;
     bool refuses = false;
     int boots = 0;
-    uint32_t known_to_leader = 0;
 
     bool online() const { return powered && !cut; }
   };

@@ -11,8 +11,9 @@ Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, ui
     : random(seed), settings_(settings) {
   for (int rack = 0; rack < racks; ++rack) {
     for (int host = 0; host < hosts_per_rack; ++host) {
-      hosts.add(fmt::format("r{}h{}", rack, host), fmt::format("r{}", rack),
-                host_mib * kMiB / kPageBytes);
+      const ListedHost listed{fmt::format("r{}h{}", rack, host), fmt::format("r{}", rack)};
+      hosts.add(listed.name, listed.rack, host_mib * kMiB / kPageBytes);
+      hosts_file->push_back(listed);
     }
   }
   elect();
@@ -25,6 +26,7 @@ void Rig::elect() {
   const Reign reign{CellId("cell"), Term(++term_), now, to_seconds(now.time_since_epoch()),
                     [this] { return random(); }};
   cell = std::make_unique<Cell>(reign, settings_, records);
+  if (hosts_file) cell->set_hosts(*hosts_file);
   writes_.clear();
   for (auto& [name, link] : links_) link.up = false;
 }
