@@ -102,7 +102,7 @@ paths:
         "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Destroy a guest, or what is kept of a lost one. Poll it until it answers 404.
+      summary: Destroy a guest, or what is kept of a lost one, or give up one that no host has. Poll it until it answers 404.
       responses:
         "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -331,7 +331,13 @@ components:
         id: {type: string}
         cell: {type: string}
         host: {type: string, description: "Where it runs, or last ran"}
-        state: {type: string, enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting, failed]}
+        state:
+          type: string
+          enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting, failed]
+          description: >-
+            `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
+            that the power probe called off, proves to be alive: if the guest can then still run, the
+            loss is retracted with an event, and its migration is reopened.
         generation: {type: integer}
         memory_mib: {type: integer}
         vcpus: {type: integer}

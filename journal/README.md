@@ -31,6 +31,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | --- | --- | --- |
 | [planner](planner.md) | how many moves to start, and where to send them | [edits](../experiments/planner-policies/compare.py) to `a5f45b0` |
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
+| [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |

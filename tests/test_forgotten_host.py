@@ -46,7 +46,7 @@ def check():
     fleet.fault("crash", "r0h0", disk="empty").end()
     first_cut.end()
 
-    deadline = time.monotonic() + 75  # past the wait for hosts that are on no roster
+    deadline = time.monotonic() + 75
     while time.monotonic() < deadline:
         assert state()[0] != "lost"
         time.sleep(0.2)

@@ -160,8 +160,8 @@ void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generatio
   move_to(to, vm);
   vm.record.set_host(to.record.name());
   vm.record.set_incarnation(incarnation);
+  if (generation != vm.record.generation()) vm.arrived_by.clear();
   vm.record.set_generation(generation);
-  vm.arrived_by.clear();
   vm.placed_at = vm.copy_on(to, generation) ? 0 : ask(to);
   save(vm);
 }

@@ -245,7 +245,7 @@ class Inventory {
   Migration& add_migration(const wire::MigrationSpec& spec);
   void retire(Migration& migration);
   void reopen(Migration& migration);  // one that was lost
-  void erase(Migration& migration);  // one that has not ended
+  void erase(Migration& migration);   // one that has not ended
   void forget_oldest_migration();
 
   void save(const Host& host);

@@ -1,7 +1,5 @@
 #include "host/state.h"
 
-#include "wire/roster.h"
-
 namespace ferry::host {
 
 Result<State> State::open(Machine& machine, const wire::Report& description,
@@ -9,7 +7,6 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   const bool rebooted = !saved;
   wire::Report state = std::move(saved).value_or(wire::Report());
   if (rebooted) state.set_incarnation(machine.random_name());
-  if (state.cell() != description.cell()) state.clear_roster();
   state.set_orders_sequence(0);
   state.set_host(description.host());
   state.set_rack(description.rack());
@@ -24,19 +21,13 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   return State(machine, std::move(state));
 }
 
-State::State(Machine& machine, wire::Report state)
-    : machine_(machine), state_(std::move(state)), roster_(state_.roster()) {
-  state_.clear_roster();
-}
+State::State(Machine& machine, wire::Report state) : machine_(machine), state_(std::move(state)) {}
 
 // Nothing is believed, or said, until it is recorded.
 bool State::change(const std::function<void(wire::Report&)>& edit) {
   wire::Report next = state_;
-  *next.mutable_roster() = roster_;
   edit(next);
   if (!machine_.save_state(next)) return false;
-  roster_ = std::move(*next.mutable_roster());
-  next.clear_roster();
   state_ = std::move(next);
   return true;
 }
@@ -53,17 +44,7 @@ Result<> State::admit(const wire::Orders& orders) {
   }
   if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
   state_.set_orders_sequence(orders.sequence());
-  known_to_leader_ = orders.roster().size();
-  if (extends(orders.roster(), roster_)) {
-    change([&](wire::Report& state) { *state.mutable_roster() = orders.roster(); });
-  }
   return {};
-}
-
-wire::Report State::report() const {
-  wire::Report report = state_;
-  *report.mutable_roster() = for_peer(roster_, known_to_leader_);
-  return report;
 }
 
 void State::set_service(wire::Orders::Service service) {

@@ -6,8 +6,7 @@
 
 namespace ferry::host {
 
-// What lasts for one boot of the host: its incarnation, the highest term seen, its service and
-// its cell's roster.
+// What lasts for one boot of the host: its incarnation, the highest term seen and its service.
 class State {
  public:
   // `saved` is what an earlier agent of this boot left. `description` gives the host's name, place,
@@ -25,17 +24,15 @@ class State {
   bool cordoned() const { return state_.cordoned(); }
   uint64_t memory_pages() const { return state_.memory_pages(); }
   // The part of a report that this knows.
-  wire::Report report() const;
+  const wire::Report& report() const { return state_; }
 
  private:
   State(Machine& machine, wire::Report state);
   bool change(const std::function<void(wire::Report&)>& edit);
 
   Machine& machine_;
-  wire::Report state_;  // less the roster, whose names are too long to copy for every report
-  wire::Roster roster_;
+  wire::Report state_;
   bool draining_ = false;
-  uint32_t known_to_leader_ = 0;  // the size of its roster
 };
 
 }  // namespace ferry::host
