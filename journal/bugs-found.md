@@ -49,3 +49,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A slow flow whose answers came in pairs stayed at the least rate for minutes | eight real machines; `ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain` | long gaps are believed until a round passes without one |
 | With many guests arriving at one host, the last prepares were aborted while they waited for memory | `paused-300` on real machines, which is its only test | the allowance counts all that the host is reserving |
 | **A leader answered reads with what it had not yet stored.** As the store went away it showed a job `completed` that its successor showed `running`, and listed one that was then gone | the final audit, seed 363534; `controller_failures: a_job_that_could_not_be_stored…` | an answer waits until what it shows is stored (`Reign::release_reads`) |
+| Every controller aborted when the store's members were stopped with SIGTERM: an assertion in gRPC's retries | the audit's drills; `controller_failures: controllers_outlive_a_store…` | gRPC's retries are off; we had our own |
+| After a restore from a backup, controllers showed different events for good: each kept what it had read before | the audit's drills; `controller_failures: controllers_show_one_list_of_events…` | a controller whose newest batch has left the store reads the list again |

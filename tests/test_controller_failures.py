@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from tests.rigs.programs import wait_until
+from tests.rigs.programs import ferry, wait_until
 from tests.rigs.small_fleet import HOSTS, create_guests, small_fleet, verify
 
 
@@ -154,6 +154,37 @@ def test_a_store_that_forgets_is_rebuilt_from_the_hosts(plane, controllers_survi
     assert api.wait_for_job(api.insist("POST", "/v1/jobs", again))["vms"]["moved"] == 2
     for guest in guests:
         verify(api, guest)
+
+
+def test_controllers_outlive_a_store_that_is_stopped_member_by_member(plane):
+    for _ in range(3):
+        plane.leaders()
+        for member in plane.store.addresses:
+            plane.store.stop(member)
+        plane.store.start()
+        plane.store.wait_until_whole()
+    assert all(plane.processes[name].poll() is None for name in plane.addresses)
+
+
+def test_controllers_show_one_list_of_events_after_a_restore(plane):
+    def agree_on(guest):
+        lists = [api.items("/v1/events", "after=start") for api in clients]
+        return lists.count(lists[0]) == len(lists) and guest in {e.get("vm") for e in lists[0]}
+
+    clients = [plane.client(name) for name in plane.addresses]
+    store, backup = plane.store, plane.folder / "backup.db"
+    plane.leaders()
+    ferry("store", "backup", backup, *store.flags("s0"))
+    create_guests(clients[0], ["a0h0"], each=1)
+    plane.signal("c2", signal.SIGSTOP)  # so that it misses events that the store will forget
+    [late] = create_guests(clients[0], ["b0h0"], each=1)
+    wait_until(lambda: clients[0].items("/v1/events", f"vm={late}"), "its events are stored")
+    store.kill()
+    ferry("store", "recover", "--from", backup, *store.flags("s0"))
+    store.start()
+    plane.signal("c2", signal.SIGCONT)
+    [fresh] = create_guests(clients[0], ["b0h1"], each=1)
+    wait_until(lambda: agree_on(fresh), "every controller shows the same events")
 
 
 def test_a_job_for_a_rack_waits_for_hosts_that_an_emptied_store_has_not_met(plane):

@@ -127,13 +127,13 @@ void CellDesk::greet_all() {
 
 void CellDesk::read_report(const Link& link) {
   std::unique_lock lock(link->mutex);
-  const wire::Report report = *std::exchange(link->unread, std::nullopt);
+  wire::Report report = *std::exchange(link->unread, std::nullopt);
   lock.unlock();
   if (!is_leading() || !is_current(link)) return;
   services_.metrics.count_report();
   const Term obeyed(report.highest_term());
   if (obeyed > reign_->term()) return challenge(*link, obeyed);
-  reign_->handle_report(report);
+  reign_->handle_report(std::move(report));
 }
 
 void CellDesk::challenge(const HostLink& link, Term term) {

@@ -98,33 +98,57 @@ void EventLog::exchange() {
     // Numbered by the clock where it allows, so that ids go on rising in an emptied store.
     const uint64_t number = std::max(static_cast<uint64_t>(unix_seconds() * 1000),
                                      batches_.empty() ? 0 : batches_.back().number + 1);
-    store::Transaction transaction;
+    store::Transaction transaction = if_in_step();
     transaction.if_missing(unseen_keys()).put(key_of(number), sending_->SerializeAsString());
     if (!batches_.empty()) transaction.erase({key_of(0), key_of(batches_.front().number)});
     const auto committed = store_.commit(transaction);
     if (!committed) break;
     if (!committed->succeeded) continue;
-    keep(number, *std::exchange(sending_, std::nullopt));
+    const std::lock_guard lock(mutex_);
+    keep(number, committed->revision, *std::exchange(sending_, std::nullopt));
     break;
   }
   timer_.after(net::jittered(kExchangeInterval), [this] { exchange(); });
 }
 
+// Our copy is the start of the store's list only while the store has our newest batch.
+store::Transaction EventLog::if_in_step() const {
+  store::Transaction transaction;
+  if (batches_.empty()) return transaction;
+  return transaction.if_written_at(key_of(batches_.back().number), batches_.back().written_at);
+}
+
 Result<> EventLog::fetch() {
-  const auto entries = store_.list(unseen_keys());
-  if (!entries) return fail(entries.error());
-  for (const store::Entry& entry : *entries) {
-    EventBatch batch;
-    batch.ParseFromString(entry.value);
-    if (sending_ && sending_->nonce() == batch.nonce()) sending_.reset();
-    keep(std::strtoull(&entry.key[store::keys::kEvents.size()], nullptr, 10), std::move(batch));
+  if (!batches_.empty()) {
+    const auto news = store_.commit(if_in_step().read(unseen_keys()));
+    if (!news) return fail(news.error());
+    if (news->succeeded) {
+      const std::lock_guard lock(mutex_);
+      take(news->entries);
+      return {};
+    }
   }
+  const auto all = store_.list(store::Keys::under(store::keys::kEvents));
+  if (!all) return fail(all.error());
+  const std::lock_guard lock(mutex_);
+  batches_.clear();
+  events_.clear();
+  take(*all);
   return {};
 }
 
-void EventLog::keep(uint64_t number, EventBatch batch) {
-  batches_.push_back({number, static_cast<size_t>(batch.events_size())});
-  const std::lock_guard lock(mutex_);
+void EventLog::take(const std::vector<store::Entry>& entries) {
+  for (const store::Entry& entry : entries) {
+    EventBatch batch;
+    batch.ParseFromString(entry.value);
+    if (sending_ && sending_->nonce() == batch.nonce()) sending_.reset();
+    keep(std::strtoull(&entry.key[store::keys::kEvents.size()], nullptr, 10), entry.written_at,
+         std::move(batch));
+  }
+}
+
+void EventLog::keep(uint64_t number, store::Revision written_at, EventBatch batch) {
+  batches_.push_back({number, written_at, static_cast<size_t>(batch.events_size())});
   for (int index = 0; api::Event & event : *batch.mutable_events()) {
     event.set_id(fmt::format("{:014}-{:05}", number, index++));
     events_.push_back(std::move(event));

@@ -14,8 +14,8 @@
 namespace ferry::controller {
 
 // The fleet's recent history. Controllers append batches to one list in the store, and each keeps a
-// copy, so an event's id means the same at all of them. Nothing is decided from it: a crash may
-// lose the last moment's events. Thread-safe.
+// copy, so an event's id means the same at all of them; what the store forgets, they forget.
+// Nothing is decided from it: a crash may lose the last moment's events. Thread-safe.
 class EventLog {
  public:
   using Filter = std::function<bool(const api::Event&)>;
@@ -40,13 +40,17 @@ class EventLog {
  private:
   struct Batch {
     uint64_t number;
+    store::Revision written_at;
     size_t events;
   };
 
   void exchange();
   Result<> fetch();
-  void keep(uint64_t number, EventBatch batch);
+  store::Transaction if_in_step() const;
   store::Keys unseen_keys() const;
+  // Both with the mutex held.
+  void take(const std::vector<store::Entry>& entries);
+  void keep(uint64_t number, store::Revision written_at, EventBatch batch);
 
   store::Client& store_;
   const std::string controller_;

@@ -100,8 +100,8 @@ void Reign::handle_connected(const HostId& host) { mind_->handle_connected(host,
 
 void Reign::handle_disconnected(const HostId& host) { mind_->handle_disconnected(host, now()); }
 
-void Reign::handle_report(const wire::Report& report) {
-  mind_->handle_report(report, now());
+void Reign::handle_report(wire::Report report) {
+  mind_->handle_report(std::move(report), now());
   poll_soon();
 }
 

@@ -23,9 +23,9 @@ class Adoption {
  public:
   Adoption(Inventory& inventory, Host& host) : inventory_(inventory), host_(host) {}
 
-  void replace_report(const wire::Report& report) {
+  void replace_report(wire::Report newest) {
     forget_report();
-    host_.report = report;
+    const wire::Report& report = host_.report = std::move(newest);
     for (const Guest& guest : report.guests()) list_copy(guest);
     // Outcomes come first, so that a migration known only by its outcome is still adopted.
     for (const Outcome& outcome : report.outcomes()) absorb(outcome);
@@ -297,7 +297,7 @@ bool differs_for_planner(const wire::Report& before, const wire::Report& after) 
 
 }  // namespace
 
-void absorb_report(Inventory& inventory, const wire::Report& report) {
+void absorb_report(Inventory& inventory, wire::Report report) {
   if (!is_valid_name(report.host())) return;
   Host& host = inventory.host(report.host());
   const Term term(report.highest_term());
@@ -329,7 +329,7 @@ void absorb_report(Inventory& inventory, const wire::Report& report) {
   if (host.as_of >= host.lift_stamp && !report.cordoned()) host.lift_cordon = false;
   inventory.changed |= first || differs_for_planner(host.report, report);
 
-  Adoption(inventory, host).replace_report(report);
+  Adoption(inventory, host).replace_report(std::move(report));
   if (first) join_covering_job(inventory, host);
 }
 

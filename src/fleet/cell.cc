@@ -143,8 +143,8 @@ void Cell::handle_disconnected(const HostId& id, Time now) {
   if (Host* host = find(parts_->at(now).hosts, id)) host->connected = false;
 }
 
-void Cell::handle_report(const wire::Report& report, Time now) {
-  absorb_report(parts_->at(now), report);
+void Cell::handle_report(wire::Report report, Time now) {
+  absorb_report(parts_->at(now), std::move(report));
 }
 
 void Cell::handle_command(CommandId id, const api::Command& command, Time now) {

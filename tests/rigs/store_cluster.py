@@ -66,6 +66,12 @@ class StoreCluster:
         for name in names:
             self.processes.pop(name).wait()
 
+    def stop(self, name):
+        """As systemd does."""
+        process = self.processes.pop(name)
+        process.terminate()
+        process.wait()
+
     def copy_disk(self, name):
         self.signal(name, signal.SIGSTOP)
         shutil.copytree(self.disk(name), self.folder / "old" / name)
