@@ -30,5 +30,28 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
   EXPECT_NE(destination.deadline(), Time::max());
 }
 
+TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1);
+  const Time now{1000s};
+  std::optional<Destination> destination;
+  const auto pauses_after_a_restart = [&] {
+    destination.emplace(record, PageSet(kPages), PageSet(kPages), 1, Settings{}, now);
+    return destination->report(now).pauses();
+  };
+  EXPECT_EQ(pauses_after_a_restart(), 0);
+  destination->on_prepared();
+  destination->poll(now);
+  const LaneId urgent{Epoch(1)};
+  destination->on_lane_up(urgent, now);
+  wire::Frame welcome{urgent.epoch};
+  welcome.message.mutable_welcome()->set_agreed(true);
+  ASSERT_FALSE(destination->on_frame(urgent, welcome, now));
+
+  EXPECT_EQ(pauses_after_a_restart(), 1);
+  EXPECT_EQ(pauses_after_a_restart(), 1);
+}
+
 }  // namespace
 }  // namespace ferry::migration

@@ -5,7 +5,7 @@ namespace ferry::migration {
 void Record::begin(const wire::Orders::Migrate& order) {
   stored_spec.assign(order.spec().SerializeAsString());
   ticket.assign(order.ticket());
-  receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = 0;
+  receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = established = 0;
 }
 
 wire::MigrationSpec Record::spec() const {

@@ -42,7 +42,8 @@ struct Record {
   uint64_t data_pages;
   uint64_t data_pages_arrived;
   uint64_t stale_frames;
-  uint32_t pauses;
+  uint32_t pauses : 31;
+  uint32_t established : 1;  // there is a channel whose loss would be a pause
   StoredBytes<kMaxStateBytes> guest_state;
 
   // Starts afresh. The order must have passed check_order().

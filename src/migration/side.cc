@@ -16,7 +16,16 @@ Side::Side(Record& record, wire::Role role, const Settings& settings, Time now)
       role_(role),
       settings_(settings),
       paused_since_(now),
-      polled_at_(now) {}
+      polled_at_(now) {
+  // The last agent took its channel with it.
+  count_pause();
+}
+
+void Side::count_pause() {
+  if (!record_.established) return;
+  record_.established = false;
+  ++record_.pauses;
+}
 
 void Side::on_bytes(LaneId lane, Time now) {
   if (is_current(lane) && has_lane(lane.index)) lanes_[lane.index]->heard_at = now;
@@ -99,12 +108,17 @@ void Side::open_channel(Epoch next) {
 
 void Side::attach_lane(uint32_t index, Time now) { lanes_.at(index) = Lane{now, now}; }
 
+void Side::mark_established() {
+  paused_since_.reset();
+  record_.established = true;
+}
+
 void Side::close_channel(std::string_view reason, Time now) {
   if (!std::exchange(open_, false)) return;
   emit(Fence{epoch()});
   if (!paused_since_) {
     paused_since_ = now;
-    ++record_.pauses;
+    count_pause();
     note("paused", {{"reason", reason}, {"committed", committed()}});
   }
   on_channel_closed(now);
@@ -127,6 +141,7 @@ void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_
   outcome.set_reason(std::string(reason));
   *outcome.mutable_last_report() = report(now);
   open_ = false;
+  record_.established = false;
   ended_ = true;
   emit(End{std::move(outcome)});
 }

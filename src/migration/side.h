@@ -65,7 +65,7 @@ class Side {
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
   // From here on, losing the channel counts as a pause.
-  void mark_established() { paused_since_.reset(); }
+  void mark_established();
   void close_channel(std::string_view reason, Time now);
   bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
 
@@ -92,6 +92,7 @@ class Side {
   Duration heartbeat_interval() const { return settings_.silence_limit / 6; }
   Time give_up_at(uint32_t lane) const;
   void watch_lanes(Time now);
+  void count_pause();
 
   Record& record_;
   const wire::MigrationSpec spec_;
