@@ -195,6 +195,32 @@ BUGS = [
         [host("state.cc", "if (orders.term() < state_.highest_term())", "if (orders.term() == 0)")],
     ),
     Bug(
+        "hasty-farewell",
+        "a new agent says that an image is gone before its guest has answered",
+        [host("host_guests.cc", "switchboard_.withhold_farewell(guest->key().first);", "")],
+    ),
+    Bug(
+        "frozen-image-deleted",
+        "an agent deletes an image that it has handed over",
+        [host("host_guests.cc", "|| guest->state() == wire::GuestReport::FROZEN", "")],
+    ),
+    Bug(
+        "forgotten-source",
+        "a new agent doesn't take up its guest's move",
+        [
+            host(
+                "host_guests.cc",
+                "if (found && guest->outbound_record()",
+                "if (!found && guest->outbound_record()",
+            )
+        ],
+    ),
+    Bug(
+        "cordon-tried-once",
+        "a cordon that met a full disk is never recorded",
+        [host("host.cc", "state_.record_service();", "")],
+    ),
+    Bug(
         "silence-is-death",
         "the controller takes a silent host for a dead one",
         [fleet("watch.cc", "power != Power::kOff", "power == Power::kUnknown")],

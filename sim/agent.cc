@@ -88,12 +88,11 @@ void Agent::note(Level /*level*/, std::string_view event, const LogFields& field
 }
 
 bool Agent::save_state(const wire::Report& state) {
-  machine_.record([&] { machine_.state = state; });
-  return true;
+  return machine_.write([&] { machine_.state = state; });
 }
 
 void Agent::save_outcome(const wire::Outcome& outcome) {
-  machine_.record([&] { machine_.save(outcome); });
+  machine_.write([&] { machine_.save(outcome); });
 }
 
 void Agent::erase_outcome(const std::string& id) {

@@ -93,6 +93,16 @@ void Machine::record(const Task& change) {
   if (agent) may_crash(CrashPoint::kHostWork);
 }
 
+// A boot empties the run folder, so there is room for its first record.
+bool Machine::write(const Task& change) {
+  if (disk_fillers > 0 && state.incarnation() != 0) {
+    world_.reach("write to a full disk");
+    return false;
+  }
+  record(change);
+  return true;
+}
+
 bool Machine::fuse_ends_at(CrashPoint point) {
   if (!fuse_ || fuse_->first != point || fuse_->second-- > 0) return false;
   fuse_.reset();

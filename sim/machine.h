@@ -45,6 +45,8 @@ class Machine {
   std::vector<wire::Outcome> saved_outcomes() const;
   // Makes a change that outlives the agent, which may die just before it or just after.
   void record(const Task& change);
+  // Likewise, for one that takes room on the disk. False if there was none.
+  bool write(const Task& change);
 
   // The agent will die on passing that kind of place this many more times.
   void light_fuse(CrashPoint point, uint64_t passes) { fuse_ = {point, passes}; }
@@ -59,6 +61,7 @@ class Machine {
   uint64_t boots = 0;
   std::string patch_level = "old";
   uint32_t failing_installs = 0;
+  uint32_t disk_fillers = 0;
   Process process;  // the agent's
   std::unique_ptr<Agent> agent;
 

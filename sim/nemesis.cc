@@ -28,6 +28,7 @@ Nemesis::Nemesis(World& world)
       {"light fuse", &Nemesis::light_fuse},
       {"light fuse", &Nemesis::light_fuse},
       {"exhaust memory", &Nemesis::exhaust_memory},
+      {"fill disk", &Nemesis::fill_disk},
       {"kill guest", &Nemesis::kill_guest},
       {"lose prepared", &Nemesis::lose_prepared},
       {"power off", &Nemesis::power_off},
@@ -199,6 +200,11 @@ void Nemesis::light_fuse(Machine& host, Machine& /*other*/) {
 void Nemesis::exhaust_memory(Machine& host, Machine& /*other*/) {
   ++host.failing_installs;
   undo_after(1s, [&host] { host.failing_installs = 0; });
+}
+
+void Nemesis::fill_disk(Machine& host, Machine& /*other*/) {
+  ++host.disk_fillers;
+  undo_after(a_while(), [&host] { --host.disk_fillers; });
 }
 
 void Nemesis::kill_guest(Machine& host, Machine& /*other*/) {

@@ -54,6 +54,7 @@ class Nemesis {
   void crash_agent(Machine& host, Machine& other);
   void light_fuse(Machine& host, Machine& other);
   void exhaust_memory(Machine& host, Machine& other);
+  void fill_disk(Machine& host, Machine& other);
   void kill_guest(Machine& host, Machine& other);
   void lose_prepared(Machine& host, Machine& other);
   void power_off(Machine& host, Machine& other);

@@ -49,6 +49,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "agent found a committed source",
     "agent found a split guest",
     "old disk repeated outcomes",
+    "write to a full disk",
     "old leader's orders refused",
     "leader superseded by a host's term",
     "leader's writes cut short",

@@ -16,13 +16,13 @@ Tenant::Tenant(World& world, Machine& machine, sim::Guest& guest, bool found)
       found_(found) {}
 
 Result<> Tenant::launch(const std::string& workload) {
-  machine_.record([&] {
+  const bool written = machine_.write([&] {
     machine_.guests[{spec().vm(), guest_.generation}] = &guest_;
     if (workload.empty()) return world_.referee.on_incoming(guest_);
     world_.trace("{} is created, with {} pages", guest_.name(), spec().pages());
     guest_.boot();
   });
-  return {};
+  return written ? Result<>() : fail("the disk is full");
 }
 
 void Tenant::attach() {
@@ -53,7 +53,7 @@ void Tenant::kill() {
 }
 
 void Tenant::save_epitaph(const wire::Outcome& epitaph) {
-  machine_.record([&] { guest_.epitaph = epitaph; });
+  machine_.write([&] { guest_.epitaph = epitaph; });
 }
 
 void Tenant::erase() {

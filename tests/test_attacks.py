@@ -269,6 +269,17 @@ def test_an_agent_restarts_on_full_disks():
     move.completes()
 
 
+@sandboxed
+def test_a_drain_that_met_a_full_disk_takes_effect_once_there_is_room():
+    bed = Agents(link_mbit=0, start=False)
+    system.mount("tmpfs", bed.a.run_dir, "size=1m")
+    bed.start_agents()
+    fill(bed.a.run_dir)
+    assert not bed.a.ask({"service": "DRAINING"})["cordoned"]
+    (bed.a.run_dir / "filler").unlink()
+    assert bed.a.ask()["safe_to_reboot"]
+
+
 @contextlib.contextmanager
 def descriptors_left(host, spare):
     """Yields a way to give orders, since no new connection to the agent may work."""

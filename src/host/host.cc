@@ -46,6 +46,7 @@ void Host::add_outcome(const wire::Outcome& outcome) {
 }
 
 wire::Report Host::report() {
+  state_.record_service();
   // A refusal that the source has yet to hear is needed too: it gives the guest back.
   if (guests_.empty() && migrations_.empty()) state_.note_empty();
   wire::Report report = state_.report();

@@ -75,6 +75,23 @@ TEST_F(HostService, SafetyThatCannotBeRecordedIsNotClaimed) {
   EXPECT_FALSE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostService, AnOrderThatMetAFullDiskIsCarriedOutOnceThereIsRoom) {
+  disk_is_full = true;
+  set_service(wire::Orders::DRAINING);
+  EXPECT_FALSE(host->report().cordoned());
+  disk_is_full = false;
+  EXPECT_TRUE(host->report().safe_to_reboot());
+}
+
+TEST_F(HostService, AHostThatIsAboutToReopenIsNotCalledSafe) {
+  set_service(wire::Orders::DRAINING);
+  ASSERT_TRUE(host->report().safe_to_reboot());
+  disk_is_full = true;
+  set_service(wire::Orders::IN_SERVICE);
+  EXPECT_TRUE(host->report().cordoned());
+  EXPECT_FALSE(host->report().safe_to_reboot());
+}
+
 class HostReports : public Rig {
  protected:
   int reports_in_ticks(int ticks) {

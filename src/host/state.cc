@@ -47,11 +47,22 @@ Result<> State::admit(const wire::Orders& orders) {
   return {};
 }
 
+wire::Report State::report() const {
+  wire::Report report = state_;
+  // Unsaid at once, as a cordon that is yet to be lifted may be at any moment.
+  if (service_ == wire::Orders::IN_SERVICE) report.set_safe_to_reboot(false);
+  return report;
+}
+
 void State::set_service(wire::Orders::Service service) {
   if (service == wire::Orders::UNCHANGED) return;
-  draining_ = service == wire::Orders::DRAINING;
-  const bool cordoned = service != wire::Orders::IN_SERVICE;
-  if (cordoned == state_.cordoned()) return;
+  service_ = service;
+  record_service();
+}
+
+void State::record_service() {
+  const bool cordoned = service_ != wire::Orders::IN_SERVICE;
+  if (service_ == wire::Orders::UNCHANGED || cordoned == state_.cordoned()) return;
   change([&](wire::Report& state) {
     state.set_cordoned(cordoned);
     state.set_safe_to_reboot(false);
@@ -59,7 +70,7 @@ void State::set_service(wire::Orders::Service service) {
 }
 
 void State::note_empty() {
-  if (!draining_ || !state_.cordoned() || state_.safe_to_reboot()) return;
+  if (service_ != wire::Orders::DRAINING || !state_.cordoned() || state_.safe_to_reboot()) return;
   if (change([](wire::Report& state) { state.set_safe_to_reboot(true); })) {
     machine_.note(Machine::Level::kInfo, "safe_to_reboot", {});
   }

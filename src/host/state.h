@@ -17,6 +17,8 @@ class State {
   // Whether a leader's orders are to be obeyed. If so, its term has been recorded.
   Result<> admit(const wire::Orders& orders);
   void set_service(wire::Orders::Service service);
+  // Tries again, if a full disk got in the way: an order that has been echoed is not repeated.
+  void record_service();
   // Nothing here is needed. If the host is draining, it is safe to reboot from now on.
   void note_empty();
 
@@ -24,7 +26,7 @@ class State {
   bool cordoned() const { return state_.cordoned(); }
   uint64_t memory_pages() const { return state_.memory_pages(); }
   // The part of a report that this knows.
-  const wire::Report& report() const { return state_; }
+  wire::Report report() const;
 
  private:
   State(Machine& machine, wire::Report state);
@@ -32,7 +34,7 @@ class State {
 
   Machine& machine_;
   wire::Report state_;
-  bool draining_ = false;
+  wire::Orders::Service service_ = wire::Orders::UNCHANGED;  // the last that was ordered
 };
 
 }  // namespace ferry::host
