@@ -8,10 +8,14 @@ target_link_libraries(ferry_controller_messages PUBLIC ferry_fleet_messages)
 ferry_library(ferry_requests api/json.cc api/requests.cc
   LINKS ferry_base ferry_fleet_messages Boost::json)
 
+# Lowest layer first.
 ferry_library(ferry_controller
-  answers.cc cell_desk.cc desks.cc election.cc event_log.cc fleet_port.cc host_command.cc
-  hosts_file.cc housekeeping.cc job_history.cc job_parts.cc job_sampler.cc leaders.cc metrics.cc
-  paging.cc reign.cc roster.cc shares.cc system.cc turns.cc
+  crypto.cc
+  election/election.cc election/housekeeping.cc election/roster.cc
+  jobs/job_history.cc jobs/job_parts.cc jobs/shares.cc
+  services/event_log.cc services/host_command.cc services/hosts_file.cc services/metrics.cc
+  cells/answers.cc cells/cell_desk.cc cells/desks.cc cells/fleet_port.cc cells/job_sampler.cc
+  cells/leaders.cc cells/paging.cc cells/reign.cc cells/turns.cc
   api/call.cc api/commands.cc api/create_vm.cc api/dashboard.cc api/events.cc api/jobs.cc
   api/router.cc api/submit_job.cc api/tokens.cc api/views.cc
   LINKS ferry_controller_messages ferry_control_net ferry_dashboard ferry_fleet ferry_requests
@@ -21,5 +25,6 @@ ferry_program(ferry-controller main.cc options.cc LINKS ferry_controller CLI11::
 target_compile_definitions(ferry-controller PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 
 ferry_test(controller_test
-  hosts_file_test.cc job_history_test.cc job_parts_test.cc paging_test.cc roster_test.cc
+  election/roster_test.cc jobs/job_history_test.cc jobs/job_parts_test.cc
+  services/hosts_file_test.cc cells/paging_test.cc
   LINKS ferry_controller)

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "controller/api/router.h"
-#include "controller/fleet_port.h"
-#include "controller/housekeeping.h"
-#include "controller/job_sampler.h"
-#include "controller/system.h"
-#include "controller/turns.h"
+#include "controller/cells/fleet_port.h"
+#include "controller/cells/job_sampler.h"
+#include "controller/cells/turns.h"
+#include "controller/election/housekeeping.h"
 
 namespace ferry::controller {
 namespace {

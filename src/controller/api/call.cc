@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 
-#include "controller/system.h"
+#include "base/clock.h"
 
 namespace ferry::controller {
 namespace {

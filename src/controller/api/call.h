@@ -6,8 +6,8 @@
 
 #include "controller/api/json.h"
 #include "controller/api/tokens.h"
-#include "controller/job_history.h"
-#include "controller/leaders.h"
+#include "controller/cells/leaders.h"
+#include "controller/jobs/job_history.h"
 #include "net/http.h"
 
 namespace ferry::controller {

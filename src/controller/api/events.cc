@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 
+#include "base/clock.h"
 #include "controller/api/handlers.h"
-#include "controller/system.h"
 
 namespace ferry::controller {
 namespace {

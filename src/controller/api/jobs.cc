@@ -4,8 +4,8 @@
 #include <map>
 
 #include "controller/api/handlers.h"
-#include "controller/job_parts.h"
-#include "controller/paging.h"
+#include "controller/cells/paging.h"
+#include "controller/jobs/job_parts.h"
 
 namespace ferry::controller {
 namespace {

@@ -4,10 +4,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/clock.h"
 #include "controller/api/handlers.h"
 #include "controller/api/requests.h"
-#include "controller/job_parts.h"
-#include "controller/system.h"
+#include "controller/crypto.h"
+#include "controller/jobs/job_parts.h"
 
 namespace ferry::controller {
 namespace {

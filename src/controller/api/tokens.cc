@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/ids.h"
-#include "controller/system.h"
+#include "controller/crypto.h"
 
 namespace ferry::controller {
 namespace {

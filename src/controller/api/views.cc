@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/clock.h"
 #include "controller/api/handlers.h"
-#include "controller/paging.h"
-#include "controller/system.h"
+#include "controller/cells/paging.h"
 
 namespace ferry::controller {
 namespace {

@@ -1,0 +1,152 @@
+#include "controller/cells/fleet_port.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/log.h"
+#include "net/controller_link.h"
+#include "wire/link.pb.h"
+
+namespace ferry::controller {
+namespace {
+
+using Refusal = Metrics::Refusal;
+
+constexpr unsigned kMostLoops = 8;
+constexpr size_t kCallsForEachCertificate = 8;
+const std::string kStrangers;
+
+// Strangers must never use up the descriptors that known hosts need.
+size_t strangers_allowed() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::min<size_t>(descriptors.rlim_cur / 2, 8192);
+}
+
+}  // namespace
+
+// One connection. It lives on its channel's loop.
+class FleetPort::Call {
+ public:
+  explicit Call(FleetPort& port) : port_(port) {}
+
+  void on_open(const net::ChannelPtr& channel, const net::Identity& peer) {
+    peer_ = peer;
+    if ((peer.kind != "host" && peer.kind != "controller") || !is_valid_name(peer.name)) {
+      return refuse(channel, Refusal::kIdentity, "it is neither a host nor a controller");
+    }
+    const std::string who = peer.kind + ":" + peer.name;
+    if (!port_.join(who, kCallsForEachCertificate)) {
+      return refuse(channel, Refusal::kCapacity, "it has too many connections");
+    }
+    port_.leave(std::exchange(counted_as_, who));
+  }
+
+  void on_frame(const net::ChannelPtr& channel, std::string_view frame) {
+    if (peer_.kind == "controller") return take_question(channel, frame);
+    wire::ToController message;
+    const bool parsed = message.ParseFromArray(frame.data(), frame.size());
+    if (parsed && !link_ && message.has_hello()) return take_hello(channel, message.hello());
+    if (parsed && link_ && message.has_report()) return take_report(*message.mutable_report());
+    refuse(channel, Refusal::kBadFrame, "a frame is malformed or out of turn");
+  }
+
+  void on_close() {
+    if (peer_.kind.empty()) port_.services_.metrics.count_refusal(Refusal::kHandshake);
+    if (link_) desk_->detach(std::exchange(link_, nullptr));
+    port_.leave(counted_as_);
+  }
+
+ private:
+  void take_hello(const net::ChannelPtr& channel, const wire::ToController::Hello& hello) {
+    if (hello.version() != net::kLinkVersion) {
+      return refuse(channel, Refusal::kVersion, "it speaks another version");
+    }
+    if (!is_valid_name(hello.cell())) {
+      return refuse(channel, Refusal::kBadFrame, "its cell has no valid name");
+    }
+    cell_ = CellId(hello.cell());
+    desk_ = port_.desks_.find_or_open(cell_);
+    if (desk_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
+    link_.reset(new HostLink{HostId(peer_.name), channel});
+    desk_->attach(link_, Term(hello.highest_term()));
+  }
+
+  void take_report(wire::Report& report) {
+    if (report.host() != peer_.name || report.cell() != cell_.value) {
+      return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity,
+                    "it reports for another host or cell");
+    }
+    desk_->take_report(link_, std::move(report));
+  }
+
+  void take_question(const net::ChannelPtr& channel, std::string_view frame) {
+    Question question;
+    if (!question.ParseFromArray(frame.data(), frame.size())) {
+      return refuse(channel, Refusal::kBadFrame, "a question is malformed");
+    }
+    const uint64_t id = question.id();
+    port_.desks_.answer(std::move(question), [channel, id](Answer answer) {
+      answer.set_id(id);
+      channel->send(answer.SerializeAsString());
+    });
+  }
+
+  void refuse(const net::ChannelPtr& channel, Refusal refusal, const std::string& reason) {
+    port_.services_.metrics.count_refusal(refusal);
+    log_warning("refused",
+                {{"peer", is_valid_name(peer_.name) ? peer_.name : "?"}, {"reason", reason}});
+    channel->close(reason);
+  }
+
+  FleetPort& port_;
+  net::Identity peer_;
+  std::string counted_as_ = kStrangers;
+  CellId cell_;
+  CellDesk* desk_ = nullptr;
+  CellDesk::Link link_;
+};
+
+size_t FleetPort::thread_count() {
+  return std::clamp(std::thread::hardware_concurrency(), 1U, kMostLoops);
+}
+
+FleetPort::FleetPort(const Services& services, Desks& desks)
+    : services_(services), desks_(desks), loops_(thread_count()) {}
+
+Result<> FleetPort::listen() {
+  auto listener = net::Listener::open(loops_[0], services_.options.listen,
+                                      [this](Fd socket) { admit(std::move(socket)); });
+  if (!listener) return fail(listener.error());
+  listener_ = std::move(*listener);
+  return {};
+}
+
+void FleetPort::admit(Fd socket) {
+  static const size_t allowance = strangers_allowed();
+  if (!join(kStrangers, allowance)) return services_.metrics.count_refusal(Refusal::kCapacity);
+  const auto call = std::make_shared<Call>(*this);
+  net::Channel::accept(loops_[next_loop_++ % loops_.size()], services_.credentials,
+                       std::move(socket),
+                       {.on_open = std::bind_front(&Call::on_open, call),
+                        .on_frame = std::bind_front(&Call::on_frame, call),
+                        .on_close = [call](auto&, auto&) { call->on_close(); }});
+}
+
+bool FleetPort::join(const std::string& who, size_t allowance) {
+  const std::lock_guard lock(mutex_);
+  if (calls_[who] >= allowance) return false;
+  ++calls_[who];
+  services_.metrics.count_connections(+1);
+  return true;
+}
+
+void FleetPort::leave(const std::string& who) {
+  const std::lock_guard lock(mutex_);
+  if (--calls_[who] == 0) calls_.erase(who);
+  services_.metrics.count_connections(-1);
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "controller/cells/desks.h"
+#include "net/tcp.h"
+
+namespace ferry::controller {
+
+// Where agents and other controllers call. A certificate decides all that its caller may say: a
+// host reports on itself, and a controller asks questions.
+class FleetPort {
+ public:
+  // Several, because after a leader's death all of its hosts shake hands at once.
+  static size_t thread_count();
+
+  FleetPort(const Services& services, Desks& desks);
+
+  Result<> listen();
+
+ private:
+  class Call;
+
+  void admit(Fd socket);
+  // A call counts against its certificate's allowance, or against the strangers' until it has one.
+  bool join(const std::string& who, size_t allowance);
+  void leave(const std::string& who);
+
+  const Services& services_;
+  Desks& desks_;
+  std::vector<net::EventLoop> loops_;
+  size_t next_loop_ = 0;
+  std::mutex mutex_;
+  std::map<std::string, size_t> calls_;
+  std::unique_ptr<net::Listener> listener_;
+};
+
+}  // namespace ferry::controller

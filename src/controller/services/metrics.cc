@@ -1,0 +1,128 @@
+#include "controller/services/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <array>
+#include <map>
+#include <mutex>
+
+namespace ferry::controller {
+namespace {
+
+using prometheus::Counter;
+using prometheus::Family;
+using prometheus::Gauge;
+using prometheus::Histogram;
+using prometheus::Registry;
+
+// In the order of Metrics::Refusal.
+constexpr std::array kRefusals{"handshake", "identity", "bad_frame", "version",
+                               "term",      "capacity", "token"};
+const Histogram::BucketBoundaries kSeconds{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05,
+                                           0.1,   0.25,   0.5,   1,    2.5,   5};
+
+template <typename Kind>
+Family<Kind>& family(Registry& registry, const std::string& name, const std::string& help) {
+  return prometheus::detail::Builder<Kind>().Name("ferry_" + name).Help(help).Register(registry);
+}
+
+// Every state appears, so that a count of zero is not mistaken for a missing leader.
+void show_states(Family<Gauge>& gauges, const std::string& cell,
+                 const google::protobuf::EnumDescriptor& states,
+                 const google::protobuf::Map<std::string, uint32_t>& counts) {
+  for (int index = 0; index < states.value_count(); ++index) {
+    const std::string& state = states.value(index)->name();
+    gauges.Add({{"cell", cell}, {"state", state}})
+        .Set(counts.contains(state) ? counts.at(state) : 0);
+  }
+}
+
+}  // namespace
+
+struct Metrics::State {
+  Registry registry;
+  Family<Counter>& refusals = family<Counter>(registry, "controller_refusals_total",
+                                              "Connections and requests turned away.");
+  Counter& reports =
+      family<Counter>(registry, "controller_reports_total", "Reports taken from hosts.").Add({});
+  Gauge& connections = family<Gauge>(registry, "controller_connections",
+                                     "Connections from agents and other controllers.")
+                           .Add({});
+  Family<Counter>& requests =
+      family<Counter>(registry, "api_requests_total", "API requests answered.");
+  Family<Histogram>& request_times =
+      family<Histogram>(registry, "api_request_duration_seconds", "Time to answer a request.");
+  Histogram& write_times = family<Histogram>(registry, "store_write_duration_seconds",
+                                             "Time to record a cell's changes.")
+                               .Add({}, kSeconds);
+  Family<Counter>& events =
+      family<Counter>(registry, "events_total", "Times that something entered a state, by kind.");
+
+  std::mutex mutex;
+  std::map<CellId, api::CellStatus> cells;
+};
+
+Metrics::Metrics() : state_(std::make_unique<State>()) {
+  for (const char* reason : kRefusals) state_->refusals.Add({{"reason", reason}});
+}
+
+Metrics::~Metrics() = default;
+
+void Metrics::count_refusal(Refusal refusal) {
+  state_->refusals.Add({{"reason", kRefusals.at(static_cast<size_t>(refusal))}}).Increment();
+}
+
+void Metrics::count_report() { state_->reports.Increment(); }
+
+void Metrics::count_connections(int change) { state_->connections.Increment(change); }
+
+void Metrics::count_request(const std::string& route, int status, Duration took) {
+  state_->requests.Add({{"route", route}, {"code", std::to_string(status)}}).Increment();
+  state_->request_times.Add({{"route", route}}, kSeconds).Observe(to_seconds(took));
+}
+
+void Metrics::count_store_write(Duration took) { state_->write_times.Observe(to_seconds(took)); }
+
+void Metrics::count_event(const api::Event& event) {
+  state_->events.Add({{"cell", event.cell()}, {"kind", event.kind()}, {"state", event.state()}})
+      .Increment();
+}
+
+void Metrics::show_cell(const api::CellStatus& status) {
+  const std::lock_guard lock(state_->mutex);
+  state_->cells[CellId(status.id())] = status;
+}
+
+void Metrics::hide_cell(const CellId& cell) {
+  const std::lock_guard lock(state_->mutex);
+  state_->cells.erase(cell);
+}
+
+std::string Metrics::text(bool store_reachable, size_t cells_without_leader) const {
+  Registry now;
+  family<Gauge>(now, "store_reachable", "Whether the store answers.").Add({}).Set(store_reachable);
+  family<Gauge>(now, "cells_without_leader", "Cells that are between leaders.")
+      .Add({})
+      .Set(cells_without_leader);
+  auto& terms = family<Gauge>(now, "cell_term", "The term of each cell that is led here.");
+  auto& hosts = family<Gauge>(now, "hosts", "Hosts of the cells led here.");
+  auto& vms = family<Gauge>(now, "vms", "Guests of the cells led here.");
+  auto& migrations = family<Gauge>(now, "migrations", "Current and recent migrations.");
+  {
+    const std::lock_guard lock(state_->mutex);
+    for (const auto& [cell, status] : state_->cells) {
+      terms.Add({{"cell", cell.value}}).Set(status.term());
+      show_states(hosts, cell.value, *api::HostState_descriptor(), status.hosts());
+      show_states(vms, cell.value, *api::Vm::State_descriptor(), status.vms());
+      show_states(migrations, cell.value, *api::Migration::State_descriptor(), status.migrations());
+    }
+  }
+  const prometheus::TextSerializer serializer;
+  return serializer.Serialize(state_->registry.Collect()) + serializer.Serialize(now.Collect());
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "controller/election/election.h"
+#include "controller/options.h"
+#include "controller/services/event_log.h"
+#include "controller/services/host_command.h"
+#include "controller/services/hosts_file.h"
+#include "controller/services/metrics.h"
+#include "net/tls.h"
+#include "store/client.h"
+
+namespace ferry::controller {
+
+// What all parts of the controller share. Each is thread-safe, and lasts as long as the process.
+struct Services {
+  const Options& options;
+  const std::string& name;
+  const net::Credentials& credentials;
+  store::Client& store;
+  Election& election;
+  EventLog& events;
+  Metrics& metrics;
+  HostCommand& power_probe;
+  HostCommand& patch_command;
+  const HostsFile& hosts_file;
+};
+
+}  // namespace ferry::controller
