@@ -51,3 +51,10 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A leader answered reads with what it had not yet stored.** As the store went away it showed a job `completed` that its successor showed `running`, and listed one that was then gone | the final audit, seed 363534; `controller_failures: a_job_that_could_not_be_stored…` | an answer waits until what it shows is stored (`Reign::release_reads`) |
 | Every controller aborted when the store's members were stopped with SIGTERM: an assertion in gRPC's retries | the audit's drills; `controller_failures: controllers_outlive_a_store…` | gRPC's retries are off; we had our own |
 | After a restore from a backup, controllers showed different events for good: each kept what it had read before | the audit's drills; `controller_failures: controllers_show_one_list_of_events…` | a controller whose newest batch has left the store reads the list again |
+| **A live guest was reported lost** if the store and every host that answered had forgotten its host | the simulator, 1 in a million; 5 in 40,000 once it [aimed at it](what-lost-means.md) | hosts are configuration, and without it a census proves nothing (`Census.…`) |
+| **After a rollback, a host's old declaration of death counted against its later boots**, so a split guest could be destroyed while its source lived | read | it is about the boot that it names (`VerdictsWithoutProbe.AnOldDeclaration…`) |
+| After a rollback, an aborted move was shown as completed if its retry was | the simulator, whose referee excused it; 40 in 40,000 | an image names the move that made it (`DeadEnds.AnAbortedMoveIsNotTaken…`) |
+| A guest that ran again after a false declaration left its move `lost`, and counted so in its job | the simulator, 224 in 40,000 | the loss is retracted in full (`false_losses: a_loss_is_retracted…`) |
+| **A guest was called `failed` and created all the same**, if its host had just rebooted; asking again would make a second | the simulator, 3 in 40,000 | only the boot that was meant is told (`DeadEnds.AGuestIsNotCreated…`) |
+| A quarantined host obeyed an order to delete a guest | read | the order waits for the operator (`VerdictsWithoutProbe.AQuarantinedHost…`) |
+| A plain cut needed the full map, if a fault's answer had been dropped at the gate while a warm copy was being written | the simulator, 1 in 40,000 | the ledger counts those pages (`Ledger.AgreesAfterAFaultsAnswer…`) |

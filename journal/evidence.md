@@ -14,7 +14,7 @@ host's disk can forget an outcome. Each makes a healthy guest look gone.
 
 **The price.** A new leader spends one round trip before it believes a host, and a silent host delays
 verdicts on guests known only by hearsay. Hosts that an emptied store has never heard of can't be counted
-at all, so there a time remains (`docs/fleet.md`).
+at all, so there a time remained, until [they became configuration](what-lost-means.md).
 
 Storing tickets would let a new leader finish a half-ordered migration. They are not stored: a late
 order could then prepare a second destination for a guest that had already started on the first.
