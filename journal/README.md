@@ -43,6 +43,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | --- | --- | --- |
 | [lab-network](lab-network.md) | links that behave like a switch, and faults on real packets | argued |
 | [simulator](simulator.md) | what is real in it, and what it took to find bugs | argued |
+| [host-core](host-core.md) | the agent's decisions are one library, which the simulator and the light hosts run too | the copies, `3d6c364` |
 | [spin-model](spin-model.md) | making the model small enough to search in full | built, but not kept |
 | [chaos-and-fuzzing](chaos-and-fuzzing.md) | verifying every move cheaply, seeing leaks, and fuzzing past the parser | `68827a2` |
 | [test-time](test-time.md) | what `./dev test` may run side by side | the parent of `52fb76b` |

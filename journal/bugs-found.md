@@ -38,7 +38,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An old record of an aborted move was shown as completed, because its guest had since moved on | the simulator, 4 in 40,000 | a move whose end nobody can tell is forgotten (`DeadEnds.AnOldRecordOfAnAbortedMove…`) |
 | A warm copy that an agent died while overwriting was passed by the review. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
 | A plain cut needed the full map, if a review had named warm copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
-| A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's mirror of this is tested |
+| A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's own version of this is tested |
 | **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../docs/chaos.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
 | A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`fuzz/found/outcomes/absurd-size`) |
 | **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
@@ -58,3 +58,6 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A guest was called `failed` and created all the same**, if its host had just rebooted; asking again would make a second | the simulator, 3 in 40,000 | only the boot that was meant is told (`DeadEnds.AGuestIsNotCreated…`) |
 | A quarantined host obeyed an order to delete a guest | read | the order waits for the operator (`VerdictsWithoutProbe.AQuarantinedHost…`) |
 | A plain cut needed the full map, if a fault's answer had been dropped at the gate while a warm copy was being written | the simulator, 1 in 40,000 | the ledger counts those pages (`Ledger.AgreesAfterAFaultsAnswer…`) |
+| **A cordon, drain or uncordon that met a full run disk was echoed and never carried out**, so its job hung for good | the simulator, 20 of 2,944 seeds, once it ran [the agent's own code](host-core.md) and filled disks; `attacks: a_drain_that_met_a_full_disk…` | tried again at every report (`HostService.AnOrderThatMetAFullDisk…`) |
+| A second answer from a guest, after two attempts to reach it, would have started a second source on its control block | read, while moving the code; never seen | only a guest that was found has its move taken up (`HostMigrations.ASecondAnswer…`) |
+| An agent's own death was not in its side's count of a migration's `pauses` | seen while trying the command line | the record says whether a channel was up (`DestinationChannel.AnAgentsDeathIsAPause…`) |

@@ -2,11 +2,12 @@
 
 **Problem.** Twenty thousand runs must fit in a test, and each must get a guest into trouble.
 
-**The agent is mirrored, not linked.** The two cores are pure, but the agent's host-level code is
+**The agent was mirrored at first, not linked.** The two cores were pure, but the agent's host-level code was
 bound to threads, processes and files. Putting an interface under it would have made the simulator
 cover about 500 more lines, at the price of reshaping code that several people were changing. We
 mirrored those lines instead, under the same names. Only this option was built. Its cost showed at
-once: in the first hour the real agent changed three times in ways that the mirror had to follow.
+once: in the first hour the real agent changed three times in ways that the mirror had to follow. The
+mirror has [since gone](host-core.md).
 
 **Pages are numbers**, each write a new one, and guests have at most 330. So every held page is
 compared with the truth after every step, and a seed still takes about 5 ms.
