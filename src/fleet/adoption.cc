@@ -162,6 +162,8 @@ class Adoption {
     Migration::Side* side = own_side(migration, report.role());
     if (side == nullptr) return;
     side->listed = report;
+    migration.source.host->note_wait_on(migration.spec().source_incarnation());
+    migration.destination.host->note_wait_on(migration.spec().destination_incarnation());
     if (!std::exchange(side->seen, true)) inventory_.changed = true;
     if (report.committed() && !migration.committed()) {
       migration.committed_at = inventory_.ask(*migration.destination.host);
@@ -275,7 +277,7 @@ void note_identity(Inventory& inventory, Host& host, const wire::Report& report)
     record.set_quarantined(true);
   }
   record.set_declared_dead(false);
-  host.proven_off = host.declared_here = false;
+  host.proven_off = host.declared_here = host.doubted = false;
   if (rebooted) {
     record.set_evacuated(false);
     host.unsteady_until = inventory.now;
@@ -336,6 +338,7 @@ void absorb_report(Inventory& inventory, wire::Report report) {
 void absorb_death(Inventory& inventory, Host& host) {
   // Whatever it said before is not enough to bring it back.
   host.believe_from = inventory.ask(host);
+  host.doubted = false;
   inventory.changed = true;
   announce_if_changed(inventory, host);
   Adoption(inventory, host).replace_report({});

@@ -246,7 +246,6 @@ Reply verify(Inventory& inventory, Vm& vm) {
 
 Reply destroy(Inventory& inventory, Vm& vm) {
   if (has_vanished(inventory, vm)) {
-    vm.tracked = true;  // on the operator's word
     count_loss(inventory, vm);
   } else if (!vm.migrations.empty()) {
     return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.id().value);

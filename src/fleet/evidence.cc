@@ -86,7 +86,8 @@ bool host_has_answered(const Vm& vm) {
 }
 
 bool is_accounted_for(const Inventory& inventory, const Vm& vm) {
-  return vm.tracked || vm.record.life() == Life::LOST ||
+  const bool given_up = vm.record.life() == Life::DELETING && vm.asked_here;
+  return vm.tracked || given_up || vm.record.life() == Life::LOST ||
          (inventory.census_done && inventory.hosts_are_listed);
 }
 

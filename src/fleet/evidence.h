@@ -18,7 +18,7 @@ bool source_gave_up(const Migration& migration, const Vm& vm);
 // The guest's host has been heard since we learned that it was there, or that boot is over.
 bool host_has_answered(const Vm& vm);
 
-// It can't have gone anywhere that we don't know of.
+// It can't have gone anywhere that we don't know of, or nobody would care if it had.
 bool is_accounted_for(const Inventory& inventory, const Vm& vm);
 
 // No image of it runs, or ever can.

@@ -49,6 +49,7 @@ struct Host {
   Time unsteady_until;         // it must be heard after this: it may be down again unnoticed
   bool proven_off = false;     // by the probe, in this term
   bool declared_here = false;  // dead, to this leader
+  bool doubted = false;  // the store calls one boot of it dead, and something waits on another
   Time next_probe_at;
   bool contradicted = false;  // it has claimed another's guest in this term
 
@@ -73,6 +74,7 @@ struct Host {
   bool dead() const { return proven_off || record.declared_dead(); }
   // Whichever boot it was in. The store's word is only about the boot that it names.
   bool proven_dead() const { return proven_off || declared_here; }
+  void note_wait_on(uint64_t incarnation) { doubted |= dead() && !lost_boot(incarnation); }
   // Its word counts only if no order that would take it back can still be on its way.
   bool says_safe() const { return report.safe_to_reboot() && !lift_cordon && as_of >= lift_stamp; }
   // That boot is over, and its memory with it.

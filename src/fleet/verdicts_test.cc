@@ -158,8 +158,43 @@ TEST_F(VerdictsWithoutProbe, AnOldDeclarationIsNotAboutALaterBoot) {
   rig.elect();
   EXPECT_FALSE(becomes(api::Vm::lost, 100s));
   EXPECT_EQ(third.images.size(), 1u);
+  EXPECT_EQ(rig.host("r0h1").state(), api::unreachable);
   destination.cut = false;
   EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(VerdictsWithoutProbe, ADeclarationThatNamedNoBootIsAskedForAgain) {
+  move_until(Guest::SPLIT);
+  rig.await("vm", Guest::RUNNING);
+  rig.hosts.power_off(source);
+  destination.cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.command("declare_dead { host: 'r0h0' }");
+  rig.elect();
+  destination.cut = false;
+  rig.run(5s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::unreachable);
+  rig.command("declare_dead { host: 'r0h0' }");
+  EXPECT_EQ(rig.host("r0h0").state(), api::dead);
+  EXPECT_TRUE(rig.run_until([&] { return !destination.images.at("vm").inbound; }));
+}
+
+TEST_F(VerdictsWithoutProbe, AFrozenImageThatOutlivedItsRecordCanBeDeleted) {
+  rig.hosts_file.reset();
+  move_until(Guest::SPLIT);
+  source.cut = true;
+  rig.hosts.power_off(destination);
+  rig.hosts.power_on(destination);
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  rig.command("delete_vm: 'vm'");
+  rig.elect();
+  source.cut = false;
+  rig.run(1s);
+  rig.command("delete_vm: 'vm'");
+  rig.command("uncordon_host: 'r0h0'");
+  EXPECT_TRUE(rig.run_until([&] { return source.images.empty(); }));
 }
 
 TEST_F(Verdicts, AnInterruptedDeletionLeavesALostGuestLost) {

@@ -28,6 +28,7 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
     return record.declared_dead() ? "an operator declared it dead"
                                   : "the power probe says it is off";
   }
+  if (host.doubted) return "it was declared dead, but perhaps before its last boot; look again";
   if (state == api::unreachable) {
     return fmt::format("silent for {:.0f} s", to_seconds(inventory.silence(host)));
   }
@@ -116,7 +117,7 @@ void write_counts(const std::map<State, uint32_t>& counts,
 
 api::HostState state_of(const Inventory& inventory, const Host& host) {
   const records::Host& record = host.record;
-  if (record.declared_dead()) return api::dead;
+  if (record.declared_dead()) return host.doubted ? api::unreachable : api::dead;
   if (is_rolled(inventory, host) && record.phase() == Phase::PATCHING) return api::patching;
   if (host.proven_off) return api::dead;
   if (!inventory.reachable(host)) return api::unreachable;

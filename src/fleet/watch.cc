@@ -9,6 +9,17 @@
 namespace ferry::fleet {
 namespace {
 
+void note_waits_on(Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (!vm->is_settled()) host.note_wait_on(vm->record.incarnation());
+  }
+  for (const Migration* migration : host.migrations) {
+    const wire::MigrationSpec& spec = migration->spec();
+    host.note_wait_on(migration->source.host == &host ? spec.source_incarnation()
+                                                      : spec.destination_incarnation());
+  }
+}
+
 void watch_host(Inventory& inventory, Host& host) {
   const Settings& settings = inventory.settings;
   const Duration silence = inventory.silence(host);
@@ -17,6 +28,7 @@ void watch_host(Inventory& inventory, Host& host) {
     // It sends no report that would have its guests looked at again, when a move of theirs ends.
     for (Vm* vm : Members(host.vms)) review(inventory, *vm);
     if (host.proven_dead()) return;
+    note_waits_on(host);
   }
 
   // While a new fleet's hosts are being started, there is nothing to prove.
