@@ -53,12 +53,14 @@ only have repeated `presumed_lost`, which is what the operator was asked to sett
 - A quarantined host did obey an order to delete.
 - The longer cuts showed a resume that needed the full map for no good reason.
 - Two mistakes of this change, both found by the simulator: a lost guest that was being deleted passed through
-  `presumed_lost`, and a job hung on a destination that only the store called dead.
+  `presumed_lost`; and moves hung, unseen, on a host that only the store called dead. Such a host is now shown as
+  unreachable again. The narrower excuse was at first too narrow (4 seeds in 600,000): a destination's guest may
+  be dead while its refusal, which gives the guest back, lives on the host that was wrongly declared dead.
 
 ## The referee's other excuses
 | it excused | now |
 | --- | --- |
-| any loss of any guest, and any lack of progress, once one live host was declared dead | only the loss of a guest that had an image on that host |
+| any loss of any guest, and any lack of progress, once one live host was declared dead | only the loss of a guest that had an image, or a refusal, on that host |
 | any loss of a guest whose deletion had been asked for, even if refused | only its destruction, once a leader accepted |
 | a dead guest that is not listed, or is `failed` | only if the store has no record that it ran |
 | any kept image | none of a guest that lives |

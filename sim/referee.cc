@@ -226,8 +226,10 @@ void Referee::on_delete_accepted(const std::string& name) {
 void Referee::on_false_testimony(Node node) {
   falsely_dead_.insert(node);
   for (auto& [name, vm] : vms_) {
+    // A receiver that died before it started leaves its refusal, which gives the guest back.
+    const Guest* receiver = receiver_of(vm, *vm.owner);
     vm.misled |= std::ranges::any_of(vm.images, [&](const Guest* image) {
-      return image->node == node && image->process.alive();
+      return image->node == node && (image->process.alive() || image == receiver);
     });
   }
 }

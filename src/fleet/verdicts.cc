@@ -92,9 +92,10 @@ void reopen(Inventory& inventory, Migration& migration) {
 
 // A false declaration or probe is all that can undo a loss. Its move then finds its true end.
 void reconsider_loss(Inventory& inventory, Vm& vm) {
-  if (vm.record.life() == Life::LOST && has_both_halves(vm)) note_alive(inventory, vm);
-  if (vm.record.life() != Life::ALIVE) return;
+  const bool recovers = vm.record.life() == Life::LOST && has_both_halves(vm);
+  if (!recovers && vm.record.life() != Life::ALIVE) return;
   for (Migration* migration : lost_moves(inventory, vm)) reopen(inventory, *migration);
+  if (recovers) note_alive(inventory, vm);
 }
 
 void review_verification(Inventory& inventory, Vm& vm) {
