@@ -1,6 +1,6 @@
 """Runs `ferry plan` for the tables of docs/planning.md (`lab`) and docs/scale.md (`weekend`).
 
-The weekend's slow row (`exact`) takes minutes, and 2.5 GiB for each core up to twelve.
+The weekend's slow row (`exact`) takes about ten minutes and 40 GiB.
 """
 
 import argparse

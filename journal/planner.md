@@ -4,8 +4,8 @@
 hosts. The job must also be quick, and move few guests twice. These pull against each other.
 
 **How it was measured.** `experiments/planner-policies/compare.py` builds the planner of commit a5f45b0
-once for each policy, with the edits that it lists, and rolls three uneven fleets in the model of
-`docs/planning.md` (300, 60 and 5 runs each). That commit's model took a guest to be blocked for 10% of
+once for each policy, with the edits that it lists, and rolls three uneven fleets in the [fluid model](forecast.md)
+of that time (300, 60 and 5 runs each). That commit's model took a guest to be blocked for 10% of
 its split. Moves, stall and split are for each guest; "frozen" is guests for each switch reboot.
 
 | 16 hosts, half full, 5 s patches | job s | moves | stall s | split s | % cross-rack | frozen |
