@@ -61,3 +61,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A cordon, drain or uncordon that met a full run disk was echoed and never carried out**, so its job hung for good | the simulator, 20 of 2,944 seeds, once it ran [the agent's own code](host-core.md) and filled disks; `attacks: a_drain_that_met_a_full_disk…` | tried again at every report (`HostService.AnOrderThatMetAFullDisk…`) |
 | A second answer from a guest, after two attempts to reach it, would have started a second source on its control block | read, while moving the code; never seen | only a guest that was found has its move taken up (`HostMigrations.ASecondAnswer…`) |
 | An agent's own death was not in its side's count of a migration's `pauses` | seen while trying the command line | the record says whether a channel was up (`DestinationChannel.AnAgentsDeathIsAPause…`) |
+| A host that the API showed in service cordoned itself a minute later, on an old order that had met a full disk | the simulator, 1 in 400,000 | such an order lapses when the leader stops giving it (`HostService.ACordonThatMet…`) |

@@ -83,6 +83,14 @@ TEST_F(HostService, AnOrderThatMetAFullDiskIsCarriedOutOnceThereIsRoom) {
   EXPECT_TRUE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostService, ACordonThatMetAFullDiskLapsesIfItIsNoLongerAskedFor) {
+  disk_is_full = true;
+  set_service(wire::Orders::DRAINING);
+  set_service(wire::Orders::UNCHANGED);
+  disk_is_full = false;
+  EXPECT_FALSE(host->report().cordoned());
+}
+
 TEST_F(HostService, AHostThatIsAboutToReopenIsNotCalledSafe) {
   set_service(wire::Orders::DRAINING);
   ASSERT_TRUE(host->report().safe_to_reboot());

@@ -55,7 +55,8 @@ wire::Report State::report() const {
 }
 
 void State::set_service(wire::Orders::Service service) {
-  if (service == wire::Orders::UNCHANGED) return;
+  // A cordon that met a full disk lapses once it is no longer asked for, since nobody can see it.
+  if (service == wire::Orders::UNCHANGED && state_.cordoned()) return;
   service_ = service;
   record_service();
 }
