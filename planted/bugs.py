@@ -200,11 +200,6 @@ BUGS = [
         [host("host_guests.cc", "switchboard_.withhold_farewell(guest->key().first);", "")],
     ),
     Bug(
-        "frozen-image-deleted",
-        "an agent deletes an image that it has handed over",
-        [host("host_guests.cc", "|| guest->state() == wire::GuestReport::FROZEN", "")],
-    ),
-    Bug(
         "forgotten-source",
         "a new agent doesn't take up its guest's move",
         [

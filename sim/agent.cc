@@ -73,7 +73,13 @@ void Agent::replay_orders() {
 
 void Agent::on_orders(const wire::Orders& orders) {
   if (world_.tracing) world_.trace("{} is told {}", machine_.name, orders.ShortDebugString());
+  const bool superseded = orders.term() < machine_.state.highest_term();
+  refused_old_leader_ = false;
   host_.on_leaders_orders(orders);
+  if (!superseded || orders.incarnation() != machine_.state.incarnation()) return;
+  demand(refused_old_leader_, "one leader", "{} heeded term {} after {}", machine_.name,
+         orders.term(), machine_.state.highest_term());
+  world_.reach("old leader's orders refused");
 }
 
 uint64_t Agent::random_name() { return world_.random.word() | 1; }
@@ -82,9 +88,7 @@ void Agent::note(Level /*level*/, std::string_view event, const LogFields& field
   if (world_.tracing) world_.trace("{}: {}", machine_.name, describe(event, fields));
   if (event == "guest_deleted") world_.reach("guest deleted");
   if (event == "reopened") world_.reach("kept image served again");
-  if (event == "refused_order" && fields[0].json == R"("from an old leader")") {
-    world_.reach("old leader's orders refused");
-  }
+  if (event == "refused_order") refused_old_leader_ |= fields[0].json == R"("from an old leader")";
 }
 
 bool Agent::save_state(const wire::Report& state) {

@@ -54,6 +54,7 @@ class Agent final : public host::Machine {
   Time link_heard_at_;
   std::optional<wire::Report> newest_report_;
   std::vector<wire::Orders> past_orders_;
+  bool refused_old_leader_ = false;  // in the last orders
 };
 
 }  // namespace ferry::sim
