@@ -19,7 +19,8 @@ measured the controllers against hosts that never lacked room. The copies are at
 a control block and of dialling takes more than a table did.
 
 **How the copies had drifted.** We expected the real code to fail in the simulator. It didn't: 20,000
-seeds passed at the first try, with the rare paths about as often as before.
+seeds passed at the first try, with the rare paths about as often as before. Of the next 200,000, two
+showed a fault in the ledger, which was no part of the copy; the mirror passed all of the same seeds.
 
 | the agent | its mirror | what came of it |
 | --- | --- | --- |
@@ -41,5 +42,11 @@ host. So the agent tries again at every report.
 That fix had a hazard of its own, which we saw by reading and no seed showed: an uncordon might now
 take effect long after its echo, on a host that still said it was safe to reboot. The host stops
 saying so at once, since taking that word back needs no record.
+
+**Planted bugs** now go into the code that ships. `old-leader` had been caught at seed 73 in the mirror,
+but only at 118,655 in the real code, probably as the test of the sequence hides it. The simulator now
+demands the refusal itself, and catches it at seed 114. Of four new ones, it missed one in 300,000 seeds:
+an agent that deletes an image that it has handed over. We think that is because the referee expects no
+more of a guest that an operator has deleted. That bug was left out; `host_guests_test.cc` has the rule.
 
 **Still only on real processes:** a guest that stops answering, verification, and the threads.
