@@ -84,9 +84,13 @@ TEST_F(HostService, AnOrderThatMetAFullDiskIsCarriedOutOnceThereIsRoom) {
 }
 
 TEST_F(HostService, ACordonThatMetAFullDiskLapsesIfItIsNoLongerAskedFor) {
+  wire::Orders orders;
+  orders.set_incarnation(host->report().incarnation());
+  orders.set_service(wire::Orders::DRAINING);
   disk_is_full = true;
-  set_service(wire::Orders::DRAINING);
-  set_service(wire::Orders::UNCHANGED);
+  host->on_leaders_orders(orders);
+  orders.clear_service();
+  host->on_leaders_orders(orders);
   disk_is_full = false;
   EXPECT_FALSE(host->report().cordoned());
 }

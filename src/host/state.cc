@@ -44,6 +44,8 @@ Result<> State::admit(const wire::Orders& orders) {
   }
   if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
   state_.set_orders_sequence(orders.sequence());
+  // A leader can't see a cordon that met a full disk, so it lapses unless these orders repeat it.
+  if (!state_.cordoned()) service_ = wire::Orders::UNCHANGED;
   return {};
 }
 
@@ -55,8 +57,7 @@ wire::Report State::report() const {
 }
 
 void State::set_service(wire::Orders::Service service) {
-  // A cordon that met a full disk lapses once it is no longer asked for, since nobody can see it.
-  if (service == wire::Orders::UNCHANGED && state_.cordoned()) return;
+  if (service == wire::Orders::UNCHANGED) return;
   service_ = service;
   record_service();
 }
