@@ -16,7 +16,7 @@ SCRATCH = ROOT / "build" / "planted"
 TREE = SCRATCH / "tree"
 BUILD = TREE / "build" / "release"
 JOBS = os.environ.get("JOBS", str(os.cpu_count()))
-SEEDS = "300000"  # the rarest bug shows about once in 20,000
+SEEDS = "300000"  # the rarest bug shows about once in 30,000
 
 
 def make_tree(bug):

@@ -283,6 +283,12 @@ void Nemesis::roll_back_store(Machine& host, Machine& other) {
   store.roll_back(moment_to_restore());
   world_.referee.on_rollback();
   world_.trace("  to {} writes", store.log.size());
+  // A host that the store calls dead again would soon show that it is not, unless it is silent.
+  for (Machine& machine : world_.machines) {
+    const auto record = store.contents.records.find("host/" + machine.name);
+    if (record == store.contents.records.end() || !record->second.host().declared_dead()) continue;
+    if (world_.random.percent(70)) bury_alive(machine, other);
+  }
   // Replicas that restart with it remember no term either.
   if (world_.random.percent(50)) return crash_controller(host, other);
   if (world_.random.percent(50)) return;
@@ -299,6 +305,8 @@ void Nemesis::forget_host(Machine& host, Machine& other) {
     if (&machine != &host && world_.random.percent(80)) power_off(machine, other);
   }
   roll_back_store(host, other);
+  // As if it had joined since that moment.
+  if (world_.random.percent(70)) world_.store.apply({"host/" + host.name});
 }
 
 // Cut off for so long that a careless operator will declare it dead.

@@ -19,6 +19,7 @@ api::Command command_to(Fill fill) {
 Operator::Operator(World& world)
     : world_(world),
       careless_(world.random.percent(15)),
+      hasty_(world.random.percent(30)),
       meddle_percent_(world.random.one_of({0, 10, 40})) {}
 
 void Operator::tick() {
@@ -102,7 +103,7 @@ void Operator::reboot(Machine& host) {
 void Operator::declare_dead(const api::Host& host) {
   const Machine& machine = world_.machine(host.id());
   const bool truly = !machine.powered;
-  const uint64_t chance = world_.storming()                 ? (careless_ ? 30 : 5)
+  const uint64_t chance = world_.storming()                 ? (careless_ || hasty_ ? 30 : 5)
                           : world_.nemesis.is_gone(machine) ? 100
                                                             : 0;
   if (!(truly || careless_) || !world_.random.percent(chance)) return;

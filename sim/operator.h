@@ -31,6 +31,7 @@ class Operator {
 
   World& world_;
   const bool careless_;  // declares hosts dead that are only silent
+  const bool hasty_;     // is quick to declare those that are dead, and may soon be back
   const uint64_t meddle_percent_;
   uint64_t names_ = 0;
   std::vector<api::Command> outbox_;
