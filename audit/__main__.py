@@ -12,7 +12,7 @@ from pathlib import Path
 from audit import check
 from audit.drills.run import Drills
 from audit.record import Record
-from audit.run import Run
+from audit.run import Run, UnlistedRun
 from lab import sandbox, system
 
 
@@ -22,7 +22,9 @@ def _options():
         "--seed", type=int, default=random.randrange(10**6), help="default: fresh"
     )
     parser.add_argument("--mode", choices=("postcopy", "warm"), default="postcopy")
-    parser.add_argument("--drills", action="store_true", help="operators follow the runbook")
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument("--drills", action="store_true", help="operators follow the runbook")
+    kinds.add_argument("--no-hosts-file", action="store_true", help="the controllers get none")
     parser.add_argument("--minutes", type=float, default=3, help="from 2, the store is lost once")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="leave the record here")
     parser.add_argument("--check", type=Path, metavar="DIR", help="only judge a kept record")
@@ -43,7 +45,7 @@ def main():
         if any(folder.iterdir()):
             sys.exit(f"{folder} is not empty")
         print(f"seed {options.seed}, {options.mode}, {options.minutes:g} minutes", flush=True)
-        kind = Drills if options.drills else Run
+        kind = Drills if options.drills else UnlistedRun if options.no_hosts_file else Run
         sandbox.run(lambda: kind(folder, options.seed, options.mode).run(options.minutes))
     verdict = {"commit": commit} | check.judge(Record(folder))
     if options.report:

@@ -61,7 +61,7 @@ class Record:
         self.calls = [_read_call(line) for line in _lines(folder / "requests.jsonl")]
         self.commands, self.samples = read("commands"), read("processes")
         self.replays, self.exits, self.amnesia = read("replays"), read("exits"), read("amnesia")
-        self.store_freezes = read("store_freezes")
+        self.store_freezes, self.given_up = read("store_freezes"), read("given_up")
         self.drills, self.waits, self.patch_calls = (
             read("drills"),
             read("waits"),

@@ -120,6 +120,7 @@ class Run:
             asked = ("jobs?limit=10000", "migrations?active=true", "vms", "hosts")
             jobs, moves, vms, hosts = (client.insist("GET", f"/v1/{p}")[1] for p in asked)
             open_jobs = [job for job in jobs.get("items", []) if job["state"] not in FINAL]
+            self._look_after(client, vms.get("items", []), hosts.get("items", []))
             for job in open_jobs:
                 if job["state"] == "paused":
                     client.insist("POST", f"/v1/jobs/{job['id']}/resume")
@@ -134,6 +135,9 @@ class Run:
             system.wait_until(calm, "calm", _SETTLING_S, 1)
         time.sleep(2)
 
+    def _look_after(self, client, vms, hosts):
+        """What the runbook has an operator do for guests before a fleet can be calm."""
+
     def _last_look(self):
         client, fleet = self._client("closer"), self._fleet
         for kind in ("vms", "jobs", "migrations", "hosts", "events"):
@@ -145,3 +149,19 @@ class Run:
                 fleet.records.add("replays", host=host.name, vm=vm, generation=generation, **replay)
         fleet.watch()
         fleet.collect_guest_records()
+
+
+class UnlistedRun(Run):
+    """With no hosts file, a guest that died unwatched is only presumed lost, until it is given up."""
+
+    def __init__(self, folder, seed, mode):
+        super().__init__(folder, seed, mode)
+        for controller in self._fleet.controllers.values():
+            controller.flags["hosts-file"] = None
+
+    def _look_after(self, client, vms, hosts):
+        if sum(host["reachable"] for host in hosts) == len(self._fleet.hosts):
+            for vm in vms:
+                if vm["state"] == "presumed_lost" and "without a hosts file" in vm["reason"]:
+                    self._fleet.records.add("given_up", vm=vm["id"])
+                    client.call("DELETE", f"/v1/vms/{vm['id']}")

@@ -92,3 +92,19 @@ only the source loses power, so every host that answers has still rebooted. Seed
 **`outcomes_are_true`** met a move that had completed and was later called lost. Its guest had been deleted,
 and the store then restored to the middle of the move, so nothing in the fleet knew better. Only that case
 is excused: a restored backup, a move begun before it, a deletion asked for by then, and the word `lost`.
+Once a false loss came to be retracted in full, the same check let a move be `lost` between a false
+`declare-dead` and its true end, and began to demand that true end. The first kind of run declares nothing.
+
+**The drills themselves** twice waited for what a restore had rightly undone: for the state of a guest
+that the backup predated, and for a move to a host that an old declaration had quarantined again. The
+operators now accept the first and uncordon the second; `lists_are_whole` still forbids any other forgetting.
+`quarantine_holds` wanted such a host to be `dead` whenever it was not heard, but a new leader says `unreachable`
+until the first report, as fleet.md allows. When heard it must still be quarantined, and never gain or lose a guest.
+
+**Lost by the hosts file.** These are the auditor's reviews.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Four `AfterAmnesia` tests became `census_test.cc` | they tested timers that are gone | stricter: every memory is wiped, and no loss may come in 1,200 s and two terms, with the file or without |
+| The referee excuses only guests on a host wrongly declared dead (`7d6057e`, `5137dea`) | it had excused every guest of such a run | stricter, though that host's later guests are excused too. A guest that its operator gives up must be truly gone |
+| The lab gives its controllers a hosts file | no | **no; mended.** Nothing on real processes ran without one any more, which is the default. `test_forgotten_host.py` now runs both ways, and so can the audit |

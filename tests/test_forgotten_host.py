@@ -12,10 +12,12 @@ from lab.plan.scenario import Fleet
 pytestmark = pytest.mark.parallel
 
 
-def check():
+def check(hosts_file):
     fleet = Deployment(Fleet(racks=1, hosts_per_rack=3, host_memory_mib=128), ["finish"])
     api, holds = fleet.api, queue.Queue()
     fleet.holds.on_hold = holds.put
+    if not hosts_file:
+        fleet.controllers["c0"].flags["hosts-file"] = None
 
     def state():
         vm = api.get("/v1/vms/vm") or {}
@@ -55,5 +57,6 @@ def check():
     wait_for("r0h2")
 
 
-def test_a_guest_on_a_forgotten_host_is_not_lost():
-    sandbox.run(check)
+@pytest.mark.parametrize("hosts_file", [True, False])
+def test_a_guest_on_a_forgotten_host_is_not_lost(hosts_file):
+    sandbox.run(lambda: check(hosts_file))

@@ -46,8 +46,8 @@ def quarantine_holds(record):
             continue
         for call, item in hosts[host]:
             if order.got < call.sent and call.got < until:
-                due = "quarantined" if item["reachable"] else "dead"
-                yield item["state"] in (due, "quarantined"), f"{told(call)} of {item}"
+                unheard = () if item["reachable"] else ("dead", "unreachable")
+                yield item["state"] in ("quarantined", *unheard), f"{told(call)} of {item}"
         for sample in record.samples:
             if order.got < sample.began and sample.time < until:
                 now = sample.hosts[host]

@@ -7,6 +7,7 @@ import math
 from audit.check.order import told
 
 RESUME_S = 10
+_STILL_S = 1  # every guest makes hundreds of accesses in this time
 _FROM_AN_OLD_STORE = ("creating", "failed", "unknown", "presumed_lost")
 
 
@@ -95,6 +96,9 @@ def transfer_resumes_in_time(record):
 
 def a_loss_is_true(record):
     """A fault must have killed a process that the guest then depended on."""
+    for act in record.given_up:
+        last = max((run.last for run in record.runs.get(act.vm, [])), default=0)
+        yield last < act.time - _STILL_S, f"{act.vm} was given up at {act.time:.2f} while it ran"
     for vm, (call, item) in _losses_that_ferry_answers_for(record):
         runs = record.runs.get(vm, [])
         late = runs and runs[-1].last > call.got
@@ -188,13 +192,22 @@ def _outlived_by_a_backup(record, call, move):
 
 
 def outcomes_are_true(record):
+    """A loss that rests on a false oath may be retracted, but must not be the last word."""
+    sworn = _sworn_dead(record)
     for migration, sightings in record.sightings("migrations").items():
-        sightings = [seen for seen in sightings if not _outlived_by_a_backup(record, *seen)]
+        sightings = [
+            (call, move)
+            for call, move in sightings
+            if not _outlived_by_a_backup(record, call, move)
+            if call.last or move["state"] != "lost" or call.got < sworn.get(move["vm"], math.inf)
+        ]
         events = {line["event"] for line in record.moves.get(migration, [])}
         ends = {item["state"] for _, item in sightings} & {"completed", "aborted", "lost"}
         yield len(ends) <= 1, f"{migration} ended as each of {sorted(ends)}"
         if "completed" in ends:
             yield "started" in events or "finished" in events, f"{migration} never arrived"
+        if "lost" in ends and sightings[0][1]["vm"] in sworn:
+            yield "finished" not in events, f"{migration} stays lost, though it finished"
         if "aborted" in ends:
             yield "started" not in events, f"{migration} is called aborted, but its guest started"
 

@@ -8,8 +8,9 @@ from audit.users import FINAL
 from lab import system
 from lab.errors import LabError
 
-PATIENCE_S = 90
-ACCESSES_PER_S = 200
+_PATIENCE_S = 90
+_TRIES = 5
+_ACCESSES_PER_S = 200
 
 
 class Operator:
@@ -27,7 +28,7 @@ class Operator:
         """Waits for something that the documents say will come, and writes down whether it did."""
         began, value = time.time(), None
         with contextlib.suppress(LabError):
-            value = system.wait_until(condition, what, PATIENCE_S, 0.2)
+            value = system.wait_until(condition, what, _PATIENCE_S, 0.2)
         self.fleet.records.add("waits", began=began, what=what, came=bool(value))
         return value
 
@@ -40,7 +41,7 @@ class Operator:
 
     def create(self, host, memory_mib, **more):
         name = f"{self.client.name}-{next(self._serial):03}"
-        workload = {"seed": self.draw.getrandbits(31), "accesses_per_s": ACCESSES_PER_S}
+        workload = {"seed": self.draw.getrandbits(31), "accesses_per_s": _ACCESSES_PER_S}
         self._workloads[name] = workload
         request = {"id": name, "host": host, "memory_mib": memory_mib, "workload": workload} | more
 
@@ -81,13 +82,14 @@ class Operator:
         def under_way():
             return any(m.vm == vm and m.has(event) for m in self.fleet.migrations.all())
 
-        while job := self.submit(request):
+        for _ in range(_TRIES):
+            job = self.submit(request)
             self.expect(
                 f"{vm} to set off", lambda: under_way() or self.state(job) in (*FINAL, "absent")
             )
-            if under_way() or self.state(job) == "running":
-                break
-        return job
+            if under_way():
+                return job
+        raise LabError(f"{request} did not set off in {_TRIES} jobs")
 
     def reopen(self, host):
         def in_service():

@@ -29,7 +29,8 @@ class Coroner(Operator):
         vm = self.create(source, 32)
         job = end and self.set_off(vm, destination, "postcopy", "started", 40)
         fault = self.fleet.fault(do, host)
-        self.expect_state(f"vms/{vm}", "presumed_lost")
+        # A restored store may never have heard of it. That nothing else forgets is checked apart.
+        self.expect_state(f"vms/{vm}", "presumed_lost", "absent")
         if declare:
             self.expect(f"{vm} to be lost with {host}", lambda: self._declare(host, vm))
         fault.end()
@@ -44,9 +45,9 @@ class Coroner(Operator):
         self.delete(vm)
 
     def _declare(self, host, vm):
-        if self.state(f"hosts/{host}") == "unreachable":
+        if self.state(f"hosts/{host}") in ("unreachable", "dead"):
             self.client.call("POST", f"/v1/hosts/{host}/declare-dead")
-        return self.state(f"vms/{vm}") == "lost"
+        return self.state(f"vms/{vm}") in ("lost", "absent")
 
     def _tempt(self, host):
         """Offers work to a host that is back from the dead."""

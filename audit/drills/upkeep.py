@@ -43,6 +43,9 @@ class Janitor(Operator):
         for job in jobs or []:
             if job["state"] not in FINAL and job["created_at"] < began:
                 self.client.insist("POST", f"/v1/jobs/{job['id']}/cancel")
+        time.sleep(3)  # an old declaration quarantines its host again, once that has reported
+        for host in self.client.insist("GET", "/v1/hosts?state=quarantined")[1].get("items", []):
+            self.client.insist("POST", f"/v1/hosts/{host['id']}/uncordon")
         self.fleet.records.add("amnesia", began=began, disk="backup")
 
     def lend_a_token(self):
