@@ -126,6 +126,15 @@ class Record:
             or (fault.do == "switch_reboot" and self.setup.racks.get(target) in racks)
         ]
 
+    def deleted_since_the_backup(self, vm, since, call):
+        """Whether a restore, between then and this call, may have undone that guest's deletion."""
+        return any(
+            since < loss.began < call.got and deletion.sent < loss.time
+            for loss in self.amnesia
+            if loss.disk == "backup"
+            for deletion in self.writes("DELETE", "vms", vm)
+        )
+
     def wrong_declarations(self):
         """(the call, the processes that were there) for each live host that was declared dead."""
         for call in self.calls:

@@ -100,6 +100,10 @@ that the backup predated, and for a move to a host that an old declaration had q
 operators now accept the first and uncordon the second; `lists_are_whole` still forbids any other forgetting.
 `quarantine_holds` wanted such a host to be `dead` whenever it was not heard, but a new leader says `unreachable`
 until the first report, as fleet.md allows. When heard it must still be quarantined, and never gain or lose a guest.
+`patches_are_safe_and_come_once` went by a list of processes up to 0.1 s old; a guest on it must now have ended its
+move off that host, by the agent's log, before the command began. `a_loss_is_presumed_only_after_silence` takes any
+silent host of the cell as the cause for a deleted guest that a backup brought back, as the census does. Those
+records were judged again.
 
 **Lost by the hosts file.** These are the auditor's reviews.
 

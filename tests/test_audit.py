@@ -79,6 +79,11 @@ def a_live_guest_is_called_lost(record):
     add_call(record, "vms/x", survivor(record) | {"state": "lost"})
 
 
+@caught_by("a_loss_is_true")
+def a_live_guest_is_given_up(record):
+    record.given_up.append(SimpleNamespace(vm=survivor(record)["id"], time=record.samples[-1].time))
+
+
 @caught_by("lost_is_final")
 def a_lost_guest_comes_back(record):
     add_call(record, "vms/x", survivor(record) | {"state": "lost"})

@@ -22,9 +22,13 @@ def requests_of_jobs(record):
     return [sightings[0][1]["request"] for sightings in record.sightings("jobs").values()]
 
 
+def running_guest(record):
+    return next(vm for vm in record.last("vms").values() if vm["state"] == "running")
+
+
 def declare_a_busy_host_dead(record):
     """After all else. Returns the host, and when it was."""
-    host = next(iter(record.last("vms").values()))["host"]
+    host = running_guest(record)["host"]
     add_call(record, f"hosts/{host}/declare-dead", {}, record.samples[-1].time + 60, method="POST")
     return host, record.calls[-1].got
 
@@ -66,7 +70,7 @@ def an_operator_waits_in_vain(record):
 
 @caught_by("a_loss_is_presumed_only_after_silence")
 def a_loss_is_presumed_at_once(record):
-    vm = next(iter(record.last("vms").values()))
+    vm = running_guest(record)
     add_call(record, "vms/x", vm | {"state": "presumed_lost"}, record.faults[0].time + 1)
 
 
@@ -92,7 +96,6 @@ def a_host_is_patched_twice(record):
 
 @caught_by("patches_are_safe_and_come_once")
 def a_host_is_patched_with_its_guest(record):
-    record.patch_calls[0].asked = record.faults[0].time - 1
     for sample in record.samples:
         sample.hosts[record.patch_calls[0].host] = [["tenant", 1, 1]]
 
@@ -130,7 +133,7 @@ def a_renewal_pauses_a_move(record):
 
 @caught_by("metrics_count_the_guests")
 def the_metrics_hide_a_loss(record):
-    next(iter(record.last("vms").values()))["state"] = "lost"
+    running_guest(record)["state"] = "lost"
 
 
 def test_the_promises_hold(audited):

@@ -52,7 +52,10 @@ def check(hosts_file):
     while time.monotonic() < deadline:
         assert state()[0] != "lost"
         time.sleep(0.2)
-    assert api.get("/v1/hosts/r0h2")["state"] == "unreachable"
+    if hosts_file:
+        assert api.get("/v1/hosts/r0h2")["state"] == "unreachable"
+    else:
+        assert state()[0] == "presumed_lost"
     second_cut.end()
     wait_for("r0h2")
 

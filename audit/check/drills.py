@@ -9,6 +9,7 @@ from audit.check.order import told
 
 _HEARTBEAT_S = 1  # a silence may be counted from the last heartbeat before its fault
 _RETURN_S = 10  # for a host to report after a heal
+_FREEING_S = 1  # a process is listed for a moment after its migration has ended
 _SPAWN_S = 2  # a command that was rightly decided on may begin this much later
 
 
@@ -23,9 +24,13 @@ def what_is_promised_comes(record):
 def a_loss_is_presumed_only_after_silence(record):
     for drills in record.drills:
         for vm, sightings in record.sightings("vms").items():
-            faults = record.faults_on(*{p.host for p in record.processes if p.vm == vm})
+            hosts = {p.host for p in record.processes if p.vm == vm}
             for call, item in sightings:
                 if item["state"] == "presumed_lost":
+                    # A deleted guest that a backup brought back might be on any host of its cell.
+                    anywhere = record.deleted_since_the_backup(vm, 0, call)
+                    cell = [host for host, cell in drills.cells.items() if cell == item["cell"]]
+                    faults = record.faults_on(*(cell if anywhere else hosts))
                     latest = call.got - drills.presume_s + _HEARTBEAT_S
                     silent = any(
                         f.time < latest and call.sent < f.healed + _RETURN_S for f in faults
@@ -56,9 +61,15 @@ def quarantine_holds(record):
                 yield not gone + gained, f"{host}, declared dead, lost {gone} and took {gained}"
 
 
-def _left_whole(record, vm, host):
-    lines = itertools.chain(*record.moves.values())
-    return any((x["event"], x["vm"], x["source"]) == ("finished", vm, host) for x in lines)
+def _left_whole(record, vm, host, began=0, ended=math.inf):
+    """Whether that host's agent let go of an image that it had no more need of."""
+    return any(
+        (line["vm"], line[line["role"]], line.get("result")) == (vm, host, result)
+        and line["role"] == role
+        and began < line["time"] < ended
+        for line in itertools.chain(*record.moves.values())
+        for role, result in (("source", "completed"), ("destination", "aborted"))
+    )
 
 
 def patches_are_safe_and_come_once(record):
@@ -67,7 +78,9 @@ def patches_are_safe_and_come_once(record):
         host = call.host
         place = [host, record.setup.racks[host], record.drills[0].cells[host]]
         yield call.told == place, f"the patch command for {host} was told {call.told}"
-        held = next(s for s in reversed(record.samples) if s.time < call.asked + 0.1).hosts[host]
+        last = next(s for s in reversed(record.samples) if s.time < call.asked)
+        since = (last.began - _FREEING_S, call.asked)
+        held = [vm for vm, _, _ in last.hosts[host] if not _left_whole(record, vm, host, *since)]
         yield not held, f"{host} was to be patched at {call.asked:.2f}, and held {held}"
         # A restore may bring back a job for an earlier level.
         if not any(loss.began < call.asked < loss.time + _SPAWN_S for loss in record.amnesia):

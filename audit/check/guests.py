@@ -99,6 +99,9 @@ def a_loss_is_true(record):
     for act in record.given_up:
         last = max((run.last for run in record.runs.get(act.vm, [])), default=0)
         yield last < act.time - _STILL_S, f"{act.vm} was given up at {act.time:.2f} while it ran"
+        deleted = any(call.sent < act.time for call in record.writes("DELETE", "vms", act.vm))
+        killed = any(record.killed_at(p) for p in record.processes if p.vm == act.vm)
+        yield deleted or killed or not last, f"{act.vm} vanished, though nothing had killed it"
     for vm, (call, item) in _losses_that_ferry_answers_for(record):
         runs = record.runs.get(vm, [])
         late = runs and runs[-1].last > call.got
@@ -183,12 +186,8 @@ def the_api_knows_where_guests_run(record):
 
 def _outlived_by_a_backup(record, call, move):
     """The store went back into a move whose guest had since been deleted: no host can tell."""
-    return move["state"] == "lost" and any(
-        move["started_at"] < loss.began < call.got and deletion.sent < loss.time
-        for loss in record.amnesia
-        if loss.disk == "backup"
-        for deletion in record.writes("DELETE", "vms", move["vm"])
-    )
+    lost = move["state"] == "lost"
+    return lost and record.deleted_since_the_backup(move["vm"], move["started_at"], call)
 
 
 def outcomes_are_true(record):
