@@ -20,6 +20,7 @@ from tests.rigs.control_plane import ControlPlane
 from tests.rigs.programs import wait_until
 
 GUESTS_FOR_EACH_HOST = 40_000 / 6_000
+HOSTS_IN_RACK = 20  # as in main.cc
 READERS = 4
 READ_INTERVAL_S = 0.02
 
@@ -51,11 +52,19 @@ class Bench:
         self.options = options
         self.cells = [f"c{index:02}" for index in range(options.cells)]
         self.hosts_in_cell = options.hosts // options.cells
-        self.hosts = [f"{cell}h{n}" for cell in self.cells for n in range(self.hosts_in_cell)]
+        places = {
+            f"{cell}h{n}": f"{cell}r{n // HOSTS_IN_RACK} {cell}"
+            for cell in self.cells
+            for n in range(self.hosts_in_cell)
+        }
+        self.hosts = list(places)
+        listing = folder / "fleet.txt"
+        listing.write_text("".join(f"{host} {place}\n" for host, place in places.items()))
         self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
         self.in_flight = options.in_flight or min(len(self.hosts) // 3, 2000)
         patch = f'echo >>"{folder}/$FERRY_CELL.pipe"'
         flags = ["--max-in-flight", self.in_flight, "--patch-command", patch]
+        flags += ["--hosts-file", listing]
         self.plane = ControlPlane(folder, self.hosts, flags=flags)
         self.api = self.plane.client(timeout_s=60)
         self.truth = {}  # what each cell of light hosts last said of itself
@@ -111,6 +120,7 @@ class Bench:
                 for children in Path(f"/proc/{pid}/task").glob("*/children")
                 for child in children.read_text().split()
             ],
+            "light_host_cores": [self.plane.processes[cell].pid for cell in self.cells],
         }
         before = {key: sum(map(cpu_seconds, pids)) for key, pids in groups.items()}
         took = stopwatch(action)
@@ -234,6 +244,8 @@ class Bench:
 
     def run(self):
         """Yields the report's keys and values as they are measured."""
+        describe = ["git", "-C", Path(__file__).parent, "describe", "--always", "--exclude=*"]
+        yield "commit", subprocess.check_output(describe, text=True).strip()
         yield "fleet", {
             "hosts": len(self.hosts),
             "cells": len(self.cells),
@@ -244,10 +256,9 @@ class Bench:
         }
         with self.plane:
             self.start_hosts()
-            self.wait_until_known(self.api)
-            time.sleep(
-                self.options.window_s / 2
-            )  # for leaders to spread, and records to be written
+            yield "all_connect", {"seconds": stopwatch(lambda: self.wait_until_known(self.api))}
+            # For leaders to spread, and records to be written.
+            time.sleep(self.options.window_s / 2)
             yield "idle", self.cost_during(lambda: time.sleep(5))
             yield "dry_run", self.dry_run()
             job = self.api.insist("POST", "/v1/jobs", self.roll)
@@ -274,9 +285,14 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="ferry-bench-"))
     print(f"logs are in {folder} until the run succeeds", file=sys.stderr)
     report = {}
-    for key, value in Bench(options, folder).run():
-        report[key] = value
-        print(key, json.dumps(value), flush=True)
+    try:
+        for key, value in Bench(options, folder).run():
+            report[key] = value
+            print(key, json.dumps(value), flush=True)
+    except AssertionError as error:
+        report["stopped"] = str(error)
+        raise
+    finally:
         if options.report:
             options.report.write_text(json.dumps(report, indent=1) + "\n")
     shutil.rmtree(folder)
