@@ -62,3 +62,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A second answer from a guest, after two attempts to reach it, would have started a second source on its control block | read, while moving the code; never seen | only a guest that was found has its move taken up (`HostMigrations.ASecondAnswer…`) |
 | An agent's own death was not in its side's count of a migration's `pauses` | seen while trying the command line | the record says whether a channel was up (`DestinationChannel.AnAgentsDeathIsAPause…`) |
 | A host that the API showed in service cordoned itself a minute later, on an old order that had met a full disk | the simulator, 1 in 400,000 | such an order lapses when the leader stops giving it (`HostService.ACordonThatMet…`) |
+| In a flood of handshakes a controller ran out of descriptors, could not start the patch command, and failed the job as if the patch had | 24,000 light hosts; `HostCommand.WaitsOutAShortageOfDescriptors` | the command waits, and strangers get half of the descriptors that are left, not half of all |

@@ -42,7 +42,7 @@ def peak_mib(pid) -> int:
 
 
 def percentiles(seconds) -> dict:
-    cuts = statistics.quantiles(seconds, n=100, method="inclusive")
+    cuts = statistics.quantiles(seconds, n=100, method="inclusive") if seconds[1:] else seconds * 99
     figures = {"p50_ms": cuts[49], "p99_ms": cuts[98], "max_ms": max(seconds)}
     return {"count": len(seconds)} | {key: round(s * 1000, 1) for key, s in figures.items()}
 

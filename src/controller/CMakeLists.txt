@@ -26,5 +26,5 @@ target_compile_definitions(ferry-controller PRIVATE FERRY_VERSION="${PROJECT_VER
 
 ferry_test(controller_test
   election/roster_test.cc jobs/job_history_test.cc jobs/job_parts_test.cc
-  services/hosts_file_test.cc cells/paging_test.cc
+  cells/paging_test.cc services/host_command_test.cc services/hosts_file_test.cc
   LINKS ferry_controller)

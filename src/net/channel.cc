@@ -9,6 +9,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <cstring>
 #include <optional>
+#include <system_error>
 
 #include "net/tcp.h"
 
@@ -52,10 +53,16 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     if (closed()) return;
     is_client_ = true;
     timer_.after(kConnectLimit, [this] { finish("no answer"); });
-    socket_.async_wait(Socket::wait_write, [self = shared_from_this()](auto) { self->start(); });
+    wait(Socket::wait_write, &TlsChannel::finish_connecting);
   }
 
-  void start_as_server() { start(); }
+  void start_as_server() {
+    if (closed()) return;
+    start();
+    wait(Socket::wait_read, &TlsChannel::shake_hands_later);
+  }
+
+  bool was_connected() const override { return connected_; }
 
   void send(std::string frame) override {
     loop_.dispatch([self = shared_from_this(), frame = std::move(frame)] {
@@ -79,10 +86,20 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
  private:
   bool closed() const { return !socket_.is_open(); }
 
-  void start() {
+  void finish_connecting() {
     if (closed()) return;
-    timer_.every(kBeatInterval, [this] { beat(); });
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
+    connected_ = error == ECONNRESET;  // it was accepted, and turned away already
+    if (error != 0) return finish(std::generic_category().message(error));
+    start();
     shake_hands_later();
+  }
+
+  void start() {
+    connected_ = true;
+    timer_.every(kBeatInterval, [this] { beat(); });
   }
 
   // Or a flood of handshakes would silence the open channels, and so feed itself. One that we have
@@ -214,6 +231,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   Timer timer_;
   const Handlers handlers_;
   bool is_client_ = false;
+  bool connected_ = false;
   bool open_ = false;
   int silent_beats_ = 0;
   std::string received_;

@@ -39,6 +39,9 @@ class Channel {
 
   virtual ~Channel() = default;
 
+  // Whether the peer's machine took the call, whatever came of it. Only on the loop's thread.
+  virtual bool was_connected() const = 0;
+
   // A peer that lets too much pile up loses the channel.
   virtual void send(std::string frame) = 0;
   // Replaces the last frame given to this method, if that still waits.

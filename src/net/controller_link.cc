@@ -13,7 +13,8 @@ namespace ferry::net {
 namespace {
 
 constexpr Duration kRedialPause = 100ms;
-// After a controller has turned us away. Handshakes cost too much to repeat at the usual pace.
+// After a controller has turned us away, or was too busy. Handshakes cost too much to repeat at the
+// usual pace.
 constexpr Duration kRefusedPause = 400ms;
 
 }  // namespace
@@ -87,7 +88,6 @@ class ControllerLink::State {
          .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); }});
     if (!channel) return dial_after(kRedialPause);
     attempt_ = *channel;
-    attempt_opened_ = false;
   }
 
   void dial_after(Duration pause) {
@@ -95,7 +95,6 @@ class ControllerLink::State {
   }
 
   void on_open(const ChannelPtr& channel, const Identity& peer) {
-    attempt_opened_ = true;
     if (peer.kind == "controller") return channel->send(hello_.SerializeAsString());
     on_impostor_("not a controller's certificate");
     channel->close("not a controller");
@@ -130,7 +129,7 @@ class ControllerLink::State {
     if (reason.find("certificate verify failed") != std::string::npos) on_impostor_(reason);
     if (channel == attempt_) {
       attempt_ = nullptr;
-      dial_after(attempt_opened_ ? kRefusedPause : kRedialPause);
+      dial_after(channel->was_connected() ? kRefusedPause : kRedialPause);
     } else if (channel == guide_) {
       guide_ = nullptr;
       has_leader = false;
@@ -156,7 +155,6 @@ class ControllerLink::State {
   ChannelPtr guide_;
   std::string leader_address_;
   ChannelPtr attempt_;
-  bool attempt_opened_ = false;
 };
 
 ControllerLink::ControllerLink(EventLoop& loop, const Credentials& credentials,

@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <algorithm>
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -16,7 +17,10 @@ namespace ferry::net {
 
 namespace asio = boost::asio;
 
-constexpr Duration kChoresAtOnce = 5ms;
+// Chores get as long as other work has just had, within these bounds. A fixed turn is either too
+// long for those who wait behind it, or on a busy loop too rare to get through a flood.
+constexpr Duration kShortestTurn = 5ms;
+constexpr Duration kLongestTurn = 200ms;
 
 struct EventLoop::State {
   asio::io_context context{1};
@@ -30,11 +34,14 @@ struct EventLoop::State {
 
   void post_chores() {
     if (!has_chores() || std::exchange(chores_posted, true)) return;
-    asio::post(context, [this] { do_chores(); });
+    asio::post(context, [this, posted = std::chrono::steady_clock::now()] {
+      do_chores(std::clamp<Duration>(std::chrono::steady_clock::now() - posted, kShortestTurn,
+                                     kLongestTurn));
+    });
   }
 
-  void do_chores() {
-    const Time end = std::chrono::steady_clock::now() + kChoresAtOnce;
+  void do_chores(Duration turn) {
+    const Time end = std::chrono::steady_clock::now() + turn;
     while (has_chores() && std::chrono::steady_clock::now() < end) {
       std::vector<Task>& pile = sequels.empty() ? chores : sequels;
       const Task chore = std::move(pile.back());

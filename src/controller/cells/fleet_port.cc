@@ -16,13 +16,13 @@ using Refusal = Metrics::Refusal;
 
 constexpr unsigned kMostLoops = 8;
 constexpr size_t kCallsForEachCertificate = 8;
+constexpr size_t kMostStrangers = 8192;
 const std::string kStrangers;
 
-// Strangers must never use up the descriptors that known hosts need.
-size_t strangers_allowed() {
+size_t descriptors_allowed() {
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
-  return std::min<size_t>(descriptors.rlim_cur / 2, 8192);
+  return descriptors.rlim_cur;
 }
 
 }  // namespace
@@ -117,7 +117,7 @@ FleetPort::FleetPort(const Services& services, Desks& desks)
     : services_(services), desks_(desks), loops_(thread_count()) {}
 
 Result<> FleetPort::listen() {
-  auto listener = net::Listener::open(loops_[0], services_.options.listen,
+  auto listener = net::Listener::open(accept_loop_, services_.options.listen,
                                       [this](Fd socket) { admit(std::move(socket)); });
   if (!listener) return fail(listener.error());
   listener_ = std::move(*listener);
@@ -125,8 +125,8 @@ Result<> FleetPort::listen() {
 }
 
 void FleetPort::admit(Fd socket) {
-  static const size_t allowance = strangers_allowed();
-  if (!join(kStrangers, allowance)) return services_.metrics.count_refusal(Refusal::kCapacity);
+  if (!join(kStrangers, strangers_allowed()))
+    return services_.metrics.count_refusal(Refusal::kCapacity);
   const auto call = std::make_shared<Call>(*this);
   net::Channel::accept(loops_[next_loop_++ % loops_.size()], services_.credentials,
                        std::move(socket),
@@ -135,10 +135,20 @@ void FleetPort::admit(Fd socket) {
                         .on_close = [call](auto&, auto&) { call->on_close(); }});
 }
 
+// Strangers get half of what known callers leave, so that the store, the API and the operator's
+// commands never go without descriptors.
+size_t FleetPort::strangers_allowed() {
+  static const size_t descriptors = descriptors_allowed();
+  const std::lock_guard lock(mutex_);
+  const size_t known = all_calls_ - calls_[kStrangers];
+  return std::min((descriptors - std::min(known, descriptors)) / 2, kMostStrangers);
+}
+
 bool FleetPort::join(const std::string& who, size_t allowance) {
   const std::lock_guard lock(mutex_);
   if (calls_[who] >= allowance) return false;
   ++calls_[who];
+  ++all_calls_;
   services_.metrics.count_connections(+1);
   return true;
 }
@@ -146,6 +156,7 @@ bool FleetPort::join(const std::string& who, size_t allowance) {
 void FleetPort::leave(const std::string& who) {
   const std::lock_guard lock(mutex_);
   if (--calls_[who] == 0) calls_.erase(who);
+  --all_calls_;
   services_.metrics.count_connections(-1);
 }
 

@@ -25,6 +25,7 @@ class FleetPort {
   class Call;
 
   void admit(Fd socket);
+  size_t strangers_allowed();
   // A call counts against its certificate's allowance, or against the strangers' until it has one.
   bool join(const std::string& who, size_t allowance);
   void leave(const std::string& who);
@@ -32,9 +33,11 @@ class FleetPort {
   const Services& services_;
   Desks& desks_;
   std::vector<net::EventLoop> loops_;
+  net::EventLoop accept_loop_;  // apart, so that a flood of calls silences nobody
   size_t next_loop_ = 0;
   std::mutex mutex_;
   std::map<std::string, size_t> calls_;
+  size_t all_calls_ = 0;
   std::unique_ptr<net::Listener> listener_;
 };
 

@@ -11,11 +11,13 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/log.h"
 
 namespace ferry::controller {
 namespace {
 
 constexpr Duration kCheckInterval = 20ms;
+constexpr Duration kRetryPause = 500ms;
 constexpr size_t kLongestLine = 200;
 
 std::vector<char*> pointers_to(std::vector<std::string>& words) {
@@ -62,11 +64,13 @@ void HostCommand::advance() {
       ++next;
       continue;
     }
-    if (auto running = spawn(*next)) {
-      running_.emplace(next->target.host, std::move(*running));
-    } else {
-      next->done(fail(running.error()));
+    auto running = spawn(*next);
+    if (!running) {
+      // We are short of something. To call that a failed patch would end the whole job.
+      log_warning("command_delayed", {{"host", next->target.host}, {"reason", running.error()}});
+      return timer_.after(kRetryPause, [this] { advance(); });
     }
+    running_.emplace(next->target.host, std::move(*running));
     next = waiting_.erase(next);
   }
   if (!running_.empty()) timer_.after(kCheckInterval, [this] { advance(); });
