@@ -35,7 +35,9 @@ while a fault is landing counts as new if it still delivers 3 s later, or to the
 same, and a test shows that an epoch which was hit too is still caught. The same record was judged
 again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
 
-**The audit's own checks** were wrong five times in its first runs. Those records were judged again.
+**The audit's own checks** were wrong five times in its first runs. Those records were judged again. A second reader found two of these looser than they needed to be, and both were
+tightened: the list of processes is again the last up to 0.1 s after the command, and a quarantined host may let go of
+an image (a finished source's, or an aborted destination's) only if that move ended after the declaration.
 
 | the old check | what the record showed | the new check |
 | --- | --- | --- |
@@ -103,7 +105,9 @@ until the first report, as fleet.md allows. When heard it must still be quaranti
 `patches_are_safe_and_come_once` went by a list of processes up to 0.1 s old; a guest on it must now have ended its
 move off that host, by the agent's log, before the command began. `a_loss_is_presumed_only_after_silence` takes any
 silent host of the cell as the cause for a deleted guest that a backup brought back, as the census does. Those
-records were judged again.
+records were judged again. A second reader found two of these looser than they needed to be, and both were
+tightened: the list of processes is again the last up to 0.1 s after the command, and a quarantined host may let go of
+an image (a finished source's, or an aborted destination's) only if that move ended after the declaration.
 
 **Lost by the hosts file.** These are the auditor's reviews.
 

@@ -56,12 +56,14 @@ def quarantine_holds(record):
         for sample in record.samples:
             if order.got < sample.began and sample.time < until:
                 now = sample.hosts[host]
-                gone = [p for p in before if p not in now and not _left_whole(record, p[0], host)]
+                since = (order.sent - _FREEING_S, sample.time)
+                gone = [p[0] for p in before if p not in now]
+                gone = [vm for vm in gone if not _left_whole(record, vm, host, *since)]
                 gained = [p for p in now if p not in before]
                 yield not gone + gained, f"{host}, declared dead, lost {gone} and took {gained}"
 
 
-def _left_whole(record, vm, host, began=0, ended=math.inf):
+def _left_whole(record, vm, host, began, ended):
     """Whether that host's agent let go of an image that it had no more need of."""
     return any(
         (line["vm"], line[line["role"]], line.get("result")) == (vm, host, result)
@@ -78,7 +80,7 @@ def patches_are_safe_and_come_once(record):
         host = call.host
         place = [host, record.setup.racks[host], record.drills[0].cells[host]]
         yield call.told == place, f"the patch command for {host} was told {call.told}"
-        last = next(s for s in reversed(record.samples) if s.time < call.asked)
+        last = next(s for s in reversed(record.samples) if s.time < call.asked + 0.1)
         since = (last.began - _FREEING_S, call.asked)
         held = [vm for vm, _, _ in last.hosts[host] if not _left_whole(record, vm, host, *since)]
         yield not held, f"{host} was to be patched at {call.asked:.2f}, and held {held}"
