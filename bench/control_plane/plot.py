@@ -1,6 +1,7 @@
 """Draws results/cost.svg from the reports beside it."""
 
 import json
+import statistics
 from pathlib import Path
 
 import matplotlib.pyplot as plt
@@ -29,7 +30,19 @@ def figure_in(report, place):
 
 
 def is_plotted(path):
-    return not path.stem.startswith("target-")
+    return path.stem.startswith(("hosts-", "cell-", "target-"))
+
+
+def draw(axes, reports, place, style, label):
+    """Every run is a dot, and the line joins the medians."""
+    figures = {}
+    for report in reports:
+        if (figure := figure_in(report, place)) is not None:
+            figures.setdefault(report["fleet"]["hosts"], []).append(figure)
+    medians = [statistics.median(runs) for runs in figures.values()]
+    [line] = axes.plot(list(figures), medians, style, label=label)
+    for hosts, runs in figures.items():
+        axes.plot([hosts] * len(runs), runs, ".", color=line.get_color())
 
 
 def main():
@@ -40,9 +53,7 @@ def main():
     figure, panels = plt.subplots(2, 3, figsize=(11, 6), layout="constrained")
     for axes, (title, place, target) in zip(panels.flat, PANELS):
         for label, style, belongs in SERIES:
-            chosen = [each for each in reports if belongs(each["fleet"])]
-            hosts = [each["fleet"]["hosts"] for each in chosen]
-            axes.plot(hosts, [figure_in(each, place) for each in chosen], style, label=label)
+            draw(axes, [each for each in reports if belongs(each["fleet"])], place, style, label)
         if target:
             axes.axhline(target, color="grey", linestyle=":", label="target at 6,000 hosts")
         axes.set(title=title, xlabel="hosts", xscale="log", ylim=(0, None))

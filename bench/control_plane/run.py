@@ -1,6 +1,7 @@
 """Loads real controllers and a real store with light hosts, and times what docs/scale.md lists."""
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -31,9 +32,14 @@ def stopwatch(action) -> float:
     return round(time.monotonic() - start, 3)
 
 
-def cpu_seconds(pid) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def cpu_seconds(pids) -> Counter:
+    """For each thread of these processes."""
+    seconds = Counter()
+    for stat in (stat for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")):
+        with contextlib.suppress(OSError):  # it has just ended
+            fields = stat.read_text().rpartition(")")[2].split()
+            seconds[stat] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return seconds
 
 
 def peak_mib(pid) -> int:
@@ -113,21 +119,26 @@ class Bench:
         """Cores in use, summed over the replicas."""
         members = [process.pid for process in self.plane.store.processes.values()]
         groups = {
-            "controller_cores": [self.plane.processes[name].pid for name in self.plane.addresses],
-            "store_cores": [
+            "controller": [self.plane.processes[name].pid for name in self.plane.addresses],
+            "store": [
                 int(child)
                 for pid in members
                 for children in Path(f"/proc/{pid}/task").glob("*/children")
                 for child in children.read_text().split()
             ],
-            "light_host_cores": [self.plane.processes[cell].pid for cell in self.cells],
+            "light_host": [self.plane.processes[cell].pid for cell in self.cells],
         }
-        before = {key: sum(map(cpu_seconds, pids)) for key, pids in groups.items()}
+        before = {key: cpu_seconds(pids) for key, pids in groups.items()}
         took = stopwatch(action)
-        return {
-            key: round((sum(map(cpu_seconds, pids)) - before[key]) / took, 2)
-            for key, pids in groups.items()
-        } | {"controller_peak_mib": self.note_memory(), "machine_load": round(os.getloadavg()[0])}
+        cost = {}
+        for key, pids in groups.items():
+            used = (cpu_seconds(pids) - before[key]).values()
+            cost[f"{key}_cores"] = round(sum(used) / took, 2)
+            cost[f"{key}_busiest_thread"] = round(max(used, default=0) / took, 2)
+        return cost | {
+            "controller_peak_mib": self.note_memory(),
+            "machine_load": round(os.getloadavg()[0]),
+        }
 
     def note_memory(self) -> int:
         alive = [self.plane.processes.get(name) for name in self.plane.addresses]
