@@ -63,3 +63,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An agent's own death was not in its side's count of a migration's `pauses` | seen while trying the command line | the record says whether a channel was up (`DestinationChannel.AnAgentsDeathIsAPause…`) |
 | A host that the API showed in service cordoned itself a minute later, on an old order that had met a full disk | the simulator, 1 in 400,000 | such an order lapses when the leader stops giving it (`HostService.ACordonThatMet…`) |
 | In a flood of handshakes a controller ran out of descriptors, could not start the patch command, and failed the job as if the patch had | 24,000 light hosts; `HostCommand.WaitsOutAShortageOfDescriptors` | the command waits, and strangers get half of the descriptors that are left, not half of all |
+| **A guest that had moved away was reported lost**: on a full disk its source kept an old epitaph, died while freeing the image, and the next agent read that the guest had died there | the simulator, 1 in a million | an epitaph that can't be replaced is removed (`HostMigrations.AFullDiskLeavesNoWord…`) |
+| A retraction missed a move, if the leader had heard of another move of that guest while it was called lost | the simulator, 1 in a million | the record keeps both (`VerdictsWithoutProbe.ARetractionReopens…`) |

@@ -116,3 +116,9 @@ an image (a finished source's, or an aborted destination's) only if that move en
 | Four `AfterAmnesia` tests became `census_test.cc` | they tested timers that are gone | stricter: every memory is wiped, and no loss may come in 1,200 s and two terms, with the file or without |
 | The referee excuses only guests on a host wrongly declared dead (`7d6057e`, `5137dea`) | it had excused every guest of such a run | stricter, though that host's later guests are excused too. A guest that its operator gives up must be truly gone |
 | The lab gives its controllers a hosts file | no | **no; mended.** Nothing on real processes ran without one any more, which is the default. `test_forgotten_host.py` now runs both ways, and so can the audit |
+
+## The simulator's "back in service"
+Before its last evacuation, the simulator waited until the leader showed every host in service. In 1 seed
+of a million it took that from a leader that had not stored the uncordon, never answered it, and was deposed 2 ms
+later; the last job then rightly found no room. A real controller holds such a read back until it is stored. The wait now
+also demands that each host has really lifted its cordon, and still asks nothing of a host that is shown in service.

@@ -190,8 +190,11 @@ void Operator::delete_vm(const api::Vm& vm) {
 bool Operator::reopen_hosts() {
   bool all_open = true;
   for (const api::Host& host : world_.leading_cell()->hosts()) {
-    if (host.state() == api::in_service || !world_.machine(host.id()).powered) continue;
-    all_open = false;
+    const Machine& machine = world_.machine(host.id());
+    if (!machine.powered) continue;
+    // A leader shows it so from the moment that it is asked, and may not live to tell the host.
+    all_open &= host.state() == api::in_service && !machine.state.cordoned();
+    if (host.state() == api::in_service) continue;
     send(command_to([&](auto& command) { command.set_uncordon_host(host.id()); }));
   }
   return all_open;

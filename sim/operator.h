@@ -11,7 +11,7 @@ class Operator {
 
   void begin() { tick(); }
   void on_event(const api::Event& event);
-  // Puts every host back in service. True once the leader shows them so.
+  // Puts every host back in service. True once the leader shows them so, and they are.
   bool reopen_hosts();
   // Empties a host that has a guest, if there is one. Gives the job's id.
   std::string order_last_job();

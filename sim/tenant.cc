@@ -52,9 +52,11 @@ void Tenant::kill() {
   });
 }
 
-void Tenant::save_epitaph(const wire::Outcome& epitaph) {
-  machine_.write([&] { guest_.epitaph = epitaph; });
+bool Tenant::save_epitaph(const wire::Outcome& epitaph) {
+  return machine_.write([&] { guest_.epitaph = epitaph; });
 }
+
+void Tenant::erase_epitaph() { guest_.epitaph.Clear(); }
 
 void Tenant::erase() {
   machine_.record([&] { machine_.guests.erase({spec().vm(), guest_.generation}); });

@@ -20,7 +20,8 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   void attach() override;
   Result<> verify(OnVerified) override { return fail("the referee checks every access"); }
   void kill() override;
-  void save_epitaph(const wire::Outcome& epitaph) override;
+  bool save_epitaph(const wire::Outcome& epitaph) override;
+  void erase_epitaph() override;
   void erase() override;
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;

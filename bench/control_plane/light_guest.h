@@ -27,7 +27,8 @@ class LightGuest final : public host::Guest, public std::enable_shared_from_this
   void attach() override;
   Result<> verify(OnVerified) override { return fail("it has no memory"); }
   void kill() override {}
-  void save_epitaph(const wire::Outcome&) override {}
+  bool save_epitaph(const wire::Outcome&) override { return true; }
+  void erase_epitaph() override {}
   void erase() override {}
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;

@@ -141,8 +141,13 @@ wire::Outcome Guest::read_epitaph(const std::filesystem::path& folder) {
   return epitaph;
 }
 
-void Guest::save_epitaph(const wire::Outcome& epitaph) {
-  runtime_.save(folder_ / "epitaph", epitaph);
+bool Guest::save_epitaph(const wire::Outcome& epitaph) {
+  return runtime_.save(folder_ / "epitaph", epitaph);
+}
+
+void Guest::erase_epitaph() {
+  std::error_code ignored;
+  std::filesystem::remove(folder_ / "epitaph", ignored);
 }
 
 Fd Guest::create_file(const char* name) const {

@@ -27,7 +27,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Result<> launch(const std::string& workload) override;
   Result<> verify(OnVerified on_verified) override;
   void kill() override { process_->kill(); }
-  void save_epitaph(const wire::Outcome& epitaph) override;
+  bool save_epitaph(const wire::Outcome& epitaph) override;
+  void erase_epitaph() override;
   void erase() override;
   Result<Process> spawn(const std::string& workload) const;
   void watch(Process process);

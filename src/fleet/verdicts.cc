@@ -62,7 +62,7 @@ void lose(Inventory& inventory, Vm& vm) {
   }
 
   count_loss(inventory, vm);
-  vm.record.clear_lost_in();
+  if (vm.is_alive()) vm.record.clear_lost_in();  // of a loss that was retracted
   for (const MigrationId& id : std::set(vm.migrations)) {
     vm.record.add_lost_in(id.value);
     end_migration(inventory, inventory.migrations.at(id), View::lost, reason);

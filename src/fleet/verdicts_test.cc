@@ -128,6 +128,35 @@ TEST_F(VerdictsWithoutProbe, ALossIsRetractedInFullWhenItsDeadDestinationReturns
   EXPECT_EQ(rig.host("r0h1").state(), api::quarantined);
 }
 
+TEST_F(VerdictsWithoutProbe, ARetractionReopensAMoveThatWasLostBeforeAnotherWasHeardOf) {
+  destination.cut = true;
+  rig.run(200ms);
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+  ASSERT_TRUE(rig.run_until([&] { return source.images.at("vm").outbound.has_value(); }));
+  wire::MigrationSpec earlier = source.images.at("vm").outbound->spec();
+  rig.run(500ms);
+  source.cut = true;
+  rig.depose();
+  rig.hosts.power_off(destination);
+  rig.hosts.power_on(destination);
+  destination.cut = false;
+  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::LOST);
+  rig.store.at("vm/vm").mutable_vm()->add_lost_in(earlier.id());
+  records::Migration& lost = *rig.store.at("migration/" + earlier.id()).mutable_migration();
+  earlier.set_id("m-earlier");
+  *rig.store["migration/m-earlier"].mutable_migration() = lost;
+  *rig.store["migration/m-earlier"].mutable_migration()->mutable_spec() = earlier;
+  lost.mutable_view()->set_state(api::Migration::lost);
+  rig.store.at("host/r0h0").mutable_host()->set_declared_dead(true);
+  rig.elect();
+  rig.run(2s);
+  EXPECT_EQ(rig.cell->migrations({.states = {"lost"}}).size(), 2u);
+
+  source.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+  EXPECT_TRUE(rig.cell->migrations({.states = {"lost"}}).empty());
+}
+
 TEST_F(VerdictsWithoutProbe, AQuarantinedHostDestroysNothing) {
   source.cut = true;
   rig.run(5s);

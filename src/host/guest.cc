@@ -22,4 +22,9 @@ wire::GuestReport::State Guest::state() const {
   return attached_ ? wire::GuestReport::RUNNING : wire::GuestReport::BOOTING;
 }
 
+// None is better than the last, which could say that a guest died here that has since moved away.
+void Guest::replace_epitaph(const wire::Outcome& epitaph) {
+  if (!save_epitaph(epitaph)) erase_epitaph();
+}
+
 }  // namespace ferry::host

@@ -42,7 +42,8 @@ class Guest {
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
   // The outcome that an agent is to report if it finds the process gone.
-  virtual void save_epitaph(const wire::Outcome& epitaph) = 0;
+  [[nodiscard]] virtual bool save_epitaph(const wire::Outcome& epitaph) = 0;
+  virtual void erase_epitaph() = 0;
   // No later agent is to find it.
   virtual void erase() = 0;
 
@@ -54,6 +55,8 @@ class Guest {
 
  private:
   friend class Host;
+
+  void replace_epitaph(const wire::Outcome& epitaph);
 
   const wire::VmSpec spec_;
   const Generation generation_;

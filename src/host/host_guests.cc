@@ -119,7 +119,7 @@ void Host::set_epitaph(Guest& guest, const MigrationPtr& migration) {
     *epitaph.mutable_migration() = migration->spec();
     epitaph.set_role(migration->role());
   }
-  guest.save_epitaph(epitaph);
+  guest.replace_epitaph(epitaph);
 }
 
 void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
@@ -142,7 +142,7 @@ void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
 
 // If we die between these steps, the next agent reports the same outcome.
 void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
-  guest->save_epitaph(epitaph);
+  guest->replace_epitaph(epitaph);
   guest->kill();
   if (guest->inbound_) guest->inbound_->on_guest_died();
   if (guest->outbound_) guest->outbound_->on_guest_died();

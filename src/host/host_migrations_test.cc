@@ -67,6 +67,15 @@ TEST_F(HostMigrations, ACompletionIsSavedBeforeTheImageGoes) {
   EXPECT_EQ(answer_to_a_lane(), "farewell");
 }
 
+TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
+  const auto guest = create("vm");
+  guest->disk_is_full = true;
+  host->obey(move("m", wire::SOURCE));
+  start_agent();
+  host->bury(guest->epitaph);
+  EXPECT_EQ(host->report().outcomes_size(), 0);
+}
+
 TEST_F(HostMigrations, NoFarewellIsSaidAboutAGuestThatHasYetToAnswer) {
   const auto guest = commit();
   start_agent();

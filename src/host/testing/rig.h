@@ -37,10 +37,13 @@ struct NotedGuest final : Guest {
     return {};
   }
   void kill() override { deeds.push_back("kill"); }
-  void save_epitaph(const wire::Outcome& outcome) override {
+  bool save_epitaph(const wire::Outcome& outcome) override {
+    if (disk_is_full) return false;
     epitaph = outcome;
     deeds.push_back("epitaph");
+    return true;
   }
+  void erase_epitaph() override { epitaph.Clear(); }
   void erase() override { deeds.push_back("erase"); }
   MigrationPtr make_outbound() override {
     return std::make_shared<NotedMigration>(deeds, outbound, wire::SOURCE);
@@ -54,6 +57,7 @@ struct NotedGuest final : Guest {
   mutable migration::DestinationRecord inbound{};
   mutable migration::SourceRecord outbound{};
   wire::Outcome epitaph;
+  bool disk_is_full = false;
   OnVerified on_verified;
 };
 
