@@ -36,3 +36,64 @@ guest is now `running`.
 **Coming back after a cut.** In one run of the lab, the four hosts of a rack cut off for 40 s were in
 service again 0.14 to 0.37 s after the heal, and those behind a 45 s switch reboot, which must also redo
 ARP, after 0.10 to 0.85 s.
+
+## The second round: 24,000 hosts
+The targets were met only narrowly, and 24,000 hosts never connected. The machine was again shared, at
+loads of 20 to 120, so only figures from one row of runs should be compared.
+
+**A handshake cost ten times its arithmetic.** We suspected OpenSSL 3.0's decoding of certificates, and
+that was 7% of the instructions. 85% was P-384, which this machine's `openssl.cnf` lists first and a
+stock Debian does not. With that gone, decoding did matter, because it takes locks that all threads
+share. From [handshakes.cc](../experiments/handshakes.cc):
+
+| | the server's CPU, ms | handshakes a second, both ends |
+| --- | --- | --- |
+| P-384 | 2.10 | 222 |
+| X25519 | 0.57 | 691 |
+| X25519, resumed | 0.52 | 1,359 |
+| X25519, 8 threads | 1.58 | 1,680 |
+| that, with a library context for each thread | 0.69 | 3,710 |
+
+So Ferry names its own order of groups, and a controller has a context for each thread (f3f9545).
+Resumption saves the server little, since the ticket holds the host's certificate and that is decoded
+again; and after a failover the host calls a controller that it has no ticket from. We did not build
+standing connections to every controller, which would spare a failover all handshakes but triple the idle cost.
+
+**The collapse.** Every step of a handshake waited on the same pile, newest first, so in a flood one that was
+half done was buried like any other. Those that we have answered now go first. In a cold start of 24,000
+hosts, controllers let 46,866 calls time out untouched, and gave up on 17 that they had answered. All had
+connected after 15 s.
+
+An earlier run at that size took 58 s to fail over, and showed two more faults. Waiting calls could take half
+of all descriptors even when known hosts held more than half; the controller then could not start the patch
+command, and failed the job. And a fixed turn of 5 ms for handshakes is too rare on a saturated loop, so
+a turn now lasts as long as the other work just did (3e4c5ce). With all three controllers on one core, 5,000
+hosts connected in 35 and 38 s against 41 and 46 s before; but 3,000 took 12 and 15 s against 12 and 13,
+and failed over in 8 and 10 s against 4 and 7. We kept it for the worse case, on thin evidence. It is no
+cure for want of processor: at a load of 120, a failover of 24,000 had not ended after 60 s, and at 100 it took 12 s.
+
+**Where a cell's time goes, again.** Reads took as much as reports and orders together, which we had not guessed:
+a status looked up two hosts by name for each guest, and a job formatted a reason for every waiting guest
+before it cut out a page. The first round's hash index had failed because a hash lookup misses the cache as
+a tree does. Now a host holds its guests and migrations by address, and a guest its host (b105b37). The
+simulator's traces of 2,000 seeds were the same, byte for byte, before and after. At 6,000 hosts the controllers
+went from 10.4 cores to 6.0.
+
+We did not skip unchanged reports. Verdicts rest on each report causing a fresh look at its guests, and
+under load most reports do change. Nor did we change the allocator or the planner's pace:
+
+| side by side | before | after |
+| --- | --- | --- |
+| jemalloc, 1,500 hosts: cores | 2.81 | 2.62 |
+| and huge pages: cores, MiB | 2.81, 96 | 2.55, 185 |
+| planning every 100 ms, not 385, in one cell of 2,000: moves a second; reads at p99, ms | 165; 128 | 182; 196 |
+
+**Pages by names first.** Each cell used to send a whole page, of which the API kept a twelfth. Asking for
+names first costs a second round, and gained less than we hoped. Medians in ms, side by side:
+
+| | a job | 500 guests | 500 migrations |
+| --- | --- | --- | --- |
+| 12 cells of 350: one round, two | 30, 25 | 23, 21 | 24, 27 |
+| 48 cells of 100: one round, two | 98, 44 | 42, 36 | 22, 29 |
+
+It stays because it bounds the work of the API's one thread as cells are added.
