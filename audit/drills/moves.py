@@ -37,7 +37,7 @@ class Timekeeper(Operator):
     """Moves one new guest at a time under a cap, and does one thing to it on the way."""
 
     def prepare(self):
-        upsets = itertools.product(["cut", "renew", "crash"], ["warm", "postcopy"])
+        upsets = itertools.product(["cut", "renew", "crash", "upgrade"], ["warm", "postcopy"])
         self._upsets = itertools.cycle(upsets)
 
     def turn(self):
@@ -47,6 +47,9 @@ class Timekeeper(Operator):
         job = self.set_off(vm, pair[1], mode, "progress", self.draw.randint(40, 80))
         if upset == "renew":
             self._renew_certificates(vm, pair)
+        elif upset == "upgrade":
+            for host in pair:
+                self.fleet.hosts[host].restart()
         else:
             self.fleet.fault(upset, self.draw.choice(pair), for_s=4).ended.wait()
         self.finish(job)

@@ -37,7 +37,7 @@ class Drills(run.Run):
         self._operators = [hire(kind, f"cell{number}") for number, kind in enumerate(kinds)]
         self._janitor = janitor = hire(Janitor, None)
         chores = [janitor.lend_a_token, janitor.recover_by_mistake, janitor.renew_a_certificate]
-        self._upkeep = itertools.cycle([janitor.back_up, *chores, janitor.flood])
+        self._upkeep = itertools.cycle([janitor.back_up, *chores, janitor.flood, janitor.upgrade])
         # The other two operators bring their own faults.
         racks = list(fleet.topology.racks)[:4]
         self._nemesis = Nemesis(fleet, seed, self._busy.stopping, racks, deadly=False)

@@ -1,4 +1,4 @@
-"""Drills on the control plane: backups, tokens, certificates and floods."""
+"""Drills on the control plane: backups, tokens, certificates, upgrades and floods."""
 
 import contextlib
 import signal
@@ -67,6 +67,11 @@ class Janitor(Operator):
         system.run(system.program("ferry"), "init", credentials.FOLDER, "--renew", member)
         self._reload(machine)
         self.expect(f"{machine.name}'s new certificate", lambda: self._certificate(machine) != old)
+
+    def upgrade(self):
+        for machine in self.fleet.controllers.values():
+            machine.restart()
+            self.expect(f"{machine.name} to answer", lambda: self._status(machine))
 
     def flood(self):
         machine = self._any_controller()

@@ -101,6 +101,15 @@ class Machine:
             if self._faults["paused"]:
                 self.process.send_signal(signal.SIGSTOP)
 
+    def restart(self):
+        """As an upgrade does. A program that crashes on its way out has died by itself."""
+        with self._lock:
+            self.process.terminate()
+            if (status := self.process.wait(30)) not in (0, -signal.SIGTERM):
+                self._record_exit(self.name, status)
+            self.process = None
+            self.start()
+
     def watch(self):
         """Records the main program's use of the machine, or its death if nobody killed it."""
         with self._lock:
