@@ -35,9 +35,7 @@ while a fault is landing counts as new if it still delivers 3 s later, or to the
 same, and a test shows that an epoch which was hit too is still caught. The same record was judged
 again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
 
-**The audit's own checks** were wrong five times in its first runs. Those records were judged again. A second reader found two of these looser than they needed to be, and both were
-tightened: the list of processes is again the last up to 0.1 s after the command, and a quarantined host may let go of
-an image (a finished source's, or an aborted destination's) only if that move ended after the declaration.
+**The audit's own checks** were wrong five times in its first runs. Those records were judged again.
 
 | the old check | what the record showed | the new check |
 | --- | --- | --- |
@@ -122,3 +120,4 @@ Before its last evacuation, the simulator waited until the leader showed every h
 of a million it took that from a leader that had not stored the uncordon, never answered it, and was deposed 2 ms
 later; the last job then rightly found no room. A real controller holds such a read back until it is stored. The wait now
 also demands that each host has really lifted its cordon, and still asks nothing of a host that is shown in service.
+The auditor reviewed it: the operator does the same as before, and the wait only adds a demand.
