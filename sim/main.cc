@@ -7,6 +7,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/clock.h"
 #include "sim/world.h"
 
 namespace ferry::sim {
@@ -95,7 +96,7 @@ int run(const Options& options) {
       ::mmap(nullptr, sizeof(Totals), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   FERRY_CHECK(shared != MAP_FAILED);
   Totals& totals = *new (shared) Totals{};
-  const Time began = std::chrono::steady_clock::now();
+  const Time began = now();
   run_workers(options, totals);
 
   bool every_path = true;
@@ -106,8 +107,7 @@ int run(const Options& options) {
   }
   fmt::print("{} seeds, {} failed; {} steps and {:.1f} simulated hours in {:.1f} s\n",
              totals.done.load(), totals.failures.load(), totals.steps.load(),
-             static_cast<double>(totals.simulated_ms) / 3.6e6,
-             to_seconds(std::chrono::steady_clock::now() - began));
+             static_cast<double>(totals.simulated_ms) / 3.6e6, to_seconds(now() - began));
   if (!every_path) fmt::print("FAILED: a rare path was never reached\n");
   return totals.failures == 0 && every_path ? 0 : 1;
 }

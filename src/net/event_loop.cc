@@ -13,6 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace ferry::net {
 
 namespace asio = boost::asio;
@@ -34,15 +36,14 @@ struct EventLoop::State {
 
   void post_chores() {
     if (!has_chores() || std::exchange(chores_posted, true)) return;
-    asio::post(context, [this, posted = std::chrono::steady_clock::now()] {
-      do_chores(std::clamp<Duration>(std::chrono::steady_clock::now() - posted, kShortestTurn,
-                                     kLongestTurn));
+    asio::post(context, [this, posted = now()] {
+      do_chores(std::clamp<Duration>(now() - posted, kShortestTurn, kLongestTurn));
     });
   }
 
   void do_chores(Duration turn) {
-    const Time end = std::chrono::steady_clock::now() + turn;
-    while (has_chores() && std::chrono::steady_clock::now() < end) {
+    const Time end = now() + turn;
+    while (has_chores() && now() < end) {
       std::vector<Task>& pile = sequels.empty() ? chores : sequels;
       const Task chore = std::move(pile.back());
       pile.pop_back();
@@ -115,7 +116,7 @@ void Timer::after(Duration delay, EventLoop::Task task) {
 }
 
 void Timer::every(Duration period, EventLoop::Task task) {
-  const Duration past_slot = std::chrono::steady_clock::now().time_since_epoch() % (period / 8);
+  const Duration past_slot = now().time_since_epoch() % (period / 8);
   after(period - past_slot, [this, period, task = std::move(task)] {
     every(period, task);
     task();

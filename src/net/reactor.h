@@ -12,12 +12,13 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "base/units.h"
 
 namespace ferry::net {
 
-inline Time now() { return std::chrono::steady_clock::now(); }
+using ferry::now;
 
 // One thread on bare epoll, for the page path, where every wake-up and system call counts.
 // It runs until the process ends: an agent has nothing to do on its way out.
