@@ -24,7 +24,7 @@ void Vigil::on_fault(net::Lane& lane) {
   if (usual_gap_ >= kLongestPoll) return;
   if (now - judged_at_ >= kJudgingInterval) {
     judged_at_ = now;
-    worthwhile_ = lane.statistics().round_trip < kShortRoundTrip && has_spare_cores();
+    worthwhile_ = lane.statistics().usual_round_trip < kShortRoundTrip && has_spare_cores();
   }
   if (worthwhile_) urgent_.stay_awake(std::min(4 * usual_gap_, kLongestPoll));
 }
@@ -33,8 +33,7 @@ bool Vigil::has_spare_cores() const {
   std::array<char, 128> text{};
   int runnable = 0;
   return ::pread(load_.get(), text.data(), text.size() - 1, 0) > 0 &&
-         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable) == 1 &&
-         runnable + 1 < cores_ * 3 / 4;
+         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable) == 1 && runnable <= cores_;
 }
 
 }  // namespace ferry::agent
