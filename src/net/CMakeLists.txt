@@ -6,8 +6,10 @@ ferry_library(ferry_control_net
   LINKS ferry_net ferry_messages Boost::headers)
 ferry_test(control_net_test event_loop_test.cc http_test.cc LINKS ferry_control_net)
 
-ferry_library(ferry_lanes lane.cc lane_dialer.cc lane_listener.cc reactor.cc tls_stream.cc
+ferry_library(ferry_lanes
+  lane.cc lane_dialer.cc lane_listener.cc reactor.cc stopwatch.cc tls_stream.cc
   LINKS ferry_control_net ferry_wire)
+ferry_test(stopwatch_test stopwatch_test.cc LINKS ferry_lanes)
 
 find_library(IPSEC_MB IPSec_MB)  # x86-64 only
 if(IPSEC_MB)

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxQueuedFrames = 1024;
 // A whole frame in one system call, and still small enough to stay in the cache.
 constexpr size_t kWriteBatchBytes = 256 * kKiB;
+constexpr uint64_t kMostLooksWithoutLaps = 32;
 constexpr int kExpeditedForwarding = 46 << 2;
 // TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
 // in a row look like a cut.
@@ -19,6 +20,11 @@ constexpr int kLeastRetransmitTimeoutOption = 45;
 
 void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+// Turning it on also sends any that is due. A delayed one would look like a queue to the sender.
+void set_quick_acknowledgement(int socket, bool on) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, on ? 1 : 0);
 }
 
 // The pacer decides the rate, so the kernel's own pacing (BBR's) would only cost time.
@@ -64,6 +70,7 @@ void Lane::detach() {
 void Lane::close() {
   const auto self = shared_from_this();
   detach();
+  stopwatch_.reset();
   stream_.reset();
   queue_.clear();
 }
@@ -75,6 +82,7 @@ void Lane::break_off(const Fault& fault) {
 }
 
 void Lane::mark_urgent() {
+  urgent_ = true;
   if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
 }
 
@@ -82,18 +90,26 @@ Lane::Statistics Lane::statistics() {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
-  return {info.tcpi_rtt * 1us, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us,
+  const Duration usual = info.tcpi_rtt * 1us;
+  Stopwatch::Laps laps = stopwatch_ ? stopwatch_->take_laps() : Stopwatch::Laps{};
+  // A few network drivers stamp no packets.
+  looks_without_laps_ = laps.count > 0 ? 0 : looks_without_laps_ + 1;
+  if (looks_without_laps_ > kMostLooksWithoutLaps) laps = {1, usual};
+  return {usual, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us, laps,
+          info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
           std::exchange(retransmissions_, info.tcpi_total_retrans) != info.tcpi_total_retrans};
 }
 
 void Lane::pace(uint64_t bytes_per_s) {
   if (!stream_ || std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
+  if (!stopwatch_) stopwatch_.emplace(stream_->fd());
   ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
 }
 
 void Lane::on_ready() {
   if (awaits_room_) write_frames();
   if (!stream_) return;
+  if (stopwatch_) stopwatch_->collect();
   const Result<bool> received = stream_->receive();
   if (!received) return break_off({received.error(), false});
   if (established_) return read_frames();
@@ -110,8 +126,7 @@ void Lane::on_ready() {
 }
 
 void Lane::read_frames() {
-  // A delayed acknowledgement would look like a queue to the sender.
-  set_option(stream_->fd(), IPPROTO_TCP, TCP_QUICKACK, 1);
+  if (!urgent_) set_quick_acknowledgement(stream_->fd(), true);
   bool unreported_bytes = false;
   while (true) {
     if (frame_.size() < expected_) frame_.resize(expected_);
@@ -134,6 +149,11 @@ void Lane::read_frames() {
     unreported_bytes = false;
     std::shared_ptr(handlers_)->on_frame(*frame);
     if (reactor_ == nullptr) return;
+  }
+  // Here an acknowledgement must not go ahead of the work, and should ride on the answer, if any.
+  if (urgent_) {
+    set_quick_acknowledgement(stream_->fd(), true);
+    set_quick_acknowledgement(stream_->fd(), false);
   }
   if (unreported_bytes) std::shared_ptr(handlers_)->on_bytes();
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "net/reactor.h"
+#include "net/stopwatch.h"
 #include "net/tls_stream.h"
 #include "wire/frame.h"
 
@@ -41,12 +42,15 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   // Known once the handshake is done.
   const Identity& peer() const { return peer_; }
-  // For switches that have priorities.
+  // For switches that have priorities; and acknowledgements wait until the frames are handled.
   void mark_urgent();
   struct Statistics {
-    Duration round_trip;
+    Duration usual_round_trip;
     Duration least_round_trip;
-    bool retransmitted;  // since the last call
+    // Since the last call:
+    Stopwatch::Laps laps;  // if the lane is paced
+    uint64_t acknowledged_bytes;
+    bool retransmitted;
   };
   Statistics statistics();
   // Has the kernel spread what is sent evenly, at this rate.
@@ -76,7 +80,11 @@ class Lane : public std::enable_shared_from_this<Lane> {
   std::deque<Outgoing> queue_;
   size_t next_span_ = 0;  // in the first queued frame
   uint32_t retransmissions_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
+  uint64_t looks_without_laps_ = 0;
   uint64_t pace_ = 0;
+  std::optional<Stopwatch> stopwatch_;
+  bool urgent_ = false;
   bool sending_ = true;
   bool awaits_room_ = false;
 };

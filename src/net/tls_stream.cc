@@ -96,7 +96,9 @@ Result<> TlsStream::write(std::span<const std::byte> bytes) {
 
 Result<> TlsStream::flush() {
   if (unsent_bytes() == 0) return {};
-  const ssize_t size = ::send(fd(), outgoing_.data() + sent_, unsent_bytes(), MSG_NOSIGNAL);
+  // Without MSG_EOR, the next write would join this one's last packet and take its time stamp.
+  const int flags = MSG_NOSIGNAL | MSG_EOR;
+  const ssize_t size = ::send(fd(), outgoing_.data() + sent_, unsent_bytes(), flags);
   if (size < 0 && errno != EAGAIN) return fail_with_errno("the connection broke");
   sent_ += std::max<ssize_t>(size, 0);
   if (unsent_bytes() == 0) {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/units.h"
+
+namespace ferry::net {
+
+// Times each write to a TCP socket, from its last byte leaving the host to its acknowledgement.
+// The kernel stamps both moments, so no thread's lateness is counted; and unlike TCP's own average,
+// one slow packet doesn't taint those after it.
+class Stopwatch {
+ public:
+  struct Laps {
+    uint32_t count = 0;
+    Duration quickest = Duration::max();
+  };
+
+  // From now on epoll reports an error on the socket whenever there is something to collect.
+  explicit Stopwatch(int socket);
+
+  void collect();
+  // Those since the last call.
+  Laps take_laps();
+
+ private:
+  struct Stamp {
+    uint32_t byte;
+    Duration at;
+  };
+
+  void on_acknowledged(const Stamp& stamp);
+
+  const int socket_;
+  std::deque<Stamp> unacknowledged_;
+  Laps laps_;
+};
+
+}  // namespace ferry::net
