@@ -60,7 +60,11 @@ void Outbound::greet(Socket& socket, const wire::Frame& frame) {
 void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) {
   // Links have no queue, so the pacer is shown one now and then.
   const Duration queue = world_.random.percent(20) ? world_.random.scale(10us, 500ms) : 0ns;
-  const migration::Pacer::Path path{world_.mix.latency + queue, world_.mix.latency};
+  const migration::Pacer::Path path{.delivered_bytes = world_.random.below(64 * kPageBytes),
+                                    .round_trips = 1,
+                                    .quickest = world_.mix.latency + queue,
+                                    .average = world_.mix.latency + queue,
+                                    .quickest_ever = world_.mix.latency};
   if (admit(lane, socket, [&](Time now) { core_.on_frame(lane, parcel.frame, now, path); })) {
     world_.reach("stale frame at the source");
   }

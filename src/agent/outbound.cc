@@ -74,7 +74,12 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
   migration::Pacer::Path path;
   if (lane.index != migration::kUrgentLane) {
     const net::Lane::Statistics tcp = connection.statistics();
-    path = {tcp.round_trip, tcp.least_round_trip, tcp.retransmitted};
+    path = {.delivered_bytes = tcp.acknowledged_bytes,
+            .round_trips = tcp.laps.count,
+            .quickest = tcp.laps.quickest,
+            .average = tcp.usual_round_trip,
+            .quickest_ever = tcp.least_round_trip,
+            .lost_packets = tcp.retransmitted};
   }
   step([&](Time now) { core_.on_frame(lane, frame, now, path); });
 }

@@ -1,7 +1,6 @@
 #include "migration/pacer.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace ferry::migration {
@@ -10,39 +9,45 @@ namespace {
 constexpr double kLeastRate = 100e3;
 constexpr double kMostRate = 16e9;
 constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
+constexpr double kFirstRateOfACrowd = 50e6;
+constexpr double kLeastRateOnRestart = 800e3;
+constexpr Duration kMostSlack = 24ms;
 
 constexpr Duration kShortestRound = 2ms;
-constexpr uint32_t kAnswersInRound = 2;
-constexpr Duration kMemory = 16ms;
-constexpr Duration kStall = 30ms;
-constexpr Duration kSlack = 3ms;
+constexpr uint32_t kRoundTripsInRound = 2;
+constexpr double kWeightOfARound = 0.25;
 
-// A slow flow can't help a queue of a few of its own pages; and by tolerating more than a fast
-// one, it wins its share back.
-constexpr double kToleratedBytes = 32 * kKiB;
 constexpr Duration kLeastToleratedQueue = 80us;
-constexpr Duration kMostToleratedQueue = 2ms;
-// A long path jitters even when it is empty, and its faults are slow anyway. So a queue may be this
-// many times what the path adds to a short one's round trip.
-constexpr int kToleratedPaths = 4;
-constexpr Duration kShortPath = 200us;
+constexpr Duration kMostAllowance = 2ms;
+constexpr double kToleratedPaths = 1.5;
+constexpr double kToleratedBytes = 8 * kKiB;
+constexpr double kRateOfASlowFlow = 50e6;
 // A busy host answers late, which looks like a queue of up to this much more.
-constexpr Duration kNoise = 600us;
+constexpr Duration kNoise = 400us;
 
 constexpr double kHeadroom = 0.02;
-constexpr double kFloorShare = 0.9;
 constexpr Duration kTimeToDrain = 6ms;
-constexpr double kDeepestDip = 0.3;
+constexpr double kHiccup = 0.8;  // of the usual delivery
+constexpr double kDeepestDip = 0.4;
+constexpr uint32_t kMostFutileRounds = 8;
+constexpr Duration kLongestYield = 1s;
+constexpr Duration kRetestInterval = 2s;
+
+constexpr double kNearBrink = 0.92;
+constexpr double kFarFromBrink = 0.75;
+constexpr double kBrinkKept = 0.9;
+constexpr Duration kLeastTrust = 500ms;
+constexpr Duration kMostTrust = 2s;
 
 // Growth is slow just after a queue, when the link's rate is near, and quickens if none comes.
 constexpr double kLeastGrowth = 0.001;
+constexpr double kRecoveryGrowth = 0.05;
 constexpr double kGrowthOfGrowth = 1.12;
-constexpr double kMostSteadyGrowth = 0.25;
-constexpr Duration kQueueOfAStep = 2ms;
+constexpr double kGrowthKept = 1.0 / 8;
+constexpr double kEqualGainPerSecond = 100e6;
 constexpr double kIdleGrowthPerSecond = 0.5;
-constexpr double kProbeGrowth = 0.05;
-constexpr uint32_t kDoubtsBeforeProbe = 10;
-constexpr double kFarBelowBest = 0.7;
+constexpr Duration kQueueOfAStep = 2ms;
+constexpr double kMostAhead = 1.4;  // of what has been delivered
 
 uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOneLane) + 1; }
 
@@ -51,116 +56,158 @@ uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOne
 // They share the host's link, and where one host has many its neighbours on the uplink will too.
 // If all of them began fast, the flood would drown the handshakes of the last.
 void Pacer::expect_company(size_t others) {
-  const auto crowd = static_cast<double>(std::max<size_t>(others, 1));
-  rate_ = std::max(kFirstRate / (crowd * crowd), kLeastRate);
+  if (others == 0) return;
+  share_ = std::max(kFirstRateOfACrowd / static_cast<double>(others * others), kLeastRate);
 }
 
 void Pacer::restart() {
-  const double rate = best_ == 0 ? rate_ : std::max(std::min(rate_, best_) / 2, kFirstRate / 64);
+  const double share =
+      usual_ == 0 ? share_ : std::max(std::min(share_, usual_) / 2, kLeastRateOnRestart);
   *this = Pacer();
-  rate_ = rate;
+  share_ = share;
 }
 
-void Pacer::on_answer(uint64_t pages, const Path& path, Time now) {
-  least_round_trip_ = path.least_round_trip;
-  // One long gap is a stall, which says nothing of the link's rate. More are a slow flow, even
-  // with quick answers between them, since TCP sends small ones together.
-  const bool is_late = now - std::exchange(answered_at_, now) > kStall;
-  if (is_late && !std::exchange(was_late_, true)) round_.reset();
-  if (round_) round_->had_long_gap |= is_late;
-  if (!round_) round_ = Round{now};
-  round_->pages += pages;
-  // An answer of zeros says nothing of the link.
-  round_->answers += pages > 0 ? 1 : 0;
-  round_->least_round_trip = std::min(round_->least_round_trip, path.round_trip);
+void Pacer::on_answer(uint32_t lane, const Path& path, Time now) {
+  empty_path_ = path.quickest_ever;
+  if (!round_) {
+    round_ = Round{now};
+    last_round_began_at_ = now;
+  }
+  // A lane that has been idle has only old news.
+  if (std::exchange(answered_at_.at(lane), now) < last_round_began_at_) return;
+  round_->delivered_bytes += path.delivered_bytes;
+  round_->round_trips += path.round_trips;
+  round_->quickest = std::min(round_->quickest, path.quickest);
+  round_->average = std::min(round_->average, path.average);
   round_->lost_packets |= path.lost_packets;
 
-  const Duration elapsed = now - round_->began_at;
-  if (elapsed < std::max(kShortestRound, path.round_trip) || round_->answers < kAnswersInRound) {
-    return;
-  }
-  const double achieved = static_cast<double>(round_->pages * kPageBytes) / to_seconds(elapsed);
-  const Duration memory = growth_ == kFirstGrowth ? kShortestRound * 3 / 2 : kMemory;
-  if (achieved_ == 0) achieved_ = achieved;
-  achieved_ += (achieved - achieved_) * std::min(to_seconds(elapsed) / to_seconds(memory), 1.0);
-  // A latecomer has never seen the path empty, and takes a full queue for its length. Loss tells.
-  const Duration empty_path = round_->lost_packets ? 0ns : path.least_round_trip;
-  adjust(round_->least_round_trip - empty_path, elapsed);
-  was_late_ = round_->had_long_gap;
-  round_ = Round{now};
+  // Answers of zeros say nothing of the link.
+  if (round_->round_trips < kRoundTripsInRound || round_->delivered_bytes < 2 * kPageBytes) return;
+  if (now - round_->began_at < std::max(kShortestRound, round_->quickest)) return;
+  last_round_began_at_ = round_->began_at;
+  end_round(*std::exchange(round_, Round{now}), now);
 }
 
-void Pacer::adjust(Duration queue, Duration elapsed) {
-  const Duration jitter = kToleratedPaths * (least_round_trip_ - kShortPath);
-  const Duration tolerated = std::clamp(std::max(from_seconds(kToleratedBytes / rate_), jitter),
-                                        kLeastToleratedQueue, kMostToleratedQueue);
-  const Duration rise = queue - std::exchange(last_queue_, queue);
-  const bool is_long = queue > tolerated + kNoise;
-  if (queue <= tolerated || (probing_ && !is_long)) {
-    speed_up(elapsed, queue < tolerated / 3);
-  } else if (rise > -queue / 8) {  // or else it is draining already
-    is_long ? back_off(queue, std::max(to_seconds(rise) / to_seconds(elapsed), 0.0)) : ease_off();
+void Pacer::end_round(const Round& round, Time now) {
+  const Duration elapsed = now - round.began_at;
+  const double delivered = static_cast<double>(round.delivered_bytes) / to_seconds(elapsed);
+  proven_ = std::max(usual_, delivered);
+  usual_ = usual_ == 0 ? delivered : usual_ + (delivered - usual_) * kWeightOfARound;
+  if (foreign_) {
+    const Duration most = now < foreign_->retest_at ? foreign_->length : 0ns;
+    foreign_->length = std::clamp(round.quickest - empty_path_, 0ns, most);
   }
-  rate_ = std::clamp(rate_, kLeastRate, kMostRate);
+
+  // A latecomer has never seen the path empty, and takes a full queue for its length. Loss tells.
+  const Duration empty = round.lost_packets ? 0ns : path();
+  const Duration tolerated = tolerated_queue();
+  const Duration hint = round.quickest - empty;
+  if (round.quickest - empty > tolerated + kNoise) {
+    slow_down(round.quickest - empty, /*is_long=*/true, delivered, now);
+  } else if (hint > tolerated && is_near_brink(now)) {
+    slow_down(std::min(hint, tolerated + kNoise), /*is_long=*/false, delivered, now);
+  } else {
+    speed_up(elapsed, /*is_idle=*/hint < tolerated / 3);
+  }
+  share_ = std::clamp(share_, kLeastRate, kMostRate);
+}
+
+// A brink may have been only a hiccup, so it is tested again, ever more seldom.
+void Pacer::note_brink(Time now) {
+  brink_.rate = std::max(usual_, kBrinkKept * brink_.rate);
+  if (now < brink_.trusted_until) return;
+  brink_.trust = std::clamp(2 * brink_.trust, kLeastTrust, kMostTrust);
+  brink_.trusted_until = now + brink_.trust;
+}
+
+bool Pacer::is_near_brink(Time now) const {
+  return now < brink_.trusted_until && usual_ >= kNearBrink * brink_.rate;
+}
+
+// A long path jitters even when it is empty, and its faults are slow anyway. A slow flow can't help
+// a queue of a few of its own pages; and by tolerating more than a fast one, it wins its share
+// back.
+Duration Pacer::tolerated_queue() const {
+  const double most = to_seconds(kMostAllowance);
+  const double for_jitter = std::min(kToleratedPaths * to_seconds(path()), most);
+  const double own_bytes = std::max(kToleratedBytes, kRateOfASlowFlow * for_jitter);
+  const double for_slowness = std::min(own_bytes / share_, most);
+  return std::max(from_seconds(for_jitter + for_slowness), kLeastToleratedQueue);
 }
 
 void Pacer::speed_up(Duration elapsed, bool is_idle) {
-  rate_ = std::max(rate_, std::exchange(rate_once_drained_, 0));
-  // A slow flow hears late, and is one of many: if all of them overshoot by a step for a whole
-  // round, the queue must still be short. But it has few rounds, so on an idle path its steps are
-  // not tiny.
+  queue_.reset();
+  dip_ = 0;
+  if (foreign_ && foreign_->length == 0ns) foreign_.reset();
+
+  // Every flow gains the same, which evens out their shares. A slow flow hears late, and is one of
+  // many: if all of them overshoot by a step for a whole round, the queue must still be short. But
+  // it has few rounds, so on an idle path its steps are not tiny.
   const double seconds = to_seconds(elapsed);
+  const double equal_gain = std::min(kEqualGainPerSecond * seconds / share_, kRecoveryGrowth);
   const double least_step = seconds * (is_idle ? kIdleGrowthPerSecond : kIdleGrowthPerSecond / 8);
-  const double step = std::max(least_step, std::min(growth_, to_seconds(kQueueOfAStep) / seconds));
-  // A rate that is not being used proves nothing about the link.
-  rate_ = std::max(rate_, std::min(rate_ * (1 + step), (1 + kFirstGrowth) * achieved_));
-  if (growth_ < kMostSteadyGrowth) growth_ = std::min(growth_ * kGrowthOfGrowth, kMostSteadyGrowth);
-  floor_ = std::max(floor_, kFloorShare * std::min(rate_, achieved_));
-  best_ = std::max(best_, achieved_);
+  const double most_step = to_seconds(kQueueOfAStep) / seconds;
+  const double step = std::max(std::min(std::max(growth_, equal_gain), most_step), least_step);
+
+  brink_.rate = std::max(brink_.rate, usual_);
+  if (usual_ < kFarFromBrink * brink_.rate) growth_ = std::max(growth_, kRecoveryGrowth);
+  // A rate that is not being used proves nothing about the link. What is short may be the window,
+  // or threads.
+  if (share_ * (1 + step) > kMostAhead * proven_) {
+    share_ = std::max(share_, kMostAhead * proven_);
+    slack_ = std::min(slack_ * 9 / 8, kMostSlack);
+    lanes_ = std::max(lanes_, lanes_for(share_));
+    return;
+  }
+  share_ *= 1 + step;
+  growth_ = std::min(growth_ * kGrowthOfGrowth, kMostGrowth);
   // Changing the number of lanes upsets the rate for a moment, so it lags each way.
-  lanes_ = std::max(lanes_, lanes_for(rate_ / 1.15));
-  if (!probing_ && rate_ < kFarBelowBest * best_) doubt();
+  lanes_ = std::max(lanes_, lanes_for(share_ / 1.15));
 }
 
-void Pacer::ease_off() {
-  growth_ = kLeastGrowth;
-  const double eased = std::min(rate_, 1.1 * achieved_) * (1 - kHeadroom);
-  rate_ = std::min(rate_, std::max(eased, floor_));
-  if (eased <= floor_) doubt();
+// Any queue is drained, but not every one is a lesson. One that came while deliveries fell may be a
+// hiccup, and one that is shrinking has been heeded already.
+void Pacer::slow_down(Duration queue, bool is_long, double delivered, Time now) {
+  const bool is_draining = delivered > 1.1 * rate();  // though round trips don't show it yet
+  dip_ = std::min(to_seconds(queue) / to_seconds(kTimeToDrain), kDeepestDip);
+  if (!queue_) {
+    queue_ = Queue{now, queue};
+    if (is_long && delivered < kHiccup * proven_) return;
+  } else if (queue < std::exchange(queue_->length, queue) * 7 / 8 || is_draining) {
+    return;
+  }
+  lower_share(is_long);
+  if (is_long) note_brink(now);
+  stop_yielding_if_futile(now);
 }
 
-// The queue rises by as much as we overshoot the link. But it may be only a hiccup, so the guess
-// stays near what was lately achieved.
-void Pacer::back_off(Duration queue, double overshoot) {
-  // That too may be low only for want of data to send, so one round can no more than halve it.
-  const double link =
-      std::max(std::clamp(rate_ / (1 + overshoot), 0.95 * achieved_, 1.05 * achieved_), rate_ / 2);
-  rate_once_drained_ = link * (1 - kHeadroom);
-  const double dip = std::min(to_seconds(queue) / to_seconds(kTimeToDrain), kDeepestDip);
-  rate_ = rate_once_drained_ * (1 - dip);
-  floor_ = kFloorShare * link;
-  best_ *= kFloorShare;
-  growth_ = kLeastGrowth;
-  probing_ = false;
-  doubts_ = 0;
-  lanes_ = lanes_for(link);
+void Pacer::lower_share(bool is_long) {
+  // What was delivered may be low only for want of data to send, so it can no more than halve it.
+  const double link = (is_long ? 1.03 : 1.15) * proven_;
+  share_ = std::clamp(link, share_ / 2, share_) * (1 - kHeadroom);
+  growth_ = std::max(growth_ * kGrowthKept, kLeastGrowth);
+  slack_ = kLeastSlack;
+  lanes_ = std::min(lanes_, lanes_for(share_));
 }
 
-// What holds us back may be no queue at all. Speeding up will tell.
-void Pacer::doubt() {
-  if (++doubts_ < kDoubtsBeforeProbe) return;
-  probing_ = true;
-  growth_ = kProbeGrowth;
+// Yielding to traffic that fills the queue anyway would only keep the guest split for longer. Other
+// migrations are given time to yield too, the first time.
+void Pacer::stop_yielding_if_futile(Time now) {
+  if (++queue_->futile_rounds < kMostFutileRounds) return;
+  if (!foreign_ && now - queue_->since < kLongestYield) return;
+  foreign_ = Foreign{path() - empty_path_ + queue_->length, now + kRetestInterval};
+  growth_ = kMostGrowth;
+  queue_.reset();
 }
 
 uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
-  return static_cast<uint64_t>(rate_) / lanes(lanes_up);
+  return static_cast<uint64_t>(rate()) / lanes(lanes_up);
 }
 
 uint64_t Pacer::window_pages() const {
   // Until the rate is borne out, it is the window that keeps a crowd from flooding the link.
-  const double rate = std::min(rate_, 2 * achieved_);
-  return static_cast<uint64_t>(rate * to_seconds(kSlack + 2 * least_round_trip_)) / kPageBytes;
+  const double rate = std::min(share_, 2 * proven_);
+  return static_cast<uint64_t>(rate * to_seconds(slack_ + 4 * path())) / kPageBytes;
 }
 
 }  // namespace ferry::migration

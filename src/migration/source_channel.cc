@@ -129,7 +129,7 @@ Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Pat
       std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
   Send& sent = send(lane, now);
   if (lane != kUrgentLane) {
-    pacer_.on_answer(count_pages(*payload), path, now);
+    pacer_.on_answer(lane, path, now);
     answer.set_window_pages(pacer_.window_pages());
     answer.set_lanes(pacer_.lanes(lanes_ - 1));
     sent.pace_bytes_per_s = pacer_.lane_rate(lanes_ - 1);
