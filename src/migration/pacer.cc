@@ -101,7 +101,9 @@ void Pacer::end_round(const Round& round, Time now) {
   // A latecomer has never seen the path empty, and takes a full queue for its length. Loss tells.
   const Duration empty = round.lost_packets ? 0ns : path();
   const Duration tolerated = tolerated_queue();
-  const Duration hint = round.quickest - empty;
+  // After a stall, the average takes many rounds to fade.
+  const bool is_fading = round.average > round.quickest + tolerated + kNoise;
+  const Duration hint = (is_fading ? round.quickest : round.average) - empty;
   if (round.quickest - empty > tolerated + kNoise) {
     slow_down(round.quickest - empty, /*is_long=*/true, delivered, now);
   } else if (hint > tolerated && is_near_brink(now)) {
