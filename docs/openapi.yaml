@@ -379,7 +379,7 @@ components:
         stale_frames: {type: integer}
         bytes_total: {type: integer, description: An estimate of the non-zero bytes}
         bytes_done: {type: integer}
-        pages_missing: {type: integer}
+        pages_missing: {type: integer, description: "Absent if it is lost, and its destination could not tell"}
         page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}
         missing_ranges: {type: array, items: {type: integer}, description: "If lost: first page, count, first page, count, ..."}
         timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}

@@ -52,6 +52,17 @@ def test_the_source_host_stays_dead_and_a_verdict_says_so():
     assert_lost(bed, move, blocked)
 
 
+@sandboxed
+def test_the_list_of_missing_pages_outlasts_an_emptied_disk():
+    bed, move = midway(mib=64)
+    bed.fault("power_off", bed.a.name)
+    move.tell(bed.b, "SOURCE_DEAD")
+    outcome = move.outcome(bed.b)
+    assert outcome["missing_ranges"]
+    bed.heal(bed.fault("crash", bed.b.name, disk="empty"))
+    assert move.outcome(bed.b) == outcome
+
+
 @both_modes
 @pytest.mark.parametrize("evidence", ["reboot", "verdict"])
 @sandboxed

@@ -15,13 +15,16 @@ Machine::Machine(Runtime& runtime, Publish publish)
     : runtime_(runtime),
       publish_(std::move(publish)),
       state_file_(runtime.options.run_dir / "host"),
-      outcome_folder_(runtime.options.data_dir / "outcomes") {}
+      outcome_folder_(runtime.options.data_dir / "outcomes"),
+      loss_folder_(runtime.options.run_dir / "losses") {}
 
 Result<> Machine::start() {
   if (const Result<> locked = lock_run_folder(); !locked) return locked;
   Result<host::State> state = open_state();
   if (!state) return fail(state.error());
-  host_.emplace(*this, std::move(*state), read_outcomes(outcome_folder_));
+  std::vector<wire::Outcome> outcomes = read_outcomes(outcome_folder_);
+  std::ranges::move(read_outcomes(loss_folder_), std::back_inserter(outcomes));
+  host_.emplace(*this, std::move(*state), outcomes);
   holds_.emplace(runtime_);
   if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
   tick();
@@ -129,12 +132,14 @@ void Machine::note(Level level, std::string_view event, const LogFields& fields)
 bool Machine::save_state(const wire::Report& state) { return runtime_.save(state_file_, state); }
 
 void Machine::save_outcome(const wire::Outcome& outcome) {
+  if (outcome.missing_ranges_size() > 0) runtime_.save(loss_folder_ / outcome.id(), outcome);
   runtime_.save(outcome_folder_ / outcome.id(), outcome);
 }
 
 void Machine::erase_outcome(const std::string& id) {
   std::error_code ignored;
   std::filesystem::remove(outcome_folder_ / id, ignored);
+  std::filesystem::remove(loss_folder_ / id, ignored);
 }
 
 Result<host::GuestPtr> Machine::reserve(const wire::VmSpec& spec, Generation generation) {

@@ -43,6 +43,9 @@ class Machine final : public host::Machine {
   const Publish publish_;
   const std::filesystem::path state_file_;
   const std::filesystem::path outcome_folder_;
+  // Nobody else knows which pages a lost guest lacked, so that is also kept where no disk can lose
+  // it.
+  const std::filesystem::path loss_folder_;
   Fd lock_;
   std::optional<HoldSocket> holds_;
   std::optional<host::Host> host_;

@@ -184,6 +184,7 @@ Migration& Inventory::add_migration(const wire::MigrationSpec& spec) {
   view.set_source(spec.source());
   view.set_destination(spec.destination());
   view.set_mode(spec.mode() == wire::WARM ? api::warm : api::postcopy);
+  view.set_pages_missing(0);
   view.set_started_at(unix_time());
   link(migration);
   save(migration);

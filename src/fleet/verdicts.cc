@@ -216,6 +216,8 @@ void end_migration(Inventory& inventory, Migration& migration, View::State state
   if (state != View::lost) {
     view.clear_page_map();
     view.set_pages_missing(0);
+  } else if (view.missing_ranges().empty()) {
+    view.clear_pages_missing();
   }
   if (state == View::completed) view.set_bytes_done(view.bytes_total());
   migration.ended_at = inventory.now;

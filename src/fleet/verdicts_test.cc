@@ -57,6 +57,7 @@ TEST_F(Verdicts, ADeadDestinationLeavesTheImageKeptUntilItIsDeleted) {
   rig.hosts.power_off(destination);
   ASSERT_TRUE(becomes(api::Vm::lost));
   rig.await("vm", Guest::KEPT);
+  EXPECT_FALSE(rig.cell->migrations().at(0).has_pages_missing());
 
   rig.submit("hosts: 'r0h0'", "drain");
   EXPECT_EQ(rig.finish("drain").hosts().done(), 0u);

@@ -90,7 +90,7 @@ export interface Migration {
   stale_frames: number;
   bytes_total: number;
   bytes_done: number;
-  pages_missing: number;
+  pages_missing?: number;
   page_map?: number[];
   missing_ranges?: number[];
   timeline?: FleetEvent[];

@@ -142,7 +142,8 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                     {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
                   </>
                 ),
-                "Pages missing": number(m.pages_missing),
+                "Pages missing":
+                  m.pages_missing === undefined ? "unknown" : number(m.pages_missing),
                 "Blocked vCPUs": m.ended_at ? "–" : m.blocked_vcpus,
                 Stall: duration(m.stall_s),
                 Pauses: (
