@@ -1,6 +1,7 @@
 """All else that a run must get right: the job, the API's word, and the scenario's expectations."""
 
 import collections
+import math
 import operator
 
 from lab.check.figures import peak
@@ -75,9 +76,10 @@ def _hosts(history):
 
 def _api(history):
     for vm, answers in history.answers.items():
+        first_ran = {r.host: r.runs[0].start for r in reversed(history.lives[vm])}
         for answer in answers:
-            ran_on = {r.host for r in history.lives[vm] if r.runs[0].start <= answer["time"]}
-            if answer["state"] == "running" and answer["host"] not in ran_on:
+            had_started = first_ran.get(answer["host"], math.inf) <= answer["time"]
+            if answer["state"] == "running" and not had_started:
                 yield f"the API said that {vm} ran on {answer['host']}, where it had not started"
         copy, last = history.running_copy(vm), answers[-1]
         if history.verified(vm) and history.moments["job_end"]["job_ended"]:

@@ -53,9 +53,9 @@ def _fair_mbit(history, migration, began, ended):
     fleet, places = history.plan.scenario.fleet, history.plan.topology.hosts
     racks = {places[host].rack for host in migration.pair}
     crowd = sum(
-        other.took_off < ended and other.landed > began
-        for other in history.migrations
-        if any(places[host].rack in racks for host in other.pair)
+        any(places[host].rack in racks for host in pair)
+        for took_off, landed, pair in history.spans
+        if took_off < ended and landed > began
     )
     link_mbit = min(filter(None, [fleet.host_link_mbit, fleet.rack_uplink_mbit, _FASTEST_MBIT]))
     return min(link_mbit / crowd, history.plan.scenario.job.bandwidth_mbit or math.inf)

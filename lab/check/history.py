@@ -40,6 +40,7 @@ class History:
         lines.sort(key=lambda line: line["time"])
         self.migrations = Migrations(lines).all()
         self.migrations_of = _by_vm(self.migrations, lambda migration: migration.vm)
+        self.spans = [(m.took_off, m.landed, m.pair) for m in self.migrations]  # quick to search
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
 
         self.elections = [
@@ -87,13 +88,14 @@ class History:
 
     def flight(self, migration):
         """When it was in flight. That is over once either image is gone, even if nobody says so."""
+        took_off, over = migration.took_off, min(migration.landed, self.end)
         deaths = [
             fault.began
             for fault in self.deadly_faults
-            if fault.landed >= migration.took_off
+            if fault.landed >= took_off and fault.began < over
             if any(fault.destroys(host, migration.vm) for host in migration.pair)
         ]
-        return migration.took_off, min(migration.landed, self.end, *deaths)
+        return took_off, min(deaths, default=over)
 
     def running_copy(self, vm):
         """The entry of `copies` for the process that ran last, if it is alive and not stopped."""

@@ -28,10 +28,11 @@ class Recovery:
         self.disturbed = []  # (from, to): a fault, or the recovery from it
         self.arrival = history.arrival(migration)
         self.blackout = self._blackout()
+        offered, closed = migration.lines[0]["time"], migration.closed
         faults = [
             fault
             for fault in history.faults
-            if fault.ended >= migration.lines[0]["time"] and fault.began <= migration.closed
+            if fault.ended >= offered and fault.began <= closed
             if fault.on_path_of(migration)
         ]
         self.disturbed += [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]

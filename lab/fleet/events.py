@@ -2,6 +2,7 @@
 
 import threading
 import time
+from sys import intern
 
 from lab import system
 from lab.records import parse_lines
@@ -9,7 +10,10 @@ from lab.records import parse_lines
 
 def stamped(entry, host):
     """A log line, with the host that wrote it and its time in Unix seconds."""
-    return entry | {"host": host, "time": entry.get("time_ns", 0) / 1e9}
+    # An hour of chaos keeps millions of lines, so they share their words.
+    line = {intern(key): intern(v) if isinstance(v, str) else v for key, v in entry.items()}
+    line.update(host=host, time=entry.get("time_ns", 0) / 1e9)
+    return line
 
 
 class EventFeed:
