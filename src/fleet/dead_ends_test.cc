@@ -148,6 +148,21 @@ TEST_F(DeadEnds, AnAbortedMoveIsNotTakenForItsRetryBetweenTheSameHosts) {
   EXPECT_EQ(rig.cell->migrations().at(0).state(), api::Migration::aborted);
 }
 
+TEST_F(DeadEnds, AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore) {
+  rig.create("other", "r0h0", 512);
+  rig.hosts.pages_per_step = 1024;
+  rig.submit("hosts: 'r0h0'");
+  rig.run(1s);
+  const auto parked = std::ranges::find_if(source.images, [](const auto& entry) {
+    return entry.second.outbound && !entry.second.allowed;
+  });
+  ASSERT_NE(parked, source.images.end());
+  const MigrationId id(parked->second.outbound->spec().id());
+  rig.elect();  // the last may have called it aborted, in a write that the store has lost
+  EXPECT_EQ(rig.finish().vms().moved(), 2u);
+  EXPECT_EQ(rig.cell->migration(id)->state(), api::Migration::aborted);
+}
+
 TEST_F(DeadEnds, AMoveWhoseOutcomesWereLostIsKnownByTheGuestThatItBrought) {
   move_to("r0h1", "job");
   rig.await("vm", Guest::INCOMING);

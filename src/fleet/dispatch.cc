@@ -232,6 +232,11 @@ void release(Inventory& inventory, Migration& migration) {
   // One adopted from another leader goes on only if both of its sides are there.
   const bool whole = migration.ours() || (migration.source.listed && migration.destination.listed);
   if (!whole || migration.released || migration.ended()) return;
+  // If that leader never let it go, it may have called it aborted, and the store have forgotten.
+  if (!migration.ours() && !migration.source.listed->released() && !migration.committed() &&
+      migration.view().bytes_done() == 0) {
+    return abort_migration(inventory, migration, "its leader left before letting it go");
+  }
   migration.released = true;
   inventory.review_orders(*migration.source.host);
 }

@@ -148,6 +148,7 @@ wire::MigrationReport Source::report(Time now) const {
     report.set_state(heard_started_ ? wire::TRANSFERRING : wire::HANDOVER);
   }
   report.set_ready(lanes_are_up());
+  report.set_released(allowed_);
   report.set_pages_missing(phase() == Phase::kCompleted ? 0 : server_.missing());
   return report;
 }

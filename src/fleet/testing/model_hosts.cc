@@ -193,7 +193,8 @@ wire::Report ModelHosts::report(const Host& host) const {
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;
     if (image.inbound) *report.add_migrations() = *image.inbound;
-    if (image.outbound) *report.add_migrations() = *image.outbound;
+    if (!image.outbound) continue;
+    (*report.add_migrations() = *image.outbound).set_released(image.allowed);
   }
   return report;
 }
