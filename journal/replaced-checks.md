@@ -121,3 +121,7 @@ of a million it took that from a leader that had not stored the uncordon, never 
 later; the last job then rightly found no room. A real controller holds such a read back until it is stored. The wait now
 also demands that each host has really lifted its cordon, and still asks nothing of a host that is shown in service.
 The auditor reviewed it: the operator does the same as before, and the wait only adds a demand.
+
+## The event of a retraction
+`false_losses` counted the retraction's events as soon as the guest ran, and once found none: events reach the log in
+batches, 150 ms apart. It now waits for the move's later `completed` event, and then demands exactly one, as before.

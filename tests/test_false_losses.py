@@ -48,6 +48,7 @@ def check_retraction():
     wait_for(api, move, "completed")
     wait_for(api, "/v1/vms/vm", "running")
     assert api.get("/v1/hosts/r0h1")["state"] == "quarantined"
+    system.wait_until(lambda: api.get("/v1/events?vm=vm&state=completed")["items"], "the event")
     events = api.get("/v1/events?vm=vm")["items"]
     assert sum("retracted" in event["message"] for event in events) == 1
     api.insist("POST", "/v1/vms/vm/verify", {})
