@@ -77,6 +77,12 @@ class Record:
         self.processes = list(filter(None, map(_read_process, folder.glob("guests/*.record"))))
         for process in sorted((p for p in self.processes if p.began), key=lambda p: p.began):
             self.runs[process.vm].append(process)
+        self.logged_requests = {
+            (path.stem, line.get("job"))
+            for path in folder.glob("logs/c?.log")
+            for line in _lines(path)
+            if line.get("event") == "audit"
+        }
         self.moves = collections.defaultdict(list)  # migration -> what both agents logged
         logged = [line for h in self.setup.racks for line in _lines(folder / f"logs/{h}.log")]
         for line in sorted(logged, key=lambda line: line["time_ns"]):

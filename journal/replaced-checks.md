@@ -125,3 +125,10 @@ The auditor reviewed it: the operator does the same as before, and the wait only
 ## The event of a retraction
 `false_losses` counted the retraction's events as soon as the guest ran, and once found none: events reach the log in
 batches, 150 ms apart. It now waits for the move's later `completed` event, and then demands exactly one, as before.
+The auditor reviewed it: the same count is demanded, of a log that is known to be complete up to a later event.
+
+## The audit trail after a crash
+`the_audit_trail_is_whole` missed a job whose controller lost power 7 ms after confirming it. The job was kept and
+completed. controller.md has always said that a crash can lose the last fraction of a second of events, and that the
+log is their lasting home, so the check asked more than is promised. It now allows that only if that very controller
+was killed within a second of its answer, and then demands the entry in its log. The record was judged again.

@@ -67,11 +67,22 @@ def events_have_one_order(record):
                 before = event["id"]
 
 
+def _only_in_a_log(record, call):
+    """A crash may take a controller's last events with it, but not their lines in its log."""
+    killed = any(
+        fault.do in ("crash", "power_off") and call.sent < fault.done and fault.time < call.got + 1
+        for fault in record.faults
+        if call.at in fault.targets[0].split("+")
+    )
+    return killed and (call.at, call.answer["id"]) in record.logged_requests
+
+
 def the_audit_trail_is_whole(record):
     trail = {e.get("job") for e in record.last("events").values() if e["kind"] == "audit"}
     for call in record.writes("POST", "jobs"):
         if call.status == 201 and record.era(call) == len(record.amnesia):
-            yield call.answer["id"] in trail, f"nobody asked for {call.answer['id']}"
+            kept = call.answer["id"] in trail or _only_in_a_log(record, call)
+            yield kept, f"nobody asked for {call.answer['id']}"
 
 
 CHECKS = [pages_are_in_order, lists_are_whole, events_have_one_order, the_audit_trail_is_whole]
