@@ -4,7 +4,7 @@ import collections
 import math
 import operator
 
-from lab.check.figures import peak
+from lab.check.figures import peak, peak_weight
 
 
 def breaches(history, figures):
@@ -100,10 +100,7 @@ def _placement(history):
         for label in {group.anti_affinity for group, _ in guests} - {None, ""}:
             if peak(span for group, span in guests if group.anti_affinity == label) > 1:
                 yield f"two guests labelled {label} shared {host}"
-        most_mib = max(
-            sum(group.memory_mib for group, (a, b) in guests if a <= moment < b)
-            for _, (moment, _) in guests
-        )
+        most_mib = peak_weight((span, group.memory_mib) for group, span in guests)
         if most_mib > plan.scenario.fleet.host_memory_mib:
             yield f"{host} gave {most_mib} MiB to guests, which is more than it may"
 

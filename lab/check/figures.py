@@ -33,7 +33,12 @@ def spread(values):
 
 def peak(spans):
     """The most spans that hold one moment."""
-    steps = sorted(step for a, b in spans if a < b for step in ((a, 1), (b, -1)))
+    return peak_weight((span, 1) for span in spans)
+
+
+def peak_weight(weighted_spans):
+    """The most weight that lies on one moment."""
+    steps = sorted(step for (a, b), w in weighted_spans if a < b for step in ((a, w), (b, -w)))
     level = highest = 0
     for _, change in steps:
         level += change

@@ -1,5 +1,6 @@
 """All that a run recorded, read back and joined up."""
 
+import bisect
 import collections
 import json
 import math
@@ -111,13 +112,17 @@ class History:
 
     def arrival(self, migration):
         """The record of the process that a migration started, if it started one."""
-        offered = migration.lines[0]["time"]
-        later = [m.lines[0]["time"] for m in self.migrations_of[migration.vm]]
-        next_offered = min((time for time in later if time > offered), default=math.inf)
+        offered, moves = _offered(migration), self.migrations_of[migration.vm]
+        following = bisect.bisect_right(moves, offered, key=_offered)
+        next_offered = _offered(moves[following]) if following < len(moves) else math.inf
         for record in self.lives[migration.vm]:
             if record.host == migration.destination and offered <= record.created < next_offered:
                 return record
         return None
+
+
+def _offered(migration):
+    return migration.lines[0]["time"]
 
 
 def _by_vm(things, vm_of):
