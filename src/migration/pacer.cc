@@ -20,20 +20,22 @@ constexpr double kWeightOfARound = 0.25;
 constexpr Duration kLeastToleratedQueue = 80us;
 constexpr Duration kMostAllowance = 2ms;
 constexpr double kToleratedPaths = 1.5;
-constexpr double kToleratedBytes = 8 * kKiB;
+constexpr double kToleratedBytes = 12 * kKiB;
 constexpr double kRateOfASlowFlow = 50e6;
+constexpr double kRateInACrowd = 10e6;
 // A busy host answers late, which looks like a queue of up to this much more.
 constexpr Duration kNoise = 400us;
 
-constexpr double kHeadroom = 0.02;
+constexpr double kHeadroom = 0.01;
 constexpr Duration kTimeToDrain = 6ms;
 constexpr double kHiccup = 0.8;  // of the usual delivery
 constexpr double kDeepestDip = 0.4;
 constexpr uint32_t kMostFutileRounds = 8;
 constexpr Duration kLongestYield = 1s;
+constexpr double kDeepestYield = 1.0 / 16;
 constexpr Duration kRetestInterval = 2s;
 
-constexpr double kNearBrink = 0.92;
+constexpr double kNearBrink = 0.95;
 constexpr double kFarFromBrink = 0.75;
 constexpr double kBrinkKept = 0.9;
 constexpr Duration kLeastTrust = 500ms;
@@ -131,7 +133,9 @@ bool Pacer::is_near_brink(Time now) const {
 // back.
 Duration Pacer::tolerated_queue() const {
   const double most = to_seconds(kMostAllowance);
-  const double for_jitter = std::min(kToleratedPaths * to_seconds(path()), most);
+  // One of a crowd may have taken the crowd's queue for a long path.
+  const double trust = std::min(share_ / kRateInACrowd, 1.0);
+  const double for_jitter = trust * std::min(kToleratedPaths * to_seconds(path()), most);
   const double own_bytes = std::max(kToleratedBytes, kRateOfASlowFlow * for_jitter);
   const double for_slowness = std::min(own_bytes / share_, most);
   return std::max(from_seconds(for_jitter + for_slowness), kLeastToleratedQueue);
@@ -173,7 +177,7 @@ void Pacer::slow_down(Duration queue, bool is_long, double delivered, Time now) 
   const bool is_draining = delivered > 1.1 * rate();  // though round trips don't show it yet
   dip_ = std::min(to_seconds(queue) / to_seconds(kTimeToDrain), kDeepestDip);
   if (!queue_) {
-    queue_ = Queue{now, queue};
+    queue_ = Queue{now, usual_, queue};
     if (is_long && delivered < kHiccup * proven_) return;
   } else if (queue < std::exchange(queue_->length, queue) * 7 / 8 || is_draining) {
     return;
@@ -193,10 +197,12 @@ void Pacer::lower_share(bool is_long) {
 }
 
 // Yielding to traffic that fills the queue anyway would only keep the guest split for longer. Other
-// migrations are given time to yield too, the first time.
+// migrations would have yielded too, long before this one has given up nearly all.
 void Pacer::stop_yielding_if_futile(Time now) {
   if (++queue_->futile_rounds < kMostFutileRounds) return;
-  if (!foreign_ && now - queue_->since < kLongestYield) return;
+  const bool has_yielded =
+      now - queue_->since >= kLongestYield && usual_ <= kDeepestYield * queue_->usual_before;
+  if (!foreign_ && !has_yielded) return;
   foreign_ = Foreign{path() - empty_path_ + queue_->length, now + kRetestInterval};
   growth_ = kMostGrowth;
   queue_.reset();

@@ -57,6 +57,7 @@ class Pacer {
   // One that has been seen in every round since it came.
   struct Queue {
     Time since;
+    double usual_before;
     Duration length;
     uint32_t futile_rounds = 0;  // in which it didn't shrink
   };
