@@ -67,6 +67,9 @@ class PacerTest : public ::testing::Test {
     if (now < flow.may_send_at || flow.bytes_in_flight + bytes > window) return;
 
     flow.news.average = flow.average;
+    // A real lane times its writes only if it is fast, or after a stall.
+    if (flow.pacer.lane_rate(1) < 4'000'000 && flow.average < 50ms)
+      flow.news.quickest = flow.average;
     flow.news.quickest_ever = knows_the_path ? path : flow.quickest_ever;
     flow.pacer.on_answer(1, std::exchange(flow.news, {}), now);
     const auto time_at = [&](double rate) {

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxQueuedFrames = 1024;
 // A whole frame in one system call, and still small enough to stay in the cache.
 constexpr size_t kWriteBatchBytes = 256 * kKiB;
+constexpr uint64_t kLeastTimedRate = 4'000'000;
+constexpr Duration kStalledRoundTrip = 50ms;
 constexpr uint64_t kMostLooksWithoutLaps = 32;
 constexpr int kExpeditedForwarding = 46 << 2;
 // TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
@@ -91,18 +93,27 @@ Lane::Statistics Lane::statistics() {
   socklen_t size = sizeof info;
   if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   const Duration usual = info.tcpi_rtt * 1us;
-  Stopwatch::Laps laps = stopwatch_ ? stopwatch_->take_laps() : Stopwatch::Laps{};
-  // A few network drivers stamp no packets.
-  looks_without_laps_ = laps.count > 0 ? 0 : looks_without_laps_ + 1;
-  if (looks_without_laps_ > kMostLooksWithoutLaps) laps = {1, usual};
-  return {usual, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us, laps,
+  return {usual, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us, take_laps(usual),
           info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
           std::exchange(retransmissions_, info.tcpi_total_retrans) != info.tcpi_total_retrans};
 }
 
+// Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
+// So that makes do with the average, except after a stall, which it would take seconds to forget.
+Stopwatch::Laps Lane::take_laps(Duration usual) {
+  const bool is_timed = pace_ >= kLeastTimedRate || (pace_ != 0 && usual > kStalledRoundTrip);
+  if (is_timed && !stopwatch_) stopwatch_.emplace(stream_->fd());
+  if (!stopwatch_) return {1, usual};
+  stopwatch_->run(is_timed);
+  const Stopwatch::Laps laps = stopwatch_->take_laps();
+  // A few network drivers stamp no packets.
+  looks_without_laps_ = !is_timed || laps.count > 0 ? 0 : looks_without_laps_ + 1;
+  return is_timed && looks_without_laps_ <= kMostLooksWithoutLaps ? laps
+                                                                  : Stopwatch::Laps{1, usual};
+}
+
 void Lane::pace(uint64_t bytes_per_s) {
   if (!stream_ || std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
-  if (!stopwatch_) stopwatch_.emplace(stream_->fd());
   ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
 }
 

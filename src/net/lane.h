@@ -48,7 +48,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
     Duration usual_round_trip;
     Duration least_round_trip;
     // Since the last call:
-    Stopwatch::Laps laps;  // if the lane is paced
+    Stopwatch::Laps laps;  // or, if the lane isn't timed, one of the usual length
     uint64_t acknowledged_bytes;
     bool retransmitted;
   };
@@ -61,6 +61,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void stop_sending();
 
  private:
+  Stopwatch::Laps take_laps(Duration usual);
   void detach();
   void on_ready();
   void read_frames();

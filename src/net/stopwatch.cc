@@ -33,11 +33,12 @@ Value content_of(const cmsghdr* part) {
 
 }  // namespace
 
-Stopwatch::Stopwatch(int socket) : socket_(socket) {
-  const int wanted = SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_TX_ACK |
-                     SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_ID |
-                     SOF_TIMESTAMPING_OPT_TSONLY;
-  ::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPING, &wanted, sizeof wanted);
+void Stopwatch::run(bool on) {
+  if (std::exchange(running_, on) == on) return;
+  const int reports =
+      SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_ID | SOF_TIMESTAMPING_OPT_TSONLY;
+  const int wanted = reports | (on ? SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_TX_ACK : 0);
+  ::setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPING, &wanted, sizeof wanted);
 }
 
 void Stopwatch::collect() {

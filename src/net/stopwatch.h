@@ -17,9 +17,10 @@ class Stopwatch {
     Duration quickest = Duration::max();
   };
 
-  // From now on epoll reports an error on the socket whenever there is something to collect.
-  explicit Stopwatch(int socket);
+  explicit Stopwatch(int socket) : socket_(socket) {}
 
+  // Once it has run, epoll reports an error on the socket whenever there is something to collect.
+  void run(bool on);
   void collect();
   // Those since the last call.
   Laps take_laps();
@@ -35,6 +36,7 @@ class Stopwatch {
   const int socket_;
   std::deque<Stamp> unacknowledged_;
   Laps laps_;
+  bool running_ = false;
 };
 
 }  // namespace ferry::net

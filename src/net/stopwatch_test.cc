@@ -22,6 +22,7 @@ TEST(Stopwatch, TimesEachWriteOnceAndLeavesNothingForEpoll) {
   ASSERT_EQ(::connect(sender.get(), name, size), 0);
 
   Stopwatch stopwatch(sender.get());
+  stopwatch.run(true);
   pollfd stamps{.fd = sender.get()};
   for (int write = 0; write < 3; ++write) {
     ASSERT_EQ(::send(sender.get(), "page", 4, MSG_EOR), 4);
