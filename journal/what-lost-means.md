@@ -57,6 +57,12 @@ only have repeated `presumed_lost`, which is what the operator was asked to sett
   unreachable again. The narrower excuse was at first too narrow (4 seeds in 600,000): a destination's guest may
   be dead while its refusal, which gives the guest back, lives on the host that was wrongly declared dead.
 
+Campaigns on the result, some 6 million seeds with the agent's own decisions and full disks, found four more, each about
+once in a million. Two were wrong answers with no census in them: an old epitaph that a full disk had kept, which
+was positive evidence and false; and a parked move that was called aborted, forgotten by the store, and let go
+by the next leader. We could have waited for the source before saying `aborted`, but a silent source would then hold
+its slot. So a new leader aborts what was still parked, at the cost of preparing it again.
+
 ## The referee's other excuses
 | it excused | now |
 | --- | --- |
