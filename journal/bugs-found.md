@@ -64,6 +64,6 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A host that the API showed in service cordoned itself a minute later, on an old order that had met a full disk | the simulator, 1 in 400,000 | such an order lapses when the leader stops giving it (`HostService.ACordonThatMet…`) |
 | In a flood of handshakes a controller ran out of descriptors, could not start the patch command, and failed the job as if the patch had | 24,000 light hosts; `HostCommand.WaitsOutAShortageOfDescriptors` | the command waits, and strangers get half of the descriptors that are left, not half of all |
 | **A guest that had moved away was reported lost**: on a full disk its source kept an old epitaph, died while freeing the image, and the next agent read that the guest had died there | the simulator, 1 in a million | an epitaph that can't be replaced is removed (`HostMigrations.AFullDiskLeavesNoWord…`) |
-| A retraction missed a move, if the leader had heard of another move of that guest while it was called lost | the simulator, 1 in a million | the record keeps both (`VerdictsWithoutProbe.ARetractionReopens…`) |
+| A retraction missed a move, if the leader had heard of another move of that guest while it was called lost. The first fix did not store that for the next leader | the simulator, 1 in a million, twice | the record keeps both (`VerdictsWithoutProbe.ARetractionReopens…`) |
 | A lost guest was reported with 0 pages missing and no list, if its destination's agent came back with an empty disk before a leader had heard | the scenario `deaths-in-recovery`, 1 run in 4 | the list is kept in the run folder too, and a number that nobody gave is left out (`endings: the_list_of_missing_pages…`) |
 | A parked move was called aborted, and after a rollback the next leader let it go | the simulator, 1 in 700,000 | a leader lets go only what it parked itself (`DeadEnds.AParkedMove…`) |

@@ -65,6 +65,7 @@ void lose(Inventory& inventory, Vm& vm) {
   if (vm.is_alive()) vm.record.clear_lost_in();  // of a loss that was retracted
   for (const MigrationId& id : std::set(vm.migrations)) {
     vm.record.add_lost_in(id.value);
+    inventory.save(vm);  // even if it was lost already
     end_migration(inventory, inventory.migrations.at(id), View::lost, reason);
   }
   if (vm.record.life() != Life::DELETING) set_life(inventory, vm, Life::LOST, reason);

@@ -153,6 +153,7 @@ TEST_F(VerdictsWithoutProbe, ARetractionReopensAMoveThatWasLostBeforeAnotherWasH
   rig.run(2s);
   EXPECT_EQ(rig.cell->migrations({.states = {"lost"}}).size(), 2u);
 
+  rig.elect();
   source.cut = false;
   EXPECT_TRUE(becomes(api::Vm::running));
   EXPECT_TRUE(rig.cell->migrations({.states = {"lost"}}).empty());
