@@ -149,6 +149,11 @@ class Record:
                 if processes := before.hosts[call.parts[1]]:
                     yield call, processes
 
+    def born_on(self, host, began, ended):
+        """The processes, as samples list them, that were made there in that time."""
+        born = (p for p in self.processes if p.host == host and began < p.created <= ended)
+        return [[p.vm, p.generation, p.pid] for p in born]
+
     def killed_at(self, process):
         """When a fault killed this process, if the last that was seen of it is just before one."""
         seen = [s.began for s in self.samples if self.lists(s, process)] or [process.created]

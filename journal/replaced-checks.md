@@ -132,3 +132,12 @@ The auditor reviewed it: the same count is demanded, of a log that is known to b
 completed. controller.md has always said that a crash can lose the last fraction of a second of events, and that the
 log is their lasting home, so the check asked more than is promised. It now allows that only if that very controller
 was killed within a second of its answer, and then demands the entry in its log. The record was judged again.
+
+## Slow samples in the last audit
+Two checks failed at `9c17d67` on a crowded machine, both by trusting the list of processes for a moment that it did not
+cover. Both now also use the time of birth in each guest's own record, and the same records were judged again.
+
+| check | what the record showed | now |
+| --- | --- | --- |
+| `safe_to_reboot_is_true_and_latched` | a word on the boot before; the list took 50 ms, and caught two guests that the new boot made after that answer | a process born after the answer doesn't count against that answer |
+| `completed_means_done` | the host was empty, and rebooting, as its job began; no list was made until the new boot had a guest | an empty list just before the job counts, if nothing was born there in between |

@@ -36,9 +36,11 @@ def safe_to_reboot_is_true_and_latched(record):
         until = min([reopened, *(reboot.healing for reboot in reboots)])
         during = record.samples[bisect.bisect(starts, got) : bisect.bisect(starts, until)]
         during = [sample for sample in during if sample.time < until]
-        if got < reopened:
-            during += [s for s in record.samples[: bisect.bisect(starts, got)][-1:] if until < sent]
         held = {vm for sample in during for vm, _, _ in sample.hosts[host]}
+        if got < reopened and until < sent:
+            sample = record.samples[bisect.bisect(starts, got) - 1]
+            later = record.born_on(host, got, sample.time)  # a sample takes a while
+            held |= {process[0] for process in sample.hosts[host] if process not in later}
         yield not held, f"{host} was called safe at {got:.2f}, and then held {sorted(held)}"
 
 

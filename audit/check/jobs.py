@@ -121,6 +121,12 @@ def _ran_on(record, vm, host, began, ended):
     return any(r.host == host and r.began <= ended and t >= began for r, t in zip(runs, left))
 
 
+def _was_empty(record, host, moment):
+    """Samples can be seconds apart on a busy machine, but each process records its own birth."""
+    last = next(sample for sample in reversed(record.samples) if sample.time < moment)
+    return not last.hosts[host] and not record.born_on(host, last.began, moment)
+
+
 def completed_means_done(record):
     """A roll to a patch level may find its work done, so it is judged by the patches instead."""
     for job, sightings in record.sightings("jobs").items():
@@ -134,6 +140,7 @@ def completed_means_done(record):
         for host in [] if "patch_level" in request else request.get("hosts", []):
             during = [s for s in record.samples if s.time > began and s.began < call.got + 0.5]
             emptied = host in item.get("reason", "") or any(not s.hosts[host] for s in during)
+            emptied = emptied or _was_empty(record, host, began)
             yield emptied, f"{told(call)} that {job} completed, but {host} was never empty"
 
 
