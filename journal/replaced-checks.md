@@ -141,3 +141,5 @@ cover. Both now also use the time of birth in each guest's own record, and the s
 | --- | --- | --- |
 | `safe_to_reboot_is_true_and_latched` | a word on the boot before; the list took 50 ms, and caught two guests that the new boot made after that answer | a process born after the answer doesn't count against that answer |
 | `completed_means_done` | the host was empty, and rebooting, as its job began; no list was made until the new boot had a guest | an empty list just before the job counts, if nothing was born there in between |
+
+A second reader found both as strict: each demands what it did before, of a moment that is now known exactly.

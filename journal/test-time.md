@@ -16,6 +16,10 @@ machine that was doing other work.
 The old order of scenarios had a worse fault than its length: it could spend the budget before reaching
 `in-flight-2000`, which was then skipped. A large machine now has time for all of them.
 
+**The result,** at `bca51cd`, with seven more scenarios and the audit's drills added: 950 s on a busy machine, of which
+51 s installed packages, though the programs were already built ([each stage](../docs/reports/fresh-debian.md)).
+Half of what is left is the scenarios.
+
 ## What we did not do
 - **Run scenarios beside other stages, or more of them at once.** They judge rates and recovery times. The
   stage is bound by memory anyway: `in-flight-2000`, `storm-300`, `main-job` and `drain-rack` can't overlap.
