@@ -143,3 +143,5 @@ cover. Both now also use the time of birth in each guest's own record, and the s
 | `completed_means_done` | the host was empty, and rebooting, as its job began; no list was made until the new boot had a guest | an empty list just before the job counts, if nothing was born there in between |
 
 A second reader found both as strict: each demands what it did before, of a moment that is now known exactly.
+
+Someone else reviewed these two, and the audit trail's above, and found each as strict as its promise.
