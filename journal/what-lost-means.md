@@ -61,7 +61,8 @@ Campaigns on the result, some 6 million seeds with the agent's own decisions and
 once in a million. Two were wrong answers with no census in them: an old epitaph that a full disk had kept, which
 was positive evidence and false; and a parked move that was called aborted, forgotten by the store, and let go
 by the next leader. We could have waited for the source before saying `aborted`, but a silent source would then hold
-its slot. So a new leader aborts what was still parked, at the cost of preparing it again.
+its slot. So a new leader aborts what was still parked, at the cost of preparing it again. The final million found a fifth: one of
+those fixes had changed a record and not saved it.
 
 ## The referee's other excuses
 | it excused | now |
