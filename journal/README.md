@@ -19,6 +19,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
 | [push-or-pull](push-or-pull.md) | the destination says what to send, and the source how fast | QEMU, and [a patch] |
 | [pacing](pacing.md) | keeping the network's queues empty, so that faults don't wait behind bulk | `9ddc473`, and [a patch] |
+| [seeing-queues](seeing-queues.md) | the average round trip may trim the rate, and only the quickest packet is believed | `3d6c364`, `2dd0f07` |
 | [avoiding-faults](avoiding-faults.md) | busy pages first, read-ahead and polling | [a patch] |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |

@@ -26,7 +26,7 @@ scanning vCPUs takes 18 faults for 1 GiB, and stalls for 5 ms.
 10,000 accesses a second on each vCPU it cut the median fault from 263 to 135 µs, and stall by a third.
 It costs a core on each host for as long as the guest is split, which is why the target for CPU is
 missed by more than it would be. We took that trade, as stall is the leading number. It is off unless
-faults are frequent, the round trip is under 0.7 ms and a quarter of the cores are free. Without the
+faults are frequent, the round trip is under 0.7 ms and no thread is waiting for a core. Without the
 second condition, 200 agents on one machine polled it to a standstill.
 
 **No gain.** We guessed that the urgent thread was waiting for a core behind the bulk threads. A 100 µs
@@ -36,3 +36,27 @@ CPU: about 65 µs of each fault passes outside the agents.
 
 **What is left** can't be predicted: a zipf guest's tail, and a uniform guest's everything. Only
 [warm mode](warm-mode.md) avoids those faults.
+
+## Where a fault's time goes
+The main job's faults took twice as long as a lone guest's, and we blamed queues. But at half the rate the median
+was still 230 µs. So we stamped each step of some 32,000 faults in the main job, without its outages; one run each, on 32 quiet cores.
+
+| median / mean, µs | never polling | polling if a quarter of the cores are free | always polling |
+| --- | --- | --- | --- |
+| the agent notices | 58 / 123 | 11 / 62 | 8 / 40 |
+| the fetch reaches the source | 172 / 217 | 86 / 117 | 65 / 82 |
+| the page comes back | 162 / 246 | 91 / 166 | 54 / 122 |
+| the vCPU runs again | 67 / 110 | 58 / 78 | 55 / 73 |
+| the agents' own work | 29 / 56 | 24 / 37 | 21 / 29 |
+| stall for each guest, s | 0.398 | 0.267 | 0.205 |
+
+The first column also had a shorter slice and `SCHED_BATCH`, and a noisier host. Of each crossing, 33 to 41 µs is the
+`send` itself, which carries the packet through the lab's switch.
+
+- **The rule for polling was too shy.** Pollers count as runnable, so they talked each other out of it. They yield
+  at every turn, so now they stop only when threads outnumber cores.
+- **An acknowledgement went ahead of the work.** Each read first sent one, which is a whole crossing. On the urgent
+  lane it now follows the work, or rides on the answer: a busy guest's stall fell from 0.164 to 0.147 s.
+- **No gain:** polling without yielding (0.256 s), and that with the scheduler's hints (0.227 s).
+
+What remains is two crossings and a vCPU's wake-up, times faults that can't be predicted.

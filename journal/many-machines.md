@@ -32,8 +32,8 @@ guest's own faults, thinning out, and bulk had all but stopped. The pacer droppe
 long gap, and believed only two gaps in a row. At a low rate TCP sends small answers together, so long
 and short gaps alternated, and no round ever ended. Now gaps are believed until a round passes without one.
 
-**Left open.** Every noisy round is a step down, and the way back up takes many seconds. On the worst
-pair the rate still collapses. A floor under the rate, which only loss may lower, is what we would try next.
+**The cure.** Every noisy round was still a step down, and on the worst pair the rate collapsed. That pacer
+was [replaced](seeing-queues.md).
 
 ## 300 paused
 The first try had no cap. 17 guests had arrived before the partition, so 287 were paused, and it failed

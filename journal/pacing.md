@@ -45,8 +45,7 @@ The two jobs are then apart: the backlog waits in the sender's socket, where no 
 
 Too little tolerance loses twice: the guest is split for longer, and so faults more.
 
-**Left.** A raw one-way delay from kernel timestamps would be a cleaner signal than TCP's mean. With
-hundreds of flows on one link, feedback takes 100 ms and the queue is still often full.
+**Since then** this pacer has been [replaced](seeing-queues.md) by one with a second signal.
 
 **Later: guests that are mostly zeros.** The window counted pages and the pacer bytes, so a 1 GiB guest
 that was 99.5% zeros took 4.5 to 5.9 s, twice as long as a full one; and at 90%, one hiccup could sink the
