@@ -97,3 +97,17 @@ names first costs a second round, and gained less than we hoped. Medians in ms, 
 | 48 cells of 100: one round, two | 98, 44 | 42, 36 | 22, 29 |
 
 It stays because it bounds the work of the API's one thread as cells are added.
+
+**All of it together,** one run each with the machine to ourselves. The earlier commit has its own light
+hosts, which did not run the agent's code.
+
+| | 3d6c364 | 1b0a7b9 (the worst of three, at 6,000) |
+| --- | --- | --- |
+| 6,000 hosts: controllers' cores, busy | 10.2 | 7.1 |
+| reads at p99, ms | 59 | 27 |
+| failover; an empty store, s | 4.0; 6.9 | 2.9; 3.4 |
+| 24,000 hosts connect | not in 60 s | in 10 s |
+| one cell of 2,000: moves a second; reads at p99, ms | 151; 432 | 181; 62 |
+| its dry run, s | 0.32 | 0.52 |
+
+The dry run of a large cell was slower, and we did not find out why.
