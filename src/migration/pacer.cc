@@ -23,6 +23,8 @@ constexpr double kToleratedPaths = 1.5;
 constexpr double kToleratedBytes = 12 * kKiB;
 constexpr double kRateOfASlowFlow = 50e6;
 constexpr double kRateInACrowd = 10e6;
+constexpr Duration kLongPath = 500us;
+constexpr uint64_t kRoundsToKnowPath = 20;
 // A busy host answers late, which looks like a queue of up to this much more.
 constexpr Duration kNoise = 400us;
 
@@ -93,6 +95,7 @@ void Pacer::on_answer(uint32_t lane, const Path& path, Time now) {
 void Pacer::end_round(const Round& round, Time now) {
   const Duration elapsed = now - round.began_at;
   const double delivered = static_cast<double>(round.delivered_bytes) / to_seconds(elapsed);
+  ++rounds_;
   proven_ = std::max(usual_, delivered);
   usual_ = usual_ == 0 ? delivered : usual_ + (delivered - usual_) * kWeightOfARound;
   if (foreign_) {
@@ -133,11 +136,13 @@ bool Pacer::is_near_brink(Time now) const {
 // back.
 Duration Pacer::tolerated_queue() const {
   const double most = to_seconds(kMostAllowance);
-  // One of a crowd may have taken the crowd's queue for a long path.
-  const double trust = std::min(share_ / kRateInACrowd, 1.0);
+  // One of a crowd may at first take the crowd's queue for a long path.
+  const bool is_long_path = rounds_ >= kRoundsToKnowPath && empty_path_ >= kLongPath;
+  const double trust = is_long_path ? 1.0 : std::min(share_ / kRateInACrowd, 1.0);
   const double for_jitter = trust * std::min(kToleratedPaths * to_seconds(path()), most);
   const double own_bytes = std::max(kToleratedBytes, kRateOfASlowFlow * for_jitter);
-  const double for_slowness = std::min(own_bytes / share_, most);
+  // Those that would all be at the same limit could never win anything from one another.
+  const double for_slowness = std::min(own_bytes / share_, is_long_path ? 4 * most : most);
   return std::max(from_seconds(for_jitter + for_slowness), kLeastToleratedQueue);
 }
 

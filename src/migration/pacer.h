@@ -98,6 +98,7 @@ class Pacer {
   std::optional<Foreign> foreign_;
 
   std::optional<Round> round_;
+  uint64_t rounds_ = 0;
   Time last_round_began_at_;
   std::array<Time, kMaxLanes> answered_at_{};
 };

@@ -67,8 +67,8 @@ class PacerTest : public ::testing::Test {
     if (now < flow.may_send_at || flow.bytes_in_flight + bytes > window) return;
 
     flow.news.average = flow.average;
-    // A real lane times its writes only if it is fast, or after a stall.
-    if (flow.pacer.lane_rate(1) < 4'000'000 && flow.average < 50ms)
+    // A real lane times its writes only if it is fast, after a stall, or on a long path.
+    if (flow.pacer.lane_rate(1) < 4'000'000 && flow.average < 50ms && path < 500us)
       flow.news.quickest = flow.average;
     flow.news.quickest_ever = knows_the_path ? path : flow.quickest_ever;
     flow.pacer.on_answer(1, std::exchange(flow.news, {}), now);
@@ -131,6 +131,18 @@ TEST_F(PacerTest, FlowsShareALongJitteryPath) {
   run(2s);
   run(3s);
   EXPECT_GT(use, 0.85);
+  EXPECT_GT(least_use, use / 4 / 2);
+}
+
+TEST_F(PacerTest, OnALongPathASlowLatecomerIsNotStarved) {
+  path = 2ms;
+  link_rate = 75e6;
+  noise = [this] { return from_seconds(between(200e-6, 3e-3)); };
+  flows.resize(3);
+  run(2s);
+  flows.emplace_back().pacer.expect_company(10);
+  run(5s);
+  run(3s);
   EXPECT_GT(least_use, use / 4 / 2);
 }
 

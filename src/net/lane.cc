@@ -14,6 +14,7 @@ constexpr size_t kMaxQueuedFrames = 1024;
 constexpr size_t kWriteBatchBytes = 256 * kKiB;
 constexpr uint64_t kLeastTimedRate = 4'000'000;
 constexpr Duration kStalledRoundTrip = 50ms;
+constexpr Duration kLongPath = 500us;
 constexpr uint64_t kMostLooksWithoutLaps = 32;
 constexpr int kExpeditedForwarding = 46 << 2;
 // TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
@@ -93,15 +94,18 @@ Lane::Statistics Lane::statistics() {
   socklen_t size = sizeof info;
   if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   const Duration usual = info.tcpi_rtt * 1us;
-  return {usual, std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us, take_laps(usual),
+  const Duration least = std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us;
+  return {usual, least, take_laps(usual, least),
           info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
           std::exchange(retransmissions_, info.tcpi_total_retrans) != info.tcpi_total_retrans};
 }
 
 // Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
-// So that makes do with the average, except after a stall, which it would take seconds to forget.
-Stopwatch::Laps Lane::take_laps(Duration usual) {
-  const bool is_timed = pace_ >= kLeastTimedRate || (pace_ != 0 && usual > kStalledRoundTrip);
+// So that makes do with the average, except after a stall, which it would take seconds to forget,
+// and on a long path, whose jitter would make it yield to faster lanes for good.
+Stopwatch::Laps Lane::take_laps(Duration usual, Duration least) {
+  const bool is_timed =
+      pace_ >= kLeastTimedRate || (pace_ != 0 && (usual > kStalledRoundTrip || least >= kLongPath));
   if (is_timed && !stopwatch_) stopwatch_.emplace(stream_->fd());
   if (!stopwatch_) return {1, usual};
   stopwatch_->run(is_timed);

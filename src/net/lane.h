@@ -61,7 +61,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void stop_sending();
 
  private:
-  Stopwatch::Laps take_laps(Duration usual);
+  Stopwatch::Laps take_laps(Duration usual, Duration least);
   void detach();
   void on_ready();
   void read_frames();
