@@ -145,3 +145,24 @@ cover. Both now also use the time of birth in each guest's own record, and the s
 A second reader found both as strict: each demands what it did before, of a moment that is now known exactly.
 
 Someone else reviewed these two, and the audit trail's above, and found each as strict as its promise.
+
+## A refusal on a host wrongly declared dead
+`Referee::on_false_testimony` (`5137dea`) also excuses a guest whose dead, unstarted receiver was on that host. This review
+is by someone who wrote none of Ferry or its checks.
+
+**The old check was wrong**: that host keeps the receiver's binding refusal, which rightly gives the guest back when the host
+returns. **The new one is as strict as before on promises 1 to 5**, which never look at the excuse. **On losses it is looser than
+the promises**, in three ways. A copy of the referee without them ran seeds 30,000,001 to 30,220,000, at `7466232`.
+The referee itself has not been changed.
+
+| what it excuses | what is promised | without that excuse |
+| --- | --- | --- |
+| a dead receiver, even if the source has not committed to it | only a refusal after a commit undoes a loss | no seed failed |
+| the destruction of such a guest, even if it is whole (older than this change) | a guest that is still whole carries on | no seed failed |
+| every guest that comes to that host later, even after an uncordon (also older) | lost needs evidence | **seed 30029978 failed** |
+
+In that seed a live host is declared dead, returns, is uncordoned and takes a new guest. While that guest is moving away, the
+store goes back to the time of the declaration. The host is silent when the next leader starts, so the leader believes the
+withdrawn declaration, and the guest is lost and its destination's image destroyed, though both halves were alive.
+[fleet.md](../docs/fleet.md#evidence) says that a new leader takes such a boot for ended, so this is the design at work; but it loses a
+guest that waiting would have saved. It is not fixed.
