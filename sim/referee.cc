@@ -61,13 +61,9 @@ void Referee::on_boot(Guest& guest) {
          kOneHost, "{} was created again", guest.name());
   vm = {.memory = guest.pages, .images = {&guest}, .owner = &guest, .deleted = vm.deleted};
   vm.doomed = vm.deleted;
-  vm.misled = falsely_dead_.contains(guest.node);
 }
 
-void Referee::on_incoming(Guest& guest) {
-  vm_of(guest).images.push_back(&guest);
-  vm_of(guest).misled |= falsely_dead_.contains(guest.node);
-}
+void Referee::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
 
 void Referee::on_run(const Guest& guest, uint64_t steps) {
   const Vm& vm = vm_of(guest);
@@ -224,7 +220,6 @@ void Referee::on_delete_accepted(const std::string& name) {
 }
 
 void Referee::on_false_testimony(Node node) {
-  falsely_dead_.insert(node);
   for (auto& [name, vm] : vms_) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);

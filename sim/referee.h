@@ -85,7 +85,6 @@ class Referee {
   std::map<const Guest*, uint64_t> held_at_last_look_;
   bool faults_began_ = false;
   bool garbled_ = false;
-  std::set<Node> falsely_dead_;
 };
 
 }  // namespace ferry::sim

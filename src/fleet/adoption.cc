@@ -162,8 +162,8 @@ class Adoption {
     Migration::Side* side = own_side(migration, report.role());
     if (side == nullptr) return;
     side->listed = report;
-    migration.source.host->note_wait_on(migration.spec().source_incarnation());
-    migration.destination.host->note_wait_on(migration.spec().destination_incarnation());
+    migration.source.host->note_wait();
+    migration.destination.host->note_wait();
     if (!std::exchange(side->seen, true)) inventory_.changed = true;
     if (report.committed() && !migration.committed()) {
       migration.committed_at = inventory_.ask(*migration.destination.host);

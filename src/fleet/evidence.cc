@@ -81,7 +81,7 @@ bool source_gave_up(const Migration& migration, const Vm& vm) {
 
 bool host_has_answered(const Vm& vm) {
   const Host& host = *vm.host;
-  if (host.dead()) return host.lost_boot(vm.record.incarnation());
+  if (host.dead()) return host.proven_dead();
   return host.heard() && host.as_of >= vm.placed_at;
 }
 

@@ -49,7 +49,7 @@ struct Host {
   Time unsteady_until;         // it must be heard after this: it may be down again unnoticed
   bool proven_off = false;     // by the probe, in this term
   bool declared_here = false;  // dead, to this leader
-  bool doubted = false;  // the store calls one boot of it dead, and something waits on another
+  bool doubted = false;        // only the store calls it dead, and something waits on it
   Time next_probe_at;
   bool contradicted = false;  // it has claimed another's guest in this term
 
@@ -72,14 +72,14 @@ struct Host {
   HostId id() const { return HostId(record.name()); }
   bool heard() const { return as_of > 0; }
   bool dead() const { return proven_off || record.declared_dead(); }
-  // Whichever boot it was in. The store's word is only about the boot that it names.
+  // The store's word is no proof: the host may have come back, and the store have forgotten.
   bool proven_dead() const { return proven_off || declared_here; }
-  void note_wait_on(uint64_t incarnation) { doubted |= dead() && !lost_boot(incarnation); }
+  void note_wait() { doubted |= dead() && !proven_dead(); }
   // Its word counts only if no order that would take it back can still be on its way.
   bool says_safe() const { return report.safe_to_reboot() && !lift_cordon && as_of >= lift_stamp; }
   // That boot is over, and its memory with it.
   bool lost_boot(uint64_t incarnation) const {
-    if (dead()) return proven_dead() || record.incarnation() == incarnation;
+    if (dead()) return proven_dead();
     return heard() && record.incarnation() != incarnation;
   }
 };

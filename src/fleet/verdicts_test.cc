@@ -148,8 +148,8 @@ TEST_F(VerdictsWithoutProbe, ARetractionReopensAMoveThatWasLostBeforeAnotherWasH
   *rig.store["migration/m-earlier"].mutable_migration() = lost;
   *rig.store["migration/m-earlier"].mutable_migration()->mutable_spec() = earlier;
   lost.mutable_view()->set_state(api::Migration::lost);
-  rig.store.at("host/r0h0").mutable_host()->set_declared_dead(true);
   rig.elect();
+  rig.command("declare_dead { host: 'r0h0' }");
   rig.run(2s);
   EXPECT_EQ(rig.cell->migrations({.states = {"lost"}}).size(), 2u);
 
@@ -178,6 +178,28 @@ TEST_F(VerdictsWithoutProbe, AnOldDeclarationIsNotAboutALaterBoot) {
   rig.command("declare_dead { host: 'r0h1' }");
   const Store old = rig.store;
   rig.hosts.power_on(destination);
+  rig.run(1s);
+  rig.command("uncordon_host: 'r0h1'");
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
+  ModelHosts::Host& third = rig.await("vm", Guest::SPLIT);
+  destination.cut = true;
+  rig.store = old;
+  rig.elect();
+  EXPECT_FALSE(becomes(api::Vm::lost, 100s));
+  EXPECT_EQ(third.images.size(), 1u);
+  EXPECT_EQ(rig.host("r0h1").state(), api::unreachable);
+  destination.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+TEST_F(VerdictsWithoutProbe, AWithdrawnDeclarationThatTheStoreBringsBackLosesNothing) {
+  destination.cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h1' }");
+  const Store old = rig.store;
+  destination.cut = false;
   rig.run(1s);
   rig.command("uncordon_host: 'r0h1'");
   move_until(Guest::SPLIT);

@@ -28,7 +28,7 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
     return record.declared_dead() ? "an operator declared it dead"
                                   : "the power probe says it is off";
   }
-  if (host.doubted) return "it was declared dead, but perhaps before its last boot; look again";
+  if (host.doubted) return "it was declared dead to an earlier leader, but may be back; look again";
   if (state == api::unreachable) {
     return fmt::format("silent for {:.0f} s", to_seconds(inventory.silence(host)));
   }

@@ -10,13 +10,9 @@ namespace ferry::fleet {
 namespace {
 
 void note_waits_on(Host& host) {
-  for (const Vm* vm : host.vms) {
-    if (!vm->is_settled()) host.note_wait_on(vm->record.incarnation());
-  }
-  for (const Migration* migration : host.migrations) {
-    const wire::MigrationSpec& spec = migration->spec();
-    host.note_wait_on(migration->source.host == &host ? spec.source_incarnation()
-                                                      : spec.destination_incarnation());
+  const auto waits = [](const Vm* vm) { return !vm->is_settled(); };
+  if (!host.migrations.empty() || std::any_of(host.vms.begin(), host.vms.end(), waits)) {
+    host.note_wait();
   }
 }
 
