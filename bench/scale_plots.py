@@ -10,14 +10,16 @@ FOLDER = Path(__file__).resolve().parent.parent / "docs/reports/scale"
 
 
 def _throughput(axes):
-    rates = {}
-    for path in FOLDER.glob("throughput-*[0-9].json"):
-        report = json.loads(path.read_text())
-        rates[int(path.stem.split("-")[1])] = report["page_bytes"] * 8e-9 / report["job_s"]
-    counts = sorted(rates)
-    linear = [rates[counts[0]] * count / counts[0] for count in counts]
-    axes.plot(counts, linear, "k:", label="linear")
-    axes.plot(counts, [rates[count] for count in counts], "o-", label="Ferry")
+    counts = [4, 8, 16, 32]
+    for label, name in (
+        ("no cap, bca51cd", "throughput-{}-earlier"),
+        ("no cap, 7466232", "throughput-{}"),
+        ("600 Mbit/s each, 7466232", "capped-{}"),
+    ):
+        reports = [json.loads((FOLDER / f"{name.format(n)}.json").read_text()) for n in counts]
+        rates = [report["page_bytes"] * 8e-9 / report["job_s"] for report in reports]
+        axes.plot(counts, rates, "o-", label=label)
+    axes.plot(counts, [0.3 * count for count in counts], "k:", label="what that cap allows")
     axes.set(title="Evacuation, Gbit/s", xlabel="machines", xticks=counts, ylim=(0, None))
 
 

@@ -38,8 +38,8 @@ The new columns include two [changes to the fault's own path](avoiding-faults.md
 2% of headroom and a trim of 8%, the single guest stalled for 0.133 s, but `drain-rack` took 1.21 times its
 bound, over the guard of 1.2. We gave that gain back. With no cap, the gentler start costs about 40 ms.
 
-On real links, each source of 32 machines emptied at a median 76% of what 16 plain TCP streams carried, and
-no run had a false pause ([scale.md](../docs/scale.md#throughput-against-machines)).
+On real links, at `bca51cd`, each source of 32 machines emptied at a median 76% of what 16 plain TCP streams
+carried ([scale.md](../docs/scale.md#throughput-against-machines)).
 
 ## What went wrong on the way
 - *Growing by a percentage is never fair.* Four flows on one real path sat at 230, 180, 30 and 7 MB/s. Every
@@ -58,6 +58,13 @@ no run had a false pause ([scale.md](../docs/scale.md#throughput-against-machine
 - *The stamps cost two wake-ups a write.* For 2,000 slow flows that filled all 32 cores, and `in-flight-2000`
   stalled for 11.4 s outside faults, with five false pauses in one run of two. Lanes under 4 MB/s now use the average alone,
   except just after a stall: 2.2 s (one run each; `bca51cd`).
+
+- *Those two cures for crowds starved slow flows on long paths.* A slow flow judged by the average, and tolerated
+  less than its fast neighbours, who judged by the quickest. With every machine capped at 600 Mbit/s, three flows
+  ran at 170 Mbit/s and the fourth at 1, and the job timed out at 400 s. In `paused-300`, one source took 636 s (that run's
+  records were deleted by mistake before it was judged). On a path of over 0.5 ms, slow lanes are now timed, and may
+  tolerate up to 8 ms more (`7466232`): 258 s and 175 s. `in-flight-2000` went from 2.2 to 3.3 s of calm stall (the second
+  pacer had 3.1), as some of its flows take the crowd's queue for a long path. Uncapped runs were slower too, but the machines vary as much.
 
 **Left.** Several lanes of one migration share one rate, though each may take its own path. A migration under
 550 MB/s uses one lane, so a network that caps each connection caps it.
