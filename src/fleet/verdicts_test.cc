@@ -172,48 +172,45 @@ TEST_F(VerdictsWithoutProbe, AQuarantinedHostDestroysNothing) {
   EXPECT_TRUE(rig.run_until([&] { return source.images.empty(); }));
 }
 
-TEST_F(VerdictsWithoutProbe, AnOldDeclarationIsNotAboutALaterBoot) {
+class OldDeclaration : public VerdictsWithoutProbe {
+ protected:
+  // The host is back in service, and silent when the store returns to its declaration.
+  void expect_no_loss_after_restoring(const Store& old) {
+    rig.run(1s);
+    rig.command("uncordon_host: 'r0h1'");
+    move_until(Guest::SPLIT);
+    rig.finish();
+    rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
+    ModelHosts::Host& third = rig.await("vm", Guest::SPLIT);
+    destination.cut = true;
+    rig.store = old;
+    rig.elect();
+    EXPECT_FALSE(becomes(api::Vm::lost, 100s));
+    EXPECT_EQ(third.images.size(), 1u);
+    EXPECT_EQ(rig.host("r0h1").state(), api::unreachable);
+    destination.cut = false;
+    EXPECT_TRUE(becomes(api::Vm::running));
+  }
+
+  Store declare_and_back_up() {
+    rig.run(5s);
+    rig.command("declare_dead { host: 'r0h1' }");
+    return rig.store;
+  }
+};
+
+TEST_F(OldDeclaration, IsNotAboutALaterBoot) {
   rig.hosts.power_off(destination);
-  rig.run(5s);
-  rig.command("declare_dead { host: 'r0h1' }");
-  const Store old = rig.store;
+  const Store old = declare_and_back_up();
   rig.hosts.power_on(destination);
-  rig.run(1s);
-  rig.command("uncordon_host: 'r0h1'");
-  move_until(Guest::SPLIT);
-  rig.finish();
-  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
-  ModelHosts::Host& third = rig.await("vm", Guest::SPLIT);
-  destination.cut = true;
-  rig.store = old;
-  rig.elect();
-  EXPECT_FALSE(becomes(api::Vm::lost, 100s));
-  EXPECT_EQ(third.images.size(), 1u);
-  EXPECT_EQ(rig.host("r0h1").state(), api::unreachable);
-  destination.cut = false;
-  EXPECT_TRUE(becomes(api::Vm::running));
+  expect_no_loss_after_restoring(old);
 }
 
-TEST_F(VerdictsWithoutProbe, AWithdrawnDeclarationThatTheStoreBringsBackLosesNothing) {
+TEST_F(OldDeclaration, LosesNothingIfItWasWithdrawn) {
   destination.cut = true;
-  rig.run(5s);
-  rig.command("declare_dead { host: 'r0h1' }");
-  const Store old = rig.store;
+  const Store old = declare_and_back_up();
   destination.cut = false;
-  rig.run(1s);
-  rig.command("uncordon_host: 'r0h1'");
-  move_until(Guest::SPLIT);
-  rig.finish();
-  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "onward");
-  ModelHosts::Host& third = rig.await("vm", Guest::SPLIT);
-  destination.cut = true;
-  rig.store = old;
-  rig.elect();
-  EXPECT_FALSE(becomes(api::Vm::lost, 100s));
-  EXPECT_EQ(third.images.size(), 1u);
-  EXPECT_EQ(rig.host("r0h1").state(), api::unreachable);
-  destination.cut = false;
-  EXPECT_TRUE(becomes(api::Vm::running));
+  expect_no_loss_after_restoring(old);
 }
 
 TEST_F(VerdictsWithoutProbe, ADeclarationThatNamedNoBootIsAskedForAgain) {
