@@ -174,8 +174,10 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
   const std::vector<api::Vm> vms = cell.vms();
   if (vms.size() < World::kMostGuests && world_.random.percent(60)) {
     world_.reach("guest created");
+    const std::string name = fmt::format("new{}", ++names_);
+    world_.referee.on_create_asked(name);
     return send(command_to([&](auto& command) {
-      command.mutable_create_vm()->set_id(fmt::format("new{}", ++names_));
+      command.mutable_create_vm()->set_id(name);
       command.mutable_create_vm()->set_memory_mib(1);
     }));
   }

@@ -61,6 +61,8 @@ void Referee::on_boot(Guest& guest) {
          kOneHost, "{} was created again", guest.name());
   vm = {.memory = guest.pages, .images = {&guest}, .owner = &guest, .deleted = vm.deleted};
   vm.doomed = vm.deleted;
+  const auto awaited = unborn_.extract(guest.spec.vm());
+  vm.misled = awaited && awaited.mapped().contains(guest.node);
 }
 
 void Referee::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
@@ -220,6 +222,7 @@ void Referee::on_delete_accepted(const std::string& name) {
 }
 
 void Referee::on_false_testimony(Node node) {
+  for (auto& [name, declared] : unborn_) declared.insert(node);
   for (auto& [name, vm] : vms_) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);

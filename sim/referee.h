@@ -46,6 +46,7 @@ class Referee {
   void on_ledger_broken(const std::string& vm);
   void on_rollback();
   void on_garbled() { garbled_ = true; }
+  void on_create_asked(const std::string& vm) { unborn_.try_emplace(vm); }
   void on_delete_accepted(const std::string& vm);
   void on_false_testimony(Node node);
 
@@ -80,6 +81,8 @@ class Referee {
   Stage& stage_;
   Contents last_contents_ = 0;
   std::map<std::string, Vm> vms_;
+  // Guests that were asked for, each with the hosts wrongly declared dead while it waited.
+  std::map<std::string, std::set<Node>> unborn_;
   std::map<std::string, const migration::Record*> started_;
   std::set<std::string> finished_;
   std::map<const Guest*, uint64_t> held_at_last_look_;
