@@ -38,9 +38,10 @@ def safe_to_reboot_is_true_and_latched(record):
         during = [sample for sample in during if sample.time < until]
         held = {vm for sample in during for vm, _, _ in sample.hosts[host]}
         if got < reopened and until < sent:
-            sample = record.samples[bisect.bisect(starts, got) - 1]
-            later = record.born_on(host, got, sample.time)  # a sample takes a while
-            held |= {process[0] for process in sample.hosts[host] if process not in later}
+            for moment in (sent, got):
+                sample = record.samples[bisect.bisect(starts, moment) - 1]
+                later = record.born_on(host, sent, sample.time)  # the answer may be that old
+                held |= {process[0] for process in sample.hosts[host] if process not in later}
         yield not held, f"{host} was called safe at {got:.2f}, and then held {sorted(held)}"
 
 
