@@ -151,9 +151,9 @@ Someone else reviewed these two, and the audit trail's above, and found each as 
 is by someone who wrote none of Ferry or its checks.
 
 **The old check was wrong**: that host keeps the receiver's binding refusal, which rightly gives the guest back when the host
-returns. **The new one is as strict as before on promises 1 to 5**, which never look at the excuse. **On losses it is looser than
+returns. **The new one is as strict as before on promises 1 to 5**, which never look at the excuse. **On losses it was looser than
 the promises**, in three ways. A copy of the referee without them ran seeds 30,000,001 to 30,220,000, at `7466232`.
-The referee itself has not been changed.
+`28294ec` took the third excuse out of the referee itself; the first two remain.
 
 | what it excuses | what is promised | without that excuse |
 | --- | --- | --- |
@@ -164,5 +164,37 @@ The referee itself has not been changed.
 In that seed a live host is declared dead, returns, is uncordoned and takes a new guest. While that guest is moving away, the
 store goes back to the time of the declaration. The host is silent when the next leader starts, so the leader believes the
 withdrawn declaration, and the guest is lost and its destination's image destroyed, though both halves were alive.
-[fleet.md](../docs/fleet.md#evidence) says that a new leader takes such a boot for ended, so this is the design at work; but it loses a
-guest that waiting would have saved. It is not fixed.
+`28294ec` fixes it: a declaration that only the store remembers [proves nothing](../docs/fleet.md#evidence) to a new leader.
+Its author ran the same 220,000 seeds on it with the stricter referee, and none failed.
+
+## The checks that changed with that fix
+Reviewed by someone who wrote neither the fix nor these two changes.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `ARetractionReopensAMoveThatWasLostBeforeAnotherWasHeardOf` declares the host dead to the new leader, not in the store | its set-up relied on the bug | yes: it expects the same, and fails if either fix that it pins (`dcd35e2`, `9c17d67`) is taken out |
+| The referee no longer excuses guests that come to a host after its false declaration | it hid the loss above | stricter: on the code before the fix it fails seed 30029978, as the new unit test fails there too |
+
+**The referee was then too strict.** In fresh seeds (40013040, 40094493) an order to create a guest was on its way when its live host was
+declared dead. The leader called the guest `failed`, on the operator's word, and it was born 5 to 10 ms after the declaration. Born a moment
+sooner, it would have been excused; and no leader can call back an order. The referee now excuses a guest that was asked for before
+the false declaration and born on that host, and no other newcomer. That changes no trace. Those seeds pass with it, to their ends, and
+seed 30029978 still fails on the code before the fix.
+**This replacement has had no second reader yet.**
+
+## A slow answer about the boot before
+`safe_to_reboot_is_true_and_latched` failed at `28294ec` (warm, seed 156501). In seconds after the request was sent:
+
+| when | what |
+| --- | --- |
+| 0 | the host is empty, and its power is coming back; a member of the store is frozen |
+| 0.04 | the new boot's agent is up |
+| 0.07 | a guest's image is made there, and starts at 1.51 |
+| 1.73 | the answer arrives: safe, naming the boot before |
+
+The answer was true when it was asked for, and a leader holds a read back until what it shows is stored. For a word on a boot that
+has ended, the check demanded an empty host when the answer *arrived*, which nothing can promise, since any answer may be delayed.
+It now demands it as of the request: a process born before the request counts, whether it is seen then or at the answer, and one born after
+it does not. A word on a boot that has not ended is judged as before. The six records were judged again, and the same record fails
+if that request is dated after the guest's birth.
+**This replacement has had no second reader yet.**
