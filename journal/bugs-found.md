@@ -52,7 +52,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | Every controller aborted when the store's members were stopped with SIGTERM: an assertion in gRPC's retries | the audit's drills; `controller_failures: controllers_outlive_a_store…` | gRPC's retries are off; we had our own |
 | After a restore from a backup, controllers showed different events for good: each kept what it had read before | the audit's drills; `controller_failures: controllers_show_one_list_of_events…` | a controller whose newest batch has left the store reads the list again |
 | **A live guest was reported lost** if the store and every host that answered had forgotten its host | the simulator, 1 in a million; 5 in 40,000 once it [aimed at it](what-lost-means.md) | hosts are configuration, and without it a census proves nothing (`Census.…`) |
-| **After a rollback, a host's old declaration of death counted against its later boots**, so a split guest could be destroyed while its source lived | read | it is about the boot that it names (`VerdictsWithoutProbe.AnOldDeclaration…`) |
+| **After a rollback, a host's old declaration of death counted against its later boots**, so a split guest could be destroyed while its source lived | read | it is about the boot that it names (`OldDeclaration.IsNotAboutALaterBoot`) |
 | After a rollback, an aborted move was shown as completed if its retry was | the simulator, whose referee excused it; 40 in 40,000 | an image names the move that made it (`DeadEnds.AnAbortedMoveIsNotTaken…`) |
 | A guest that ran again after a false declaration left its move `lost`, and counted so in its job | the simulator, 224 in 40,000 | the loss is retracted in full (`false_losses: a_loss_is_retracted…`) |
 | **A guest was called `failed` and created all the same**, if its host had just rebooted; asking again would make a second | the simulator, 3 in 40,000 | only the boot that was meant is told (`DeadEnds.AGuestIsNotCreated…`) |
@@ -67,4 +67,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A retraction missed a move, if the leader had heard of another move of that guest while it was called lost. The first fix did not store that for the next leader | the simulator, 1 in a million, twice | the record keeps both (`VerdictsWithoutProbe.ARetractionReopens…`) |
 | A lost guest was reported with 0 pages missing and no list, if its destination's agent came back with an empty disk before a leader had heard | the scenario `deaths-in-recovery`, 1 run in 4 | the list is kept in the run folder too, and a number that nobody gave is left out (`endings: the_list_of_missing_pages…`) |
 | A parked move was called aborted, and after a rollback the next leader let it go | the simulator, 1 in 700,000 | a leader lets go only what it parked itself (`DeadEnds.AParkedMove…`) |
-| **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose referee [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`VerdictsWithoutProbe.AWithdrawnDeclaration…`) |
+| **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose referee [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`OldDeclaration.LosesNothingIfItWasWithdrawn`) |
