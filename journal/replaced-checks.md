@@ -180,7 +180,7 @@ declared dead. The leader called the guest `failed`, on the operator's word, and
 sooner, it would have been excused; and no leader can call back an order. The referee now excuses a guest that was asked for before
 the false declaration and born on that host, and no other newcomer. That changes no trace. Those seeds pass with it, to their ends, and
 seed 30029978 still fails on the code before the fix.
-**This replacement has had no second reader yet.**
+A second reader, who wrote the fix but not this change, found it as strict as the promise: only that guest, on that host, is excused.
 
 ## A slow answer about the boot before
 `safe_to_reboot_is_true_and_latched` failed at `28294ec` (warm, seed 156501). In seconds after the request was sent:
@@ -197,4 +197,5 @@ has ended, the check demanded an empty host when the answer *arrived*, which not
 It now demands it as of the request: a process born before the request counts, whether it is seen then or at the answer, and one born after
 it does not. A word on a boot that has not ended is judged as before. The six records were judged again, and the same record fails
 if that request is dated after the guest's birth.
-**This replacement has had no second reader yet.**
+A second reader found it as strict as the promise, which is about the `incarnation` that the answer names. No service can keep an
+answer true while it travels; a client that reboots hosts must compare that name.
