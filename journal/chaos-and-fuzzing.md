@@ -30,6 +30,6 @@ total number of inputs says little about them: the reports give each fuzzer's ow
 - `a6ff4da`, seed 2, meant for an hour: 38,520 replays had passed through 4,276 faults when, after 57 minutes,
   the lab crashed as it killed a guest that had just ended. That is fixed, but the run was never judged.
 
-The run at `248aee1`, whose report is kept, was judged before the checker learned that a short hang need not
+The run at `248aee1` (17 minutes, passed) was judged before the checker learned that a short hang need not
 end a channel. Judged again, its slowest resume is 7.7 s and not 9.8, and the next 3.5 s. The lab itself
 stood still for seconds during the slowest, so it was probably starved of CPU.
