@@ -13,7 +13,7 @@ from lab.check import report, summary
 from lab.draw import page
 from lab.errors import LabError
 from lab.plan import Plan
-from lab.plan.scenario import FAULT_KEYS
+from lab.plan.scenario import FAULT_KEYS, MODES
 from lab.records import Records
 from lab.run import standing
 from lab.run.front_door import FrontDoor
@@ -29,6 +29,7 @@ _FAULT_OPTIONS = {
     "down_s": float,
     "up_s": float,
     "mbit": float,
+    "mtu": int,
     "loss_percent": float,
     "disk": str,
 }
@@ -135,7 +136,7 @@ def _parser():
     for each in (running, demo, storming, checking):
         each.add_argument("--report", type=Path, metavar="FILE", help="write the report here")
     for each in (running, demo):
-        each.add_argument("--mode", choices=("postcopy", "warm"), help="instead of the job's")
+        each.add_argument("--mode", choices=MODES, help="instead of the job's")
     for each in (running, demo, storming):
         each.add_argument("--seed", type=int, help="instead of the scenario's")
         each.add_argument("--keep", type=Path, metavar="DIR", help="leave logs and records here")

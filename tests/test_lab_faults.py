@@ -19,11 +19,12 @@ def on_testbed(check, **fleet):
     return sandbox.run(lambda: check(Testbed(two_racks)))
 
 
-def connect(bed, near, far, timeout_s=2):
+def connect(bed, near, far, timeout_s=2, segment_bytes=1460):
     """Both ends of a new connection to the lanes' port."""
     address = (bed.hosts[far].place.address, LANE_PORT)
     with system.inside(far):
         listener = socket.create_server(address)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
     with listener:
         with system.inside(near):
             dialled = socket.create_connection(address, timeout_s)
@@ -38,19 +39,19 @@ def arrives(receiver, timeout_s):
         return None
 
 
-def reaches(bed, near, far):
+def reaches(bed, near, far, size=1):
     """Whether one datagram gets through."""
     address = (bed.hosts[far].place.address, 9)
     with system.inside(far):
         receiver = socket.socket(type=socket.SOCK_DGRAM)
     with receiver, system.inside(near), socket.socket(type=socket.SOCK_DGRAM) as sender:
         receiver.bind(address)
-        sender.sendto(b"x", address)
+        sender.sendto(bytes(size), address)
         return arrives(receiver, 0.3) is not None
 
 
-def mbit_between(bed, near, far, seconds=1):
-    sender, receiver = connect(bed, near, far)
+def mbit_between(bed, near, far, seconds=1, **options):
+    sender, receiver = connect(bed, near, far, **options)
     receiver.settimeout(5)
 
     def flood():
@@ -112,6 +113,24 @@ def test_cuts_have_a_direction_and_add_up():
         assert reaches(bed, "r0h0", "r1h1") and not reaches(bed, "r0h0", "r1h0")
 
     on_testbed(check)
+
+
+@pytest.mark.parametrize("target", ["r0", "r1h0", ("r0h0", "r1h0")])
+def test_a_black_hole_drops_large_segments_however_they_are_batched(target):
+    def check(bed):
+        large, large_end = connect(bed, "r0h0", "r1h0")
+        hole = bed.fault("black_hole", target, mtu=1000)
+        large.sendall(bytes(10 * 1448))
+        assert arrives(large_end, 0.3) is None
+        for near, far in (("r0h0", "r1h0"), ("r1h0", "r0h0")):
+            assert reaches(bed, near, far, size=1000 - 28)
+            assert not reaches(bed, near, far, size=1001 - 28)
+            assert mbit_between(bed, near, far, seconds=0.2, segment_bytes=900) > 10
+        assert reaches(bed, "r0h0", "r0h1", size=1400)
+        hole.end()
+        assert reaches(bed, "r0h0", "r1h0", size=1400)
+
+    on_testbed(check, host_link_mbit=1000)
 
 
 def test_a_switch_reboot_stops_even_arp():

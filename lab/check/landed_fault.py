@@ -50,7 +50,7 @@ class LandedFault:
         if not isinstance(target, str):
             return set(target) == set(pair)
         ends_inside = len(self._inside.get(target, {target}).intersection(pair))
-        return ends_inside == 1 if self.do in ("cut", "slow") else ends_inside > 0
+        return ends_inside == 1 if self.do in ("cut", "black_hole", "slow") else ends_inside > 0
 
 
 def _slowed_link(target):

@@ -44,6 +44,14 @@ def test_a_cut_is_kept_out_of_the_calm_figures(story):
     assert (report["pauses"], report["peak_paused"], report["false_pauses"]) == (1, 1, 0)
 
 
+def test_a_black_hole_is_an_outage(story):
+    story.fault("black_hole", "r1", 102, 105, mtu=1400)
+    story.resume(103, 115.1)
+    report = story.finish(116, epoch=2)
+    assert report["false_pauses"] == 0
+    assert_broken(report, 4, "10.1 s after")
+
+
 def test_the_bound_allows_for_faults_on_the_link(story):
     story.fault("switch_reboot", "r0", 100.49, 105.5)
     story.fault("slow", SOURCE, 100.49, 150, mbit=400)

@@ -12,6 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from lab.network import siding
 from lab.network.siding import Siding
 
+_RECORDED_KEYS = ("one_way", "mbit", "mtu", "loss_percent", "disk")
+
+
+def _links(targets):
+    """A pair's link is that of its source."""
+    return {target if isinstance(target, str) else target[0] for target in targets}
+
 
 def _at_once(actions):
     with ThreadPoolExecutor(64) as pool:
@@ -63,7 +70,7 @@ class Injector:
         """The record brackets each change: it came between `time` and `done`."""
         number = next(self._numbers)
         began = time.time()
-        facts = {key: getattr(fault, key) for key in ("one_way", "mbit", "loss_percent", "disk")}
+        facts = {key: getattr(fault, key) for key in _RECORDED_KEYS}
         if kind == "kill_guest":
             facts["killed"], undo = self._kill_guests(targets, vms), lambda: None
         else:
@@ -96,6 +103,16 @@ class Injector:
 
     def _cut(self, fault, targets):
         return self._filters.cut(targets, fault.one_way)
+
+    def _black_hole(self, fault, targets):
+        stop_splitting = self._testbed.network.split_batches(_links(targets))
+        stop_dropping = self._filters.drop_large(targets, fault.mtu, fault.one_way)
+
+        def heal():
+            stop_dropping()
+            stop_splitting()
+
+        return heal
 
     def _switch_reboot(self, _, targets):
         racks = {machine.place.rack for machine in self._machines(targets)}
@@ -156,7 +173,7 @@ class Injector:
         return stop
 
     def _slow(self, fault, targets):
-        links = {t if isinstance(t, str) else t[0] for t in targets} if fault.mbit else ()
+        links = _links(targets) if fault.mbit else ()
         stop_losing = fault.loss_percent and self._filters.lose(targets, fault.loss_percent)
 
         def change(edit):

@@ -33,6 +33,11 @@ class Filters:
         drops = [f"{match} drop" for match in self._crossing(targets, one_way)]
         return self._add(Rules(drops, drops))
 
+    def drop_large(self, targets, mtu, one_way=None):
+        """Batches of segments must have been split by then: see `Network.split_batches`."""
+        drops = [f"{match} ip length > {mtu} drop" for match in self._crossing(targets, one_way)]
+        return self._add(Rules(leaving=drops))
+
     def lose(self, targets, percent):
         chance = f"numgen random mod 1000000 < {round(percent * 10000)}"
         return self._add(Rules([f"{match} {chance} drop" for match in self._crossing(targets)]))

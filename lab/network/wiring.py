@@ -9,9 +9,11 @@ forwards a copy of each packet and drops the original. The copy belongs to no so
 sender's TCP learns nothing from a queue or a drop, as with a real switch.
 """
 
+import collections
 import itertools
 import json
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from lab import system
@@ -40,6 +42,8 @@ class Network:
         self._topology = topology
         self._queue_ms = fleet.queue_ms
         self._queues = itertools.count()
+        self._lock = threading.Lock()
+        self._splitting = collections.Counter()  # link -> the faults that need single segments
         self.rated_mbit = (  # 0 = no cap
             dict.fromkeys(topology.controllers, 0)
             | dict.fromkeys(topology.hosts, fleet.host_link_mbit)
@@ -64,6 +68,26 @@ class Network:
         """Caps a machine's link or a rack's uplink, each way; 0 lifts the cap."""
         lifted = [f"qdisc delete dev {device} root" for device in self._ends(link)]
         system.batch("tc", self._shape(link, mbit) if mbit else lifted)
+
+    def split_batches(self, links):
+        """Makes these links pass TCP's segments one by one. Returns the undo.
+
+        A filter sees only the length of a whole batch, which says nothing of its segments'.
+        """
+
+        def change(step):
+            with self._lock:
+                self._splitting.update(dict.fromkeys(links, step))
+                limits = {link: 1 if self._splitting[link] else 65535 for link in links}
+                lines = [
+                    f"link set {end} gso_max_segs {limit}"
+                    for link, limit in limits.items()
+                    for end in self._ends(link)
+                ]
+                system.batch("ip", lines)
+
+        change(1)
+        return lambda: change(-1)
 
     def group(self, rack):
         """The device group of a rack's ports and wires."""

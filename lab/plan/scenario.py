@@ -9,10 +9,12 @@ from lab.plan.topology import MAX_HOSTS_PER_RACK, Topology
 PHASES = ("prepare", "handover", "postcopy", "paused", "reconcile", "finish")
 MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")
 CONTROLLER_TARGETS = ("leader", "all_controllers")
+MODES = ("postcopy", "hybrid", "warm")  # the last two are one mode
 
 # For each fault: the keys that it needs, and those that it may have.
 FAULT_KEYS = {
     "cut": ({"for_s"}, {"one_way"}),
+    "black_hole": ({"for_s", "mtu"}, {"one_way"}),
     "reset": (set(), {"for_s"}),
     "flap": ({"for_s", "down_s", "up_s"}, {"one_way"}),
     "hang": ({"for_s"}, set()),
@@ -86,7 +88,7 @@ class Job:
     max_per_host: int | None = key(whole(1), None)
     bandwidth_mbit: int | None = key(whole(1), None)
     fill: bool = key(flag, False)
-    mode: str = key(one_of("postcopy", "warm"), "postcopy")
+    mode: str = key(one_of(*MODES), "postcopy")
     warmup_s: float = key(number(), 2)
 
 
@@ -120,6 +122,7 @@ class Fault:
     down_s: float | None = key(duration, None)
     up_s: float | None = key(duration, None)
     mbit: float | None = key(number(), None)
+    mtu: int | None = key(whole(68, 1499), None)
     loss_percent: float | None = key(percent, None)
     disk: str | None = key(one_of("kept", "empty", "old"), None)
 

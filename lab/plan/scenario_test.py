@@ -45,6 +45,7 @@ def test_shipped_scenarios_are_accepted(path):
         (with_fault(when={"at_s": 1, "in_flight": 2}), "exactly one trigger"),
         (with_fault(target="c1"), "no target 'c1'"),
         (with_fault(do="flap"), "flap needs 'down_s'"),
+        (with_fault(do="black_hole"), "black_hole needs 'mtu'"),
         (with_fault(disk="old"), "cut takes no 'disk'"),
     ],
 )

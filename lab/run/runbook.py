@@ -19,6 +19,8 @@ class JobKeeper:
         self._records = deployment.records
         self._request = schema.given(job)
         del self._request["patch_s"], self._request["warmup_s"]
+        if job.mode == "hybrid":
+            self._request["mode"] = "warm"  # every version of the API knows this name
         if job.kind == "rolling":
             self._request["patch_level"] = PATCH_LEVEL
         self._id = None
