@@ -374,8 +374,10 @@ components:
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}
-        blocked_vcpus: {type: integer}
-        stall_s: {type: number}
+        figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are"}
+        blocked_vcpus: {type: integer, description: Absent while the figures are old}
+        stall_s: {type: number, description: As last measured}
+        stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked"}
         stale_frames: {type: integer}
         bytes_total: {type: integer, description: An estimate of the non-zero bytes}
         bytes_done: {type: integer}
@@ -461,6 +463,7 @@ components:
         bytes_per_s: {type: number}
         time_left_s: {type: number}
         stall_s: {type: number, description: Summed over its migrations so far}
+        stall_at_most_s: {type: number, description: Likewise}
         waiting: {$ref: "#/components/schemas/Waiting"}
         next: {type: string, description: Present if more guests wait; pass it as `after`}
     Sample:

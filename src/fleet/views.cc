@@ -64,6 +64,26 @@ bool admits(const Query& query, const Host& host) {
   return admits(query.host, host.record.name()) && admits(query.rack, host.record.rack());
 }
 
+// Only the destination measures a migration, so the figures stand still while it can't be heard.
+double figures_age_s(const Inventory& inventory, const Migration& migration) {
+  const Host& destination = *migration.destination.host;
+  if (migration.ended() || inventory.reachable(destination)) return 0;
+  const double since_start_s = inventory.unix_time() - migration.view().started_at();
+  if (!destination.heard()) return since_start_s;  // the figures are the store's
+  return std::min(since_start_s, to_seconds(inventory.silence(destination)));
+}
+
+// How long the guest may have waited beyond the stall that its destination has reported.
+double unmeasured_stall_s(const Inventory& inventory, const Migration& migration) {
+  if (migration.ended()) return 0;
+  if (!migration.committed() && inventory.reachable(*migration.source.host)) return 0;
+  // Between the source's commit and the destination's start, the guest runs nowhere.
+  const auto& destination = migration.destination.listed;
+  const bool started = destination && destination->committed();
+  return std::max(figures_age_s(inventory, migration),
+                  started ? 0 : migration.view().paused_for_s());
+}
+
 void count_flights(const Inventory& inventory, const Job& job, api::Job& view) {
   api::Job::Vms& vms = *view.mutable_vms();
   for (const Migration* migration : inventory.in_flight) {
@@ -77,6 +97,8 @@ void count_flights(const Inventory& inventory, const Job& job, api::Job& view) {
     view.set_bytes_total(view.bytes_total() + size);
     view.set_bytes_done(view.bytes_done() + std::min(move.bytes_done(), size));
     view.set_stall_s(view.stall_s() + move.stall_s());
+    view.set_stall_at_most_s(view.stall_at_most_s() + move.stall_s() +
+                             unmeasured_stall_s(inventory, *migration));
     if (!paused && inventory.now - migration->progress_at < 2s) {
       view.set_bytes_per_s(view.bytes_per_s() + migration->bytes_per_s);
     }
@@ -211,13 +233,17 @@ api::Migration view_of(const Inventory& inventory, const Migration& migration, b
   api::Migration view = migration.view();
   view.set_source_rack(migration.source.host->record.rack());
   view.set_destination_rack(migration.destination.host->record.rack());
+  view.set_figures_age_s(figures_age_s(inventory, migration));
+  view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(inventory, migration));
+  view.set_blocked_vcpus(view.blocked_vcpus());
+  if (view.figures_age_s() > 0) view.clear_blocked_vcpus();
   if (!migration.ended()) {
     view.set_presumed_lost(!why_presumed_lost(inventory, inventory.vms.at(migration.vm())).empty());
     const Duration unheard = std::min(inventory.silence(*migration.source.host),
                                       inventory.silence(*migration.destination.host));
     if (unheard >= inventory.settings.silence_limit) {
       view.set_reason("neither host can be heard");
-      if (migration.committed()) view.set_paused_for_s(to_seconds(unheard));
+      if (migration.committed()) view.set_paused_for_s(view.paused_for_s() + to_seconds(unheard));
     } else if (!migration.committed() && !migration.released && migration.ours()) {
       view.set_reason("prepared ahead, to go when its links are free");
     }
@@ -232,6 +258,7 @@ api::Migration view_of(const Inventory& inventory, const Migration& migration, b
 api::Job view_of(const Inventory& inventory, const Job& job, const Query& waiting) {
   api::Job view = job.record.view();
   if (waiting.limit == 0) view.clear_waiting();
+  view.set_stall_at_most_s(view.stall_s());
   if (!job.active()) return view;
 
   const std::vector<const Vm*> guests = waiting_guests(inventory, job);

@@ -28,7 +28,7 @@ std::string job_details(const Json& job) {
              {"Moving now", text(field(job, "vms"), "moving")},
              {"Moved", bytes_text(number(job, "bytes_done")) + " of " +
                            bytes_text(number(job, "bytes_total"))},
-             {"Stall in total", duration_text(number(job, "stall_s"))},
+             {"Stall in total", stall_text(job)},
              {"Asked for by", text(job, "created_by")},
              {"Started", time_text(number(job, "created_at"))},
              {"Ended", time_text(number(job, "ended_at"))},

@@ -15,7 +15,7 @@ Row migration_row(const Json& migration) {
           flag(migration, "presumed_lost") ? "presumed_lost" : text(migration, "state"),
           percent_text(fraction_done(migration)),
           text(migration, "pauses"),
-          duration_text(number(migration, "stall_s"))};
+          stall_text(migration)};
 }
 
 // One character for every two parts of the image: '.' holds nothing, '#' everything.
@@ -53,6 +53,7 @@ std::string timeline(const Json& migration) {
 
 std::string migration_details(const Json& migration) {
   const double done = fraction_done(migration);
+  const double age_s = number(migration, "figures_age_s");
   return details({
              {"Migration", text(migration, "id")},
              {"Job", text(migration, "job")},
@@ -61,12 +62,13 @@ std::string migration_details(const Json& migration) {
              {"Route", route(migration)},
              {"Mode", text(migration, "mode")},
              {"State", with_reason(migration_state(migration), migration)},
+             {"Figures", age_s > 0 ? duration_text(age_s) + " old: the destination is silent" : ""},
              {"Progress", fmt::format("{} {}, {}", bar(done, 20), percent_text(done),
                                       bytes_text(number(migration, "bytes_done")))},
              {"Pages held", page_map(migration)},
              {"Pages missing", missing_pages(migration)},
-             {"Blocked vCPUs", text(migration, "blocked_vcpus")},
-             {"Stall", duration_text(number(migration, "stall_s"))},
+             {"Blocked vCPUs", age_s > 0 ? "unknown" : text(migration, "blocked_vcpus")},
+             {"Stall", stall_text(migration)},
              {"Pauses", text(migration, "pauses")},
              {"Epoch", text(migration, "epoch")},
              {"Stale frames", text(migration, "stale_frames")},

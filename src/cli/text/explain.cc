@@ -77,8 +77,12 @@ std::string particulars(const Json& migration) {
     more += fmt::format(" The fence turned away {} of an older connection.",
                         counted(count("stale_frames"), "frame"));
   }
-  if (count("stall_s") > 0) {
-    more += fmt::format(" The guest has waited {} for pages.", duration_text(count("stall_s")));
+  if (count("figures_age_s") > 0) {
+    more += fmt::format(" These figures are {} old, because {} can't be heard.",
+                        duration_text(count("figures_age_s")), text(migration, "destination"));
+  }
+  if (count("stall_at_most_s") > 0) {
+    more += fmt::format(" The guest has waited {} for pages.", stall_text(migration));
   }
   return more;
 }

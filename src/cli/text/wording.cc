@@ -41,6 +41,13 @@ std::string migration_state(const Json& migration) {
   return flag(migration, "presumed_lost") ? state + ", presumed lost" : state;
 }
 
+std::string stall_text(const Json& object) {
+  const std::string measured = duration_text(number(object, "stall_s"));
+  const double at_most_s = number(object, "stall_at_most_s");
+  return at_most_s > number(object, "stall_s") ? measured + " to " + duration_text(at_most_s)
+                                               : measured;
+}
+
 bool has_ended(const Json& job) {
   const std::string state = text(job, "state");
   return state == "completed" || state == "cancelled" || state == "failed";

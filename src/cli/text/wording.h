@@ -15,6 +15,8 @@ std::string with_reason(const std::string& state, const Json& object);  // "abor
 std::string route(const Json& migration);            // "r0h0 -> r1h2"
 std::string migration_state(const Json& migration);  // "paused for 12 s"
 
+std::string stall_text(const Json& job_or_migration);  // "238 ms", or "238 ms to 68 s"
+
 bool has_ended(const Json& job);
 std::string job_target(const Json& job);    // "evacuate r0, r1"
 std::string job_progress(const Json& job);  // "42%  5/12 guests  310 MiB/s  18 s left  1 paused"

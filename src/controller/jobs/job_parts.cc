@@ -41,6 +41,7 @@ void add_part(api::Job& job, const api::Job& part) {
   job.set_bytes_per_s(job.bytes_per_s() + part.bytes_per_s());
   job.set_time_left_s(std::max(job.time_left_s(), part.time_left_s()));
   job.set_stall_s(job.stall_s() + part.stall_s());
+  job.set_stall_at_most_s(job.stall_at_most_s() + part.stall_at_most_s());
   job.mutable_waiting()->MergeFrom(part.waiting());
 }
 

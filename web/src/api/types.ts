@@ -85,8 +85,10 @@ export interface Migration {
   epoch: number;
   pauses: number;
   paused_for_s: number;
-  blocked_vcpus: number;
+  figures_age_s?: number;
+  blocked_vcpus?: number;
   stall_s: number;
+  stall_at_most_s?: number;
   stale_frames: number;
   bytes_total: number;
   bytes_done: number;
@@ -138,6 +140,7 @@ export interface Job {
   bytes_per_s: number;
   time_left_s?: number;
   stall_s: number;
+  stall_at_most_s?: number;
   waiting?: Waiting[];
 }
 

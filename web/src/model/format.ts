@@ -1,4 +1,4 @@
-import type { Job } from "../api/types";
+import type { Job, Migration } from "../api/types";
 
 export const number = (value: number) => value.toLocaleString("en-US");
 
@@ -41,6 +41,14 @@ export function duration(seconds: number) {
   if (minutes < 10 && whole % 60 > 0) return `${minutes} min ${whole % 60} s`;
   if (minutes < 60) return `${minutes} min`;
   return `${Math.floor(minutes / 60)} h${minutes % 60 > 0 ? ` ${minutes % 60} min` : ""}`;
+}
+
+/** A range while silent hosts leave some of it unmeasured. `guests` share it. */
+export function stall({ stall_s, stall_at_most_s = 0 }: Job | Migration, guests = 1) {
+  const measured = duration(stall_s / guests);
+  return stall_at_most_s > stall_s
+    ? `${measured} to ${duration(stall_at_most_s / guests)}`
+    : measured;
 }
 
 /** Rounds down, so that 100% means all of it. */

@@ -180,7 +180,12 @@ const toneOf = (held: Migration[]): Tone =>
 
 function effectOf(held: Migration[]) {
   const longest = longestPause(held);
-  const blocked = sum(held, (m) => m.blocked_vcpus);
+  const blocked = sum(held, (m) => m.blocked_vcpus ?? 0);
+  const unheard = held.filter((m) => m.blocked_vcpus === undefined).length;
+  const effects = [
+    unheard < held.length && `${count(blocked, "vCPU")} blocked`,
+    unheard > 0 && `${count(unheard, "guest")} out of sight, and probably blocked`,
+  ].filter(Boolean);
   const since = longest > 0 ? ` for ${held.length > 1 ? "up to " : ""}${duration(longest)}` : "";
-  return `${count(held.length, "migration")} paused${since}; ${count(blocked, "vCPU")} blocked.`;
+  return `${count(held.length, "migration")} paused${since}; ${effects.join("; ")}.`;
 }

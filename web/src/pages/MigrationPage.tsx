@@ -11,6 +11,7 @@ import {
   percent,
   sentence,
   some,
+  stall,
 } from "../model/format";
 import { isPaused } from "../model/incidents";
 import { Facts, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
@@ -135,6 +136,12 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
             <p class="story">
               {storyOf(m)} {m.reason && `${sentence(m.reason)}.`}
             </p>
+            {!!m.figures_age_s && (
+              <p>
+                These figures are {duration(m.figures_age_s)} old, because {m.destination} can't be
+                heard.
+              </p>
+            )}
             <Facts
               of={{
                 Arrived: (
@@ -144,8 +151,8 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                 ),
                 "Pages missing":
                   m.pages_missing === undefined ? "unknown" : number(m.pages_missing),
-                "Blocked vCPUs": m.ended_at ? "–" : m.blocked_vcpus,
-                Stall: duration(m.stall_s),
+                "Blocked vCPUs": m.ended_at ? "–" : (m.blocked_vcpus ?? "unknown"),
+                Stall: stall(m),
                 Pauses: (
                   <>
                     {m.pauses} {isPaused(m) && <small>this one {duration(m.paused_for_s)}</small>}

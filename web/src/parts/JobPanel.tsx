@@ -11,6 +11,7 @@ import {
   percent,
   rate,
   sentence,
+  stall,
 } from "../model/format";
 import { link } from "../route";
 import { Facts, Panel, Problem, State } from "./basics";
@@ -107,7 +108,7 @@ export function JobPanel({ job, admin }: { job: Job; admin: boolean }) {
           ),
           Throughput: hasEnded(job) ? "–" : rate(job.bytes_per_s),
           "Time left": job.time_left_s ? duration(Math.ceil(job.time_left_s)) : "–",
-          "Stall per guest": touched ? duration(job.stall_s / touched) : "–",
+          "Stall per guest": touched ? stall(job, touched) : "–",
         }}
       />
       <Guests {...job} />

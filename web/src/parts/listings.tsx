@@ -8,6 +8,7 @@ import {
   sentence,
   share,
   some,
+  stall,
 } from "../model/format";
 import { isPaused } from "../model/incidents";
 import { byName, groupBy } from "../model/lists";
@@ -57,8 +58,8 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
           </>
         ),
         Memory: (m) => mebibytes(m.memory_mib),
-        "Blocked vCPUs": (m) => (m.ended_at ? "" : m.blocked_vcpus),
-        Stall: (m) => duration(m.stall_s),
+        "Blocked vCPUs": (m) => (m.ended_at ? "" : (m.blocked_vcpus ?? "unknown")),
+        Stall: (m) => stall(m),
         Epoch: (m) => m.epoch || "",
       }}
     />
