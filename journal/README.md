@@ -21,6 +21,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [pacing](pacing.md) | keeping the network's queues empty, so that faults don't wait behind bulk | `9ddc473`, and [a patch] |
 | [seeing-queues](seeing-queues.md) | the average round trip may trim the rate, and only the quickest packet is believed | `3d6c364`, `2dd0f07` |
 | [avoiding-faults](avoiding-faults.md) | busy pages first, read-ahead and polling | [a patch] |
+| [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |

@@ -69,3 +69,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A parked move was called aborted, and after a rollback the next leader let it go | the simulator, 1 in 700,000 | a leader lets go only what it parked itself (`DeadEnds.AParkedMove…`) |
 | **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose referee [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`OldDeclaration.LosesNothingIfItWasWithdrawn`) |
 | During an outage the API, the CLI and the dashboard showed a silent destination's last figures as current: 68 s into a pause, "stall 238 ms, 0 blocked vCPUs" | an operator's trial; `tests/test_old_figures.py` | the figures carry their age, and the stall becomes a range |
+| **A split guest stayed frozen after a cut** if a certificate had expired or a clock had stepped | from outside; `tests/test_certificates.py` | [the migration remembers a date](certificate-dates.md) |
+| A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |

@@ -1,5 +1,6 @@
 #include "agent/inbound.h"
 
+#include "base/clock.h"
 #include "net/lane_dialer.h"
 
 namespace ferry::agent {
@@ -118,6 +119,13 @@ void Inbound::dial(LaneId id) {
 void Inbound::on_dialed(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   step([&](Time now) {
     if (!core_.is_current(id)) return;
+    migration::Record& record = block_->inbound();
+    const Duration today = unix_time();
+    if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {
+      runtime_.refuse_connection(dates.error());
+      return core_.on_lane_failed(id, dates.error(), now);
+    }
+    record.trust_peer(lane->peer_validity(), today);
     add_lane(id, lane);
     core_.on_lane_up(id, now);
   });

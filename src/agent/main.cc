@@ -51,7 +51,7 @@ sigset_t prepare_process() {
 
 [[noreturn]] void run(const Options& options) {
   const sigset_t signals = prepare_process();
-  const bool fast_gcm = net::use_fast_gcm();
+  const Result<> fast_gcm = options.fast_cipher ? net::use_fast_gcm() : fail("it is switched off");
   const auto credentials = or_exit(net::Credentials::load(options.tls_dir));
   if (credentials->identity().kind != "host") {
     or_exit<void>(fail("the certificate in " + options.tls_dir.string() + " is not a host's"));
@@ -91,7 +91,8 @@ sigset_t prepare_process() {
     monitoring =
         or_exit(net::serve_monitoring(control_loop, options.metrics_listen, {metrics, readiness}));
   }
-  log_info("up", {{"host", runtime.name}, {"version", FERRY_VERSION}, {"fast_gcm", fast_gcm}});
+  if (!fast_gcm) log_info("no_fast_cipher", {{"reason", fast_gcm.error()}});
+  log_info("up", {{"host", runtime.name}, {"version", FERRY_VERSION}});
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; ::sigwait(&signals, &signal)) {
     if (signal != SIGHUP) continue;

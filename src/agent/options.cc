@@ -52,6 +52,7 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");
   app.add_option("--metrics-listen", options.metrics_listen, "IP:PORT for metrics and health")
       ->check(address);
+  app.add_option("--fast-cipher", options.fast_cipher, "false keeps to OpenSSL's own AES-GCM");
   app.add_option("--silence-limit-ms", silence_limit_ms, "How long a lane may be silent")
       ->check(CLI::Range(100, 4000));
   auto* hold_socket = app.add_option("--hold-socket", options.hold_socket, "For tests only");

@@ -26,6 +26,7 @@ struct Options {
   uint32_t rack_uplink_mbit = 0;
   std::filesystem::path patch_level_file;
   std::string metrics_listen;
+  bool fast_cipher = true;
   std::filesystem::path hold_socket;
   migration::Settings protocol;
 };

@@ -1,5 +1,7 @@
 #include "agent/outbound.h"
 
+#include "base/clock.h"
+
 namespace ferry::agent {
 
 using migration::LaneId;
@@ -52,7 +54,13 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
   bool stale = false;
   bool second_block = false;
   const bool live = step([&](Time now) {
+    migration::Record& record = memory_->control_block().outbound();
+    const Duration today = unix_time();
+    if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {
+      return runtime_.refuse_connection(dates.error());
+    }
     const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
+    if (id) record.trust_peer(lane->peer_validity(), today);
     if (!id) {
       runtime_.refuse_connection(id.error());
       second_block = core_.is_second_block(hello);

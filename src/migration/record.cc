@@ -6,6 +6,19 @@ void Record::begin(const wire::Orders::Migrate& order) {
   stored_spec.assign(order.spec().SerializeAsString());
   ticket.assign(order.ticket());
   receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = established = 0;
+  peer_trusted_on = {};
+}
+
+Result<> Record::check_peer_dates(const Validity& validity, Duration today) const {
+  if (validity.covers(today)) return {};
+  if (peer_trusted_on != Duration{} && validity.covers(peer_trusted_on)) return {};
+  return fail(today < validity.from
+                  ? "the peer's certificate is not valid yet; is this host's clock behind?"
+                  : "the peer's certificate has expired, unless this host's clock is ahead");
+}
+
+void Record::trust_peer(const Validity& validity, Duration today) {
+  if (validity.covers(today)) peer_trusted_on = today;
 }
 
 wire::MigrationSpec Record::spec() const {

@@ -9,7 +9,9 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "base/result.h"
 #include "base/units.h"
+#include "base/validity.h"
 #include "wire/control.pb.h"
 
 namespace ferry::migration {
@@ -38,6 +40,8 @@ struct Record {
   // A random name for the destination's control block, so that a source can tell a second block
   // from the one that it committed to. Zero on the source until the first hello.
   uint64_t receiver;
+  // The last date on which the peer proved itself with a certificate that was in date; or zero.
+  Duration peer_trusted_on;
   uint64_t epoch;
   uint64_t data_pages;
   uint64_t data_pages_arrived;
@@ -49,6 +53,12 @@ struct Record {
   // Starts afresh. The order must have passed check_order().
   void begin(const wire::Orders::Migrate& order);
   wire::MigrationSpec spec() const;
+
+  // A migration begins only on certificates that are in date. Those that it would have accepted
+  // then stay good for it, so that neither their expiry nor a step of the clock strands the guest.
+  Result<> check_peer_dates(const Validity& validity, Duration today) const;
+  // Only once the peer has passed every other check, or a third host could move the date.
+  void trust_peer(const Validity& validity, Duration today);
 };
 
 enum class SourcePhase : uint32_t {

@@ -185,6 +185,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
         if (!newest_) return;
         append(*std::exchange(newest_, std::nullopt));
       }
+      if (sent_ == 0) key_updater_.before_write(ssl_.get(), unsent_.size());
       ERR_clear_error();
       const int count = SSL_write(ssl_.get(), &unsent_[sent_], unsent_.size() - sent_);
       if (count <= 0) {
@@ -228,6 +229,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   Socket socket_;
   const Credentials& credentials_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
+  KeyUpdater key_updater_;
   Timer timer_;
   const Handlers handlers_;
   bool is_client_ = false;

@@ -11,6 +11,8 @@
 #include <array>
 #include <cstring>
 
+#include "net/gcm_check.h"
+
 namespace ferry::net {
 namespace {
 
@@ -167,19 +169,30 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*offe
   return 1;
 }
 
+bool load_provider(OSSL_LIB_CTX* into) {
+  return OSSL_PROVIDER_add_builtin(into, "ferry", start_provider) == 1 &&
+         OSSL_PROVIDER_try_load(into, "ferry", 1) != nullptr;
+}
+
 }  // namespace
 
-bool use_fast_gcm() {
-  if (!__builtin_cpu_supports("vaes") || EVP_default_properties_is_fips_enabled(nullptr) != 0) {
-    return false;
-  }
+Result<> use_fast_gcm() {
+  if (!__builtin_cpu_supports("vaes")) return fail("the processor has no vector AES");
+  if (EVP_default_properties_is_fips_enabled(nullptr) != 0) return fail("OpenSSL is in FIPS mode");
   library = alloc_mb_mgr(0);
-  if (library == nullptr) return false;
-  init_mb_mgr_auto(library, nullptr);
-  return imb_get_errno(library) == 0 &&
-         OSSL_PROVIDER_add_builtin(nullptr, "ferry", start_provider) == 1 &&
-         OSSL_PROVIDER_try_load(nullptr, "ferry", 1) != nullptr &&
-         EVP_set_default_properties(nullptr, "?provider=ferry") == 1;
+  if (library != nullptr) init_mb_mgr_auto(library, nullptr);
+  if (library == nullptr || imb_get_errno(library) != 0) return fail("intel-ipsec-mb won't start");
+
+  // In a copy of OpenSSL's state, so that a cipher which fails can never be chosen. Like the
+  // process's own, the copy is never freed.
+  static OSSL_LIB_CTX* const trial = OSSL_LIB_CTX_new();
+  if (!load_provider(trial) || !passes_gcm_self_test({trial, "provider=ferry"})) {
+    return fail("the cipher failed its self-test");
+  }
+  if (!load_provider(nullptr) || EVP_set_default_properties(nullptr, "?provider=ferry") != 1) {
+    return fail("OpenSSL refused the cipher");
+  }
+  return {};
 }
 
 }  // namespace ferry::net

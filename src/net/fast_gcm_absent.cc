@@ -2,6 +2,6 @@
 
 namespace ferry::net {
 
-bool use_fast_gcm() { return false; }
+Result<> use_fast_gcm() { return fail("this build has no intel-ipsec-mb"); }
 
 }  // namespace ferry::net

@@ -1,46 +1,44 @@
 #include "net/fast_gcm.h"
 
 #include <gtest/gtest.h>
-#include <openssl/evp.h>
+#include <intel-ipsec-mb.h>
 #include <openssl/provider.h>
 
-#include <array>
-#include <memory>
-#include <optional>
 #include <random>
-#include <vector>
+
+#include "net/gcm_check.h"
+
+namespace {
+bool is_library_broken = false;
+}  // namespace
+
+// The linker puts this in the real one's place, so that a test can break the cipher.
+extern "C" void __real_init_mb_mgr_auto(IMB_MGR* library, IMB_ARCH* chosen);
+extern "C" void __wrap_init_mb_mgr_auto(IMB_MGR* library, IMB_ARCH* chosen) {
+  __real_init_mb_mgr_auto(library, chosen);
+  if (is_library_broken) library->gcm128_enc_update = library->gcm128_dec_update;
+}
 
 namespace ferry::net {
 namespace {
 
-using Bytes = std::vector<uint8_t>;
-constexpr int kTagBytes = 16;
+using Bytes = GcmMessage::Bytes;
+constexpr GcmProvider kOurs{nullptr, "provider=ferry"};
+constexpr GcmProvider kOpenSsl{nullptr, "provider=default"};
 
-// As TLS 1.3 does it, with the tag after the text.
-std::optional<Bytes> crypt(const char* provider, bool encrypt, const Bytes& secret, Bytes text) {
-  const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(
-      EVP_CIPHER_fetch(nullptr, "AES-128-GCM", provider), EVP_CIPHER_free);
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
-                                                                              EVP_CIPHER_CTX_free);
-  EVP_CIPHER_CTX* context = owner.get();
-  if (encrypt) text.resize(text.size() + kTagBytes);
-  const int size = static_cast<int>(text.size()) - kTagBytes;
-  int written = 0;
-  const bool done =
-      EVP_CipherInit_ex(context, cipher.get(), nullptr, &secret[0], &secret[16], encrypt) == 1 &&
-      (encrypt ||
-       EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, &text[size]) == 1) &&
-      EVP_CipherUpdate(context, nullptr, &written, &secret[28], 5) == 1 &&
-      EVP_CipherUpdate(context, text.data(), &written, text.data(), size) == 1 &&
-      EVP_CipherFinal_ex(context, &text[size], &written) == 1 &&
-      (!encrypt ||
-       EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, &text[size]) == 1);
-  if (!encrypt) text.resize(size);
-  return done ? std::optional(text) : std::nullopt;
+TEST(FastGcm, IsNotUsedIfItFailsItsSelfTest) {
+  if (!__builtin_cpu_supports("vaes")) GTEST_SKIP() << "the processor has no vector AES";
+  is_library_broken = true;
+  const Result<> used = use_fast_gcm();
+  is_library_broken = false;
+  ASSERT_FALSE(used);
+  EXPECT_EQ(used.error(), "the cipher failed its self-test");
+  EXPECT_EQ(OSSL_PROVIDER_available(nullptr, "ferry"), 0);
 }
 
 TEST(FastGcm, AgreesWithOpenSslAndRejectsEveryFlippedBit) {
-  if (!use_fast_gcm()) GTEST_SKIP() << "not available here";
+  if (!__builtin_cpu_supports("vaes")) GTEST_SKIP() << "the processor has no vector AES";
+  ASSERT_TRUE(use_fast_gcm());
   std::mt19937 random(1);
   const auto bytes = [&](size_t size) {
     Bytes made(size);
@@ -48,17 +46,17 @@ TEST(FastGcm, AgreesWithOpenSslAndRejectsEveryFlippedBit) {
     return made;
   };
   for (int round = 0; round < 2000; ++round) {
-    Bytes secret = bytes(33);  // key, IV, associated data
-    const Bytes text = bytes(1 + (round < 1000 ? round : random() % 16400));
-    const std::optional<Bytes> sealed = crypt("provider=ferry", true, secret, text);
-    ASSERT_TRUE(sealed);
-    ASSERT_EQ(sealed, crypt("provider=default", true, secret, text));
-    ASSERT_EQ(crypt("provider=ferry", false, secret, *sealed), text);
+    const GcmMessage plain{bytes(16), bytes(12), bytes(5),
+                           bytes(1 + (round < 1000 ? round : random() % 16400))};
+    GcmMessage sealed = plain;
+    sealed.text = gcm_seal(kOurs, plain).value();
+    ASSERT_EQ(sealed.text, gcm_seal(kOpenSsl, plain));
+    ASSERT_EQ(gcm_open(kOurs, sealed), plain.text);
 
-    Bytes spoilt = *sealed;
-    Bytes& victim = round % 2 == 0 ? spoilt : secret;
+    const std::array secrets{&sealed.key, &sealed.iv, &sealed.associated_data};
+    Bytes& victim = round % 2 == 0 ? sealed.text : *secrets[random() % secrets.size()];
     victim[random() % victim.size()] ^= 1 << (random() % 8);
-    ASSERT_FALSE(crypt("provider=ferry", false, secret, spoilt));
+    ASSERT_FALSE(gcm_open(kOurs, sealed));
   }
 }
 

@@ -136,6 +136,7 @@ void Lane::on_ready() {
   if (!*done) return;
   established_ = true;
   peer_ = stream_->peer().value_or(Identity{});
+  peer_validity_ = stream_->peer_validity();
   std::shared_ptr(handlers_)->on_handshake();
   if (reactor_ != nullptr) read_frames();
 }

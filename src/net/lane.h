@@ -40,8 +40,9 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void move_to(Reactor& reactor, Reactor::Task then);
   void close();
 
-  // Known once the handshake is done.
+  // Known once the handshake is done. The dates are for the lane's migration to judge.
   const Identity& peer() const { return peer_; }
+  const Validity& peer_validity() const { return peer_validity_; }
   // For switches that have priorities; and acknowledgements wait until the frames are handled.
   void mark_urgent();
   struct Statistics {
@@ -73,6 +74,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   std::shared_ptr<Handlers> handlers_;
   bool established_ = false;
   Identity peer_;
+  Validity peer_validity_;
 
   std::vector<std::byte> frame_;
   size_t filled_ = 0;

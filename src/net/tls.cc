@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <system_error>
@@ -22,6 +23,24 @@ std::optional<Identity> identity_of(const X509* certificate) {
   const size_t colon = common_name.find(':');
   if (colon == std::string::npos) return std::nullopt;
   return Identity{common_name.substr(0, colon), common_name.substr(colon + 1)};
+}
+
+// So low that every sizeable move changes keys, and the code for it is never cold.
+constexpr uint64_t kRecordsPerKey = uint64_t{1} << 12;  // at most 64 MiB
+
+int pass_date_errors(int passed, X509_STORE_CTX* check) {
+  const int error = X509_STORE_CTX_get_error(check);
+  if (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID) return passed;
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
+}
+
+// A Duration ends in the year 2262, and a certificate may last until 9999.
+Duration date_of(const ASN1_TIME* time) {
+  constexpr time_t kLatest = Duration::max() / 1s;
+  tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return std::clamp<time_t>(::timegm(&parts), 0, kLatest) * 1s;
 }
 
 // Set up as the machine's own is. It is never freed, since connections may outlast their maker.
@@ -71,6 +90,28 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const std::filesystem::path& folde
 std::optional<Identity> peer_identity(const SSL* ssl) {
   if (SSL_get_verify_result(ssl) != X509_V_OK) return std::nullopt;
   return identity_of(SSL_get0_peer_certificate(ssl));
+}
+
+void defer_date_check(SSL* ssl) { SSL_set_verify(ssl, SSL_get_verify_mode(ssl), pass_date_errors); }
+
+Validity peer_validity(const SSL* ssl) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl);
+  if (sk_X509_num(chain) <= 0) return {};
+  Validity validity{Duration::min(), Duration::max()};
+  for (int link = 0; link < sk_X509_num(chain); ++link) {
+    const X509* certificate = sk_X509_value(chain, link);
+    validity.from = std::max(validity.from, date_of(X509_get0_notBefore(certificate)));
+    validity.until = std::min(validity.until, date_of(X509_get0_notAfter(certificate)));
+  }
+  return validity;
+}
+
+void KeyUpdater::before_write(SSL* ssl, size_t bytes) {
+  if (records_ >= kRecordsPerKey) {
+    // If this fails, the connection is broken, and the write will say so.
+    if (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
+  }
+  records_ += (bytes + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
 }
 
 std::string take_tls_error() {

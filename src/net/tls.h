@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/validity.h"
 
 namespace ferry::net {
 
@@ -23,6 +24,22 @@ struct Identity {
 
 // The identity of a finished handshake's verified peer.
 std::optional<Identity> peer_identity(const SSL* ssl);
+
+// Lets a handshake pass a peer whose only fault is its certificates' dates. Whoever calls this must
+// check peer_validity() before trusting the peer with anything.
+void defer_date_check(SSL* ssl);
+Validity peer_validity(const SSL* ssl);
+
+// Replaces a connection's sending key long before TLS 1.3's limit for AES-GCM, which is 2^24.5
+// records, or about 360 GiB (RFC 8446, section 5.5). The peer follows by itself.
+class KeyUpdater {
+ public:
+  // Call it before writing so many bytes, while no earlier write is half done.
+  void before_write(SSL* ssl, size_t bytes);
+
+ private:
+  uint64_t records_ = 0;  // under the present key
+};
 
 // One program's side of mutual TLS 1.3, from a folder with ca.pem, cert.pem and key.pem.
 // Thread-safe.

@@ -53,6 +53,7 @@ BIO* TlsStream::make_bio(TlsStream* stream) {
 TlsStream::TlsStream(Fd socket, const Credentials& credentials, End end)
     : socket_(std::move(socket)), ssl_(SSL_new(credentials.context().get())) {
   FERRY_CHECK(ssl_ != nullptr);
+  defer_date_check(ssl_);
   BIO* bio = make_bio(this);
   SSL_set_bio(ssl_, bio, bio);
   end == End::kClient ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
@@ -89,6 +90,7 @@ Result<size_t> TlsStream::read(std::span<std::byte> into) {
 }
 
 Result<> TlsStream::write(std::span<const std::byte> bytes) {
+  key_updater_.before_write(ssl_, bytes.size());
   size_t written = 0;
   if (SSL_write_ex(ssl_, bytes.data(), bytes.size(), &written) == 1) return {};
   return fail("TLS: " + take_tls_error());

@@ -27,7 +27,9 @@ class TlsStream {
   Result<bool> receive();
   // True once it is complete.
   Result<bool> handshake();
+  // The handshake checks everything about the peer's certificates but their dates.
   std::optional<Identity> peer() const { return peer_identity(ssl_); }
+  Validity peer_validity() const { return net::peer_validity(ssl_); }
   // Decrypts received bytes; 0 if there are no more. Fails only if they are not authentic.
   Result<size_t> read(std::span<std::byte> into);
 
@@ -41,6 +43,7 @@ class TlsStream {
 
   Fd socket_;
   SSL* ssl_;
+  KeyUpdater key_updater_;
   std::vector<char> incoming_;
   std::span<const char> unread_;
   std::vector<char> outgoing_;
