@@ -11,7 +11,6 @@ find_package(fmt REQUIRED)
 find_package(GTest REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 
 enable_testing()

@@ -24,6 +24,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
+| [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 
 [a patch]: ../experiments/page-path/README.md

@@ -71,3 +71,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | During an outage the API, the CLI and the dashboard showed a silent destination's last figures as current: 68 s into a pause, "stall 238 ms, 0 blocked vCPUs" | an operator's trial; `tests/test_old_figures.py` | the figures carry their age, and the stall becomes a range |
 | **A split guest stayed frozen after a cut** if a certificate had expired or a clock had stepped | from outside; `tests/test_certificates.py` | [the migration remembers a date](certificate-dates.md) |
 | A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |
+| **Every incoming guest froze** while the log's reader stalled; and a hung disk kept a move from resuming | a check from outside; then reading all that the page threads call | [threads for the log, the disk and accepting](slow-host.md) (`test_slow_host.py`) |
+| A tmpfs that was full for a moment left a guest unmovable, or **killed it** when it touched a hole | a check from outside; then its test | holes are never read, and a dense image has none (`test_slow_host.py`) |

@@ -45,6 +45,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
+  void reserve_holes();
   void on_answer(const wire::GuestStatus& status, std::vector<Fd>& fds);
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
@@ -58,7 +59,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   std::optional<memory::Userfault> faults_;  // until the destination takes it
   std::shared_ptr<GuestLink> link_;
   bool hung_up_ = false;
-  bool vandal_ = false;  // it truncated its image, and has been killed
+  bool reserved_ = false;  // its image has all of its memory, or is being given it
+  bool vandal_ = false;    // it truncated its image, and has been killed
 };
 
 }  // namespace ferry::agent

@@ -9,6 +9,8 @@ namespace {
 // The order of the descriptors that a guest hands over.
 enum { kImage, kPageLog, kControlBlock, kUserfault };
 
+constexpr Duration kReserveRetryDelay = 1s;
+
 }  // namespace
 
 void Guest::set_memory(std::shared_ptr<memory::GuestMemory> memory) {
@@ -67,11 +69,23 @@ Result<> Guest::take_descriptors(const wire::GuestStatus& status, std::vector<Fd
 void Guest::inspect() {
   if (!memory_) return;
   memory_->watch(net::now());
+  if (state() == wire::GuestReport::RUNNING) reserve_holes();
   // A guest that is frozen or idle would never notice, and its migration would never end.
   if (vandal_ || !memory_->image().truncated()) return;
   vandal_ = true;
   runtime_.counters.add(Counter::kDamagedImages);
   kill();
+}
+
+// A guest that touched a hole while the tmpfs was full would die of it.
+void Guest::reserve_holes() {
+  if (std::exchange(reserved_, true)) return;
+  runtime_.chores.post([&host = runtime_.host, memory = memory_, weak = weak_from_this()] {
+    if (memory->image().reserve()) return;
+    host.after(kReserveRetryDelay, [weak] {
+      if (const auto self = weak.lock()) self->reserved_ = false;
+    });
+  });
 }
 
 void Guest::clear_copied() {
@@ -80,6 +94,7 @@ void Guest::clear_copied() {
 }
 
 host::MigrationPtr Guest::make_outbound() {
+  if (outbound_record().phase == migration::SourcePhase::kOffered) memory_->image().repair();
   return std::make_shared<Outbound>(runtime_, memory_, link_, machine_.migration_listener());
 }
 

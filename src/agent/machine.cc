@@ -15,15 +15,23 @@ Machine::Machine(Runtime& runtime, Publish publish)
     : runtime_(runtime),
       publish_(std::move(publish)),
       state_file_(runtime.options.run_dir / "host"),
-      outcome_folder_(runtime.options.data_dir / "outcomes"),
-      loss_folder_(runtime.options.run_dir / "losses") {}
+      outcome_folder_(runtime.options.run_dir / "outcomes"),
+      disk_(runtime) {}
 
 Result<> Machine::start() {
   if (const Result<> locked = lock_run_folder(); !locked) return locked;
-  Result<host::State> state = open_state();
+  // After a restart, guests may be blocked on pages, so a disk that hangs must not hold us up.
+  std::error_code ignored;
+  const bool restarted = std::filesystem::exists(state_file_, ignored);
+  const std::optional<Disk::Contents> on_disk =
+      disk_.read(restarted ? Duration(1s) : 24h, [this](const Disk::Contents& late) {
+        for (const wire::Outcome& outcome : late.outcomes) host_->recall(outcome);
+      });
+  Result<host::State> state =
+      open_state(on_disk ? std::optional(on_disk->patch_level) : std::nullopt);
   if (!state) return fail(state.error());
-  std::vector<wire::Outcome> outcomes = read_outcomes(outcome_folder_);
-  std::ranges::move(read_outcomes(loss_folder_), std::back_inserter(outcomes));
+  std::vector<wire::Outcome> outcomes = on_disk.value_or(Disk::Contents{}).outcomes;
+  std::ranges::move(read_outcomes(outcome_folder_), std::back_inserter(outcomes));
   host_.emplace(*this, std::move(*state), outcomes);
   holds_.emplace(runtime_);
   if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
@@ -47,7 +55,7 @@ Result<> Machine::lock_run_folder() {
   return {};
 }
 
-Result<host::State> Machine::open_state() {
+Result<host::State> Machine::open_state(std::optional<std::string> patch_level) {
   std::optional<wire::Report> saved;
   if (std::error_code ignored; std::filesystem::exists(state_file_, ignored)) {
     if (!saved.emplace().ParseFromString(read_file(state_file_).value_or("")) ||
@@ -65,8 +73,7 @@ Result<host::State> Machine::open_state() {
   description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
   description.set_link_mbit(options.link_mbit);
   description.set_rack_uplink_mbit(options.rack_uplink_mbit);
-  const std::string level = read_file(options.patch_level_file).value_or("");
-  description.set_patch_level(migration::printable(level.substr(0, level.find('\n'))));
+  description.set_patch_level(patch_level.value_or(saved ? saved->patch_level() : ""));
   return host::State::open(*this, description, std::move(saved));
 }
 
@@ -132,14 +139,14 @@ void Machine::note(Level level, std::string_view event, const LogFields& fields)
 bool Machine::save_state(const wire::Report& state) { return runtime_.save(state_file_, state); }
 
 void Machine::save_outcome(const wire::Outcome& outcome) {
-  if (outcome.missing_ranges_size() > 0) runtime_.save(loss_folder_ / outcome.id(), outcome);
   runtime_.save(outcome_folder_ / outcome.id(), outcome);
+  disk_.save(outcome);
 }
 
 void Machine::erase_outcome(const std::string& id) {
   std::error_code ignored;
   std::filesystem::remove(outcome_folder_ / id, ignored);
-  std::filesystem::remove(loss_folder_ / id, ignored);
+  disk_.erase(id);
 }
 
 Result<host::GuestPtr> Machine::reserve(const wire::VmSpec& spec, Generation generation) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/disk.h"
 #include "agent/hold_socket.h"
 #include "host/host.h"
 
@@ -35,17 +36,17 @@ class Machine final : public host::Machine {
   Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 
   Result<> lock_run_folder();
-  Result<host::State> open_state();
+  Result<host::State> open_state(std::optional<std::string> patch_level);
   Result<> adopt_guests();
   void tick();
 
   Runtime& runtime_;
   const Publish publish_;
   const std::filesystem::path state_file_;
+  // In the run folder, where no disk can lose them or keep us waiting. The disk's copies are for
+  // after a reboot.
   const std::filesystem::path outcome_folder_;
-  // Nobody else knows which pages a lost guest lacked, so that is also kept where no disk can lose
-  // it.
-  const std::filesystem::path loss_folder_;
+  Disk disk_;
   Fd lock_;
   std::optional<HoldSocket> holds_;
   std::optional<host::Host> host_;

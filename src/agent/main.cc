@@ -1,3 +1,5 @@
+#include <link.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -19,6 +21,7 @@ namespace {
 template <typename T>
 T or_exit(Result<T> result) {
   if (!result) {
+    flush_log();
     std::cerr << "ferry-agent: " << result.error() << '\n';
     std::_Exit(1);
   }
@@ -49,8 +52,24 @@ sigset_t prepare_process() {
   return signals;
 }
 
+// Code that the kernel had evicted, or never loaded, would be read from the disk by whichever
+// thread needed it. False if the limit on locked memory is too low.
+bool lock_code_in_memory() {
+  const auto lock_object = [](dl_phdr_info* object, size_t, void*) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers
+      const auto* start = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+      if (segment.p_type == PT_LOAD && ::mlock(start, segment.p_filesz) != 0) return 1;
+    }
+    return 0;
+  };
+  return ::dl_iterate_phdr(lock_object, nullptr) == 0;
+}
+
 [[noreturn]] void run(const Options& options) {
   const sigset_t signals = prepare_process();
+  start_log_thread();
+  const bool code_locked = lock_code_in_memory();
   const Result<> fast_gcm = options.fast_cipher ? net::use_fast_gcm() : fail("it is switched off");
   const auto credentials = or_exit(net::Credentials::load(options.tls_dir));
   if (credentials->identity().kind != "host") {
@@ -58,6 +77,10 @@ sigset_t prepare_process() {
   }
   Runtime runtime(options, *credentials);
   net::EventLoop control_loop;
+  // Each has a thread of its own: /metrics waits for the host's thread, and a lane waits for
+  // nothing.
+  net::EventLoop accept_loop;
+  net::EventLoop metrics_loop;
   std::optional<net::ControllerLink> controller;
   Machine machine(runtime, [&](wire::Report report) {
     if (controller) controller->report(std::move(report));
@@ -74,7 +97,7 @@ sigset_t prepare_process() {
   }
   run_and_wait(runtime.host, [&] {
     or_exit(machine.start());
-    or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(control_loop));
+    or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
     or_exit(serve_admin_socket(runtime, machine.host()));
   });
 
@@ -89,10 +112,11 @@ sigset_t prepare_process() {
   std::unique_ptr<net::HttpServer> monitoring;
   if (!options.metrics_listen.empty()) {
     monitoring =
-        or_exit(net::serve_monitoring(control_loop, options.metrics_listen, {metrics, readiness}));
+        or_exit(net::serve_monitoring(metrics_loop, options.metrics_listen, {metrics, readiness}));
   }
   if (!fast_gcm) log_info("no_fast_cipher", {{"reason", fast_gcm.error()}});
-  log_info("up", {{"host", runtime.name}, {"version", FERRY_VERSION}});
+  log_info("up",
+           {{"host", runtime.name}, {"version", FERRY_VERSION}, {"code_locked", code_locked}});
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; ::sigwait(&signals, &signal)) {
     if (signal != SIGHUP) continue;
@@ -100,6 +124,7 @@ sigset_t prepare_process() {
     reloaded ? log_info("certificates_reloaded")
              : log_error("certificates_not_reloaded", {{"reason", reloaded.error()}});
   }
+  flush_log();
   std::_Exit(0);
 }
 

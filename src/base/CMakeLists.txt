@@ -1,2 +1,2 @@
 ferry_library(ferry_base check.cc files.cc ids.cc log.cc result.cc scheduler.cc
-  LINKS fmt::fmt spdlog::spdlog)
+  LINKS fmt::fmt Threads::Threads)

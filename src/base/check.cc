@@ -10,6 +10,7 @@ namespace ferry {
 
 void check_failed(const char* condition, const char* file, int line) {
   log_error("check_failed", {{"condition", condition}, {"at", fmt::format("{}:{}", file, line)}});
+  flush_log();
   std::abort();
 }
 

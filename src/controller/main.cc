@@ -21,7 +21,10 @@ constexpr size_t kApiConnections = 1024;
 constexpr size_t kApiBodyBytes = 512 * kKiB;  // room to name every host of a large fleet
 
 // A controller has nothing to save, so it ends without waiting for its threads.
-[[noreturn]] void exit_now(int code) { std::_Exit(code); }
+[[noreturn]] void exit_now(int code) {
+  flush_log();
+  std::_Exit(code);
+}
 
 template <typename Value>
 Value or_exit(Result<Value> result) {
@@ -71,6 +74,7 @@ net::Monitoring monitoring_of(const Services& services) {
 [[noreturn]] void run(const Options& options) {
   const sigset_t signals = hold_signals();
   allow_most_descriptors();
+  start_log_thread();
 
   const auto credentials =
       or_exit(net::Credentials::load(options.tls_dir, FleetPort::thread_count()));

@@ -45,6 +45,10 @@ void Host::add_outcome(const wire::Outcome& outcome) {
   report_soon();
 }
 
+void Host::recall(const wire::Outcome& outcome) {
+  if (!outcomes_.knows(outcome.id())) add_outcome(outcome);
+}
+
 wire::Report Host::report() {
   state_.record_service();
   // A refusal that the source has yet to hear is needed too: it gives the guest back.

@@ -20,6 +20,8 @@ class Host {
   // lane.
   void adopt(const GuestPtr& guest, wire::Outcome epitaph);
   void bury(const wire::Outcome& epitaph);
+  // A saved outcome that a slow disk gave up only after the start.
+  void recall(const wire::Outcome& outcome);
 
   // At the start, and then every kTickInterval.
   void tick();

@@ -59,4 +59,6 @@ BusGuard::~BusGuard() {
 
 const std::atomic<bool>& BusGuard::tripped() const { return slot_->tripped; }
 
+void BusGuard::reset() const { slot_->tripped = false; }
+
 }  // namespace ferry::memory

@@ -18,6 +18,8 @@ class BusGuard {
   ~BusGuard();
 
   const std::atomic<bool>& tripped() const;
+  // The file has been mapped there again.
+  void reset() const;
 
  private:
   struct Slot;

@@ -26,7 +26,7 @@ class GuestMemory final : public migration::SourceMemory {
   // Called often while the guest runs, to answer busy_pages(). Thread-safe.
   void watch(Time now) { heat_.watch(page_log_, now); }
   // Slow: looks at every page, to answer data_pages(). Thread-safe.
-  void survey() { data_pages_ = image_.estimate_data_pages(); }
+  void survey() { data_pages_ = image_.survey(); }
 
   uint64_t zeros_end(PageIndex page) const override { return image_.zeros_end(page); }
   uint64_t dirty_word(uint64_t index) const override { return page_log_.dirty_word(index); }

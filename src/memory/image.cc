@@ -14,7 +14,7 @@
 namespace ferry::memory {
 namespace {
 
-constexpr uint64_t kHugePagePages = 512;
+constexpr uint64_t kPagesReservedAtOnce = 32 * kHugePagePages;
 
 off_t offset_of(uint64_t page) { return static_cast<off_t>(page * kPageBytes); }
 
@@ -50,16 +50,24 @@ std::span<std::byte> Image::writable_bytes(PageRange range) const {
 
 std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
 
-Result<> Image::reserve(uint64_t share, uint64_t shares) const {
-  // A huge page at a time, as each call holds a lock that all of our threads may need.
-  for (uint64_t page = share * kHugePagePages; dense_ && page < pages_;
-       page += shares * kHugePagePages) {
-    const auto slice = writable_bytes({page, std::min(page + kHugePagePages, pages_)});
-    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
+Result<> Image::reserve() const {
+  // A little at a time, as each call holds the file's lock.
+  for (uint64_t page = 0; dense_ && page < pages_; page += kPagesReservedAtOnce) {
+    const off_t bytes = offset_of(std::min(kPagesReservedAtOnce, pages_ - page));
+    if (TEMP_FAILURE_RETRY(::fallocate(fd(), FALLOC_FL_KEEP_SIZE, offset_of(page), bytes)) != 0) {
       return fail("no room: the host is out of memory for the image");
     }
   }
   return {};
+}
+
+void Image::touch(uint64_t share, uint64_t shares) const {
+  // A huge page at a time, as each call holds a lock that all of our threads may need.
+  for (uint64_t page = share * kHugePagePages; dense_ && page < pages_;
+       page += shares * kHugePagePages) {
+    const auto slice = writable_bytes(huge_page_at(page));
+    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) return;
+  }
 }
 
 Result<> Image::write(const migration::Install& install, std::span<const std::byte> payload) const {
@@ -86,9 +94,10 @@ Result<> Image::write(const migration::Install& install, std::span<const std::by
 }
 
 uint64_t Image::zeros_end(PageIndex page) const {
-  if (!dense_) {
+  if (!dense_ || !has_no_hole_[page.value / kHugePagePages]) {
     const off_t data = ::lseek(fd(), offset_of(page.value), SEEK_DATA);
-    if (data < 0 && errno == ENXIO) return pages_;
+    // The end of a truncated file looks like a hole, and must not be served as zeros.
+    if (data < 0 && errno == ENXIO && !truncated()) return pages_;
     if (data > offset_of(page.value)) return std::min(pages_, data / kPageBytes);
   }
   return page.value + (is_zero(bytes(PageRange::of(page))) && !damaged() ? 1 : 0);
@@ -99,16 +108,34 @@ bool Image::truncated() const {
   return ::fstat(fd(), &status) == 0 && status.st_size < offset_of(pages_);
 }
 
-uint64_t Image::estimate_data_pages() const {
+void Image::repair() const {
+  if (damaged() && !truncated() && file_.map_again()) guard_.reset();
+}
+
+uint64_t Image::survey() const {
   if (!dense_) {
     struct stat status{};
     ::fstat(fd(), &status);
     return status.st_blocks * 512 / kPageBytes;
   }
-  // This also maps the image here, which the lanes would otherwise wait for.
   uint64_t count = 0;
-  for (uint64_t page = 0; page < pages_; ++page) {
-    count += is_zero(bytes({page, page + 1}).first(64)) ? 0 : 1;
+  for (uint64_t first = 0; first < pages_; first += kHugePagePages) {
+    const PageRange range = huge_page_at(first);
+    std::atomic<bool>& has_no_hole = has_no_hole_[first / kHugePagePages];
+    has_no_hole = false;
+    // This maps the huge page here, which a lane would otherwise wait for.
+    if (zeros_end(PageIndex(first)) > range.end) continue;
+    std::array<unsigned char, kHugePagePages> present{};
+    ::mincore(writable_bytes(range).data(), range.size() * kPageBytes, present.data());
+    uint64_t holes = 0;
+    for (uint64_t page = first; page < range.end; ++page) {
+      if ((present[page - first] & 1) == 0) {
+        ++holes;
+      } else if (!is_zero(bytes({page, page + 1}).first(64))) {
+        ++count;
+      }
+    }
+    has_no_hole = holes == 0;
   }
   return count;
 }

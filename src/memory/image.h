@@ -9,8 +9,11 @@ namespace ferry::memory {
 
 using migration::PageRange;
 
-// A guest's memory, as opaque bytes. A dense image (huge_pages) has all of its memory from the
-// start; a sparse one keeps its holes, so we never touch them through our mapping. Thread-safe.
+constexpr uint64_t kHugePagePages = 512;
+
+// A guest's memory, as opaque bytes. A dense image (huge_pages) is given all of its memory, and a
+// sparse one keeps its holes. We never read a hole through our mapping: that would allocate it, or
+// fail if the tmpfs is full. Thread-safe.
 class Image {
  public:
   // An empty `huge_dir`, or one that fails, gives small pages.
@@ -20,19 +23,25 @@ class Image {
   int fd() const { return file_.fd(); }
   uint64_t pages() const { return pages_; }
 
-  // Takes the memory now, so that no install has to wait for it, or finds none. Several threads
-  // may each take a share.
-  Result<> reserve(uint64_t share, uint64_t shares) const;
+  // Takes the memory without touching it, which is quick. After that, no write can fail for want of
+  // room, and neither can the guest's.
+  Result<> reserve() const;
+  // Clears and maps reserved memory, so that no install has to. That can take seconds for each GiB,
+  // so several threads may each do a share.
+  void touch(uint64_t share, uint64_t shares) const;
   // The only writer. The gate has made sure that the guest can't see these pages yet.
   Result<> write(const migration::Install& install, std::span<const std::byte> payload) const;
 
   std::span<const std::byte> bytes(PageRange range) const;
   // As SourceMemory::zeros_end.
   uint64_t zeros_end(PageIndex page) const;
-  uint64_t estimate_data_pages() const;
+  // Slow: looks at every page, and gives about how many are not zeros. It speeds up zeros_end().
+  uint64_t survey() const;
 
   // Once this is set, what bytes() gave is worthless, and must not be sent.
   const std::atomic<bool>& damaged() const { return guard_.tripped(); }
+  // Undoes the damage, if the file is whole. No earlier read may still count for anything.
+  void repair() const;
   // The guest has destroyed its own memory.
   bool truncated() const;
 
@@ -41,12 +50,17 @@ class Image {
       : file_(std::move(file)),
         pages_(spec.pages()),
         dense_(spec.huge_pages()),
+        has_no_hole_(dense_ ? (pages_ + kHugePagePages - 1) / kHugePagePages : 0),
         guard_(writable_bytes({0, pages_})) {}
   std::span<std::byte> writable_bytes(PageRange range) const;
+  PageRange huge_page_at(uint64_t first) const {
+    return {first, std::min(first + kHugePagePages, pages_)};
+  }
 
   SharedFile file_;
   uint64_t pages_;
   bool dense_;
+  mutable std::vector<std::atomic<bool>> has_no_hole_;  // for each huge page, at the last survey
   BusGuard guard_;
 };
 

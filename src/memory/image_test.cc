@@ -1,6 +1,7 @@
 #include "memory/image.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/units.h"
@@ -53,12 +54,27 @@ TEST_P(DenseOrSparseImage, APageWithOneByteIsNotZeros) {
   EXPECT_EQ(image.zeros_end(PageIndex(99)), kPages);
 }
 
+TEST_P(DenseOrSparseImage, LookingForZerosFillsNoHole) {
+  ASSERT_EQ(::pwrite(image.fd(), "x", 1, 50 * kPageBytes), 1);
+  EXPECT_EQ(image.survey(), 1);
+  for (uint64_t page = 0; page < kPages; ++page) image.zeros_end(PageIndex(page));
+  struct stat status{};
+  ASSERT_EQ(::fstat(image.fd(), &status), 0);
+  EXPECT_EQ(status.st_blocks * 512, kPageBytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(, DenseOrSparseImage, ::testing::Bool());
 
-TEST(Image, LookingForZerosFillsNoHoleOfASparseOne) {
-  const Image image = Image::create(spec_of(false), {}).value();
-  for (uint64_t page = 0; page < kPages; ++page) image.zeros_end(PageIndex(page));
-  EXPECT_EQ(image.estimate_data_pages(), 0);
+TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
+  const Image image = Image::create(spec_of(true), "/dev/shm").value();
+  ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
+  EXPECT_FALSE(image.write({.copies = {{{6, 7}, 0}}}, payload_of({1})));
+  image.repair();
+  EXPECT_TRUE(image.damaged());
+  ASSERT_EQ(::pwrite(image.fd(), "x", 1, kPages * kPageBytes - 1), 1);
+  image.repair();
+  EXPECT_FALSE(image.damaged());
+  EXPECT_EQ(char(image.bytes({0, kPages}).back()), 'x');
 }
 
 TEST(Image, OneThatIsTruncatedIsNeitherZerosNorWritten) {

@@ -42,6 +42,17 @@ Result<SharedFile> SharedFile::map(Fd fd, uint64_t bytes) {
   return SharedFile(std::move(fd), static_cast<std::byte*>(data), bytes);
 }
 
+Result<> SharedFile::map_again() const {
+  const uint64_t bytes = mapping_.get_deleter().bytes;
+  // Safe: exactly the addresses that this object owns.
+  const int flags = MAP_SHARED | MAP_NORESERVE | MAP_FIXED;
+  if (::mmap(data(), bytes, PROT_READ | PROT_WRITE, flags, fd(), 0) == MAP_FAILED) {
+    return fail_with_errno("can't map a shared file");
+  }
+  ::madvise(data(), bytes, MADV_DONTDUMP);
+  return {};
+}
+
 std::span<uint64_t> SharedFile::words(uint64_t offset_bytes, uint64_t count) const {
   FERRY_CHECK(offset_bytes % 8 == 0 && offset_bytes + count * 8 <= mapping_.get_deleter().bytes);
   return {reinterpret_cast<uint64_t*>(data() + offset_bytes), count};

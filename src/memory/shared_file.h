@@ -23,6 +23,8 @@ class SharedFile {
   int fd() const { return fd_.get(); }
   std::byte* data() const { return mapping_.get(); }
   std::span<uint64_t> words(uint64_t offset_bytes, uint64_t count) const;
+  // Replaces whatever is at data() with the file.
+  Result<> map_again() const;
 
  private:
   struct Unmap {
