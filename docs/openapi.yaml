@@ -289,6 +289,21 @@ components:
         hosts: {$ref: "#/components/schemas/Counts"}
         vms: {$ref: "#/components/schemas/Counts"}
         migrations: {$ref: "#/components/schemas/Counts"}
+        concerns:
+          type: array
+          description: What needs attention besides the states counted above, the urgent first
+          items:
+            type: object
+            required: [kind, title, advice, urgent, count, subjects, subjects_are]
+            properties:
+              kind: {type: string}
+              title: {type: string, description: Also the name of its section in the runbook}
+              advice: {type: string}
+              urgent: {type: boolean}
+              count: {type: integer}
+              subjects: {type: array, items: {type: string}, description: The first 20}
+              subjects_are: {type: string, enum: [hosts, vms, migrations, jobs]}
+              detail: {type: string, description: About the first subject}
 
     Host:
       type: object

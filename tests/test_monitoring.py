@@ -54,7 +54,16 @@ def test_the_rules_pass_their_own_tests():
 
 def test_each_alert_names_a_section_of_the_runbook():
     runbook = (ROOT / "docs/runbook.md").read_text()
-    for section in re.findall(r"runbook: (.*)", (RULES / "alerts.yml").read_text()):
+    for section in re.findall(r"runbook: (\w.*)", (RULES / "alerts.yml").read_text()):
+        assert f"\n## {section}\n" in runbook
+
+
+@on_fleet()
+def test_each_concern_names_a_section_of_the_runbook(fleet):
+    runbook = (ROOT / "docs/runbook.md").read_text()
+    (controller,) = fleet.topology.controllers.values()
+    metrics = lambda: get(f"http://{controller.address}:{METRICS_PORT}/metrics")
+    for section in wait_until(lambda: re.findall('title="(.*?)"', metrics()), "the concerns"):
         assert f"\n## {section}\n" in runbook
 
 

@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "Migrations paused in cell {{ $labels.cell }}: {{ $value }}. Reboot nothing."
           runbook: Migrations are paused
+      # All else that `ferry status` lists under "Needs attention". The severity comes with the metric.
+      - alert: FerryNeedsAttention
+        expr: max by (cell, kind, title, severity) (ferry_concerns) > 0
+        for: 30s
+        annotations:
+          summary: "{{ $labels.title }} in cell {{ $labels.cell }}: {{ $value }}"
+          runbook: "{{ $labels.title }}"
 
   - name: ferry-hosts
     rules:

@@ -33,6 +33,17 @@ tests:
               summary: "Migrations paused in cell a: 300. Reboot nothing."
               runbook: Migrations are paused
 
+  - name: a concern names its own section of the runbook
+    interval: 10s
+    input_series:
+      - {series: 'ferry_concerns{cell="a", kind="k", title="It broke", severity="page"}', values: 2x9}
+    alert_rule_test:
+      - eval_time: 70s
+        alertname: FerryNeedsAttention
+        exp_alerts:
+          - exp_labels: {severity: page, cell: a, kind: k, title: It broke}
+            exp_annotations: {summary: "It broke in cell a: 2", runbook: It broke}
+
   - name: guests and hosts in trouble
     interval: 1m
     input_series:

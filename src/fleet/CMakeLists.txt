@@ -1,6 +1,9 @@
 ferry_protos(ferry_fleet_messages api.proto records.proto)
 target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)
 
+ferry_library(ferry_concerns concerns.cc LINKS ferry_fleet_messages)
+ferry_test(concerns_test concerns_test.cc LINKS ferry_concerns)
+
 ferry_library(ferry_planner
   planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/waves.cc
   LINKS ferry_base)
@@ -8,7 +11,7 @@ ferry_library(ferry_planner
 ferry_library(ferry_fleet
   adoption.cc cell.cc census.cc commands.cc dispatch.cc events.cc evidence.cc inventory.cc jobs.cc
   orders.cc progress.cc verdicts.cc views.cc watch.cc
-  LINKS ferry_fleet_messages ferry_planner)
+  LINKS ferry_concerns ferry_fleet_messages ferry_planner)
 
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 

@@ -65,6 +65,20 @@ std::vector<std::string> pauses_by_rack(boost::json::array paused) {
   return lines;
 }
 
+void add_concerns(const Json& status, bool urgent, std::vector<std::string>& lines) {
+  for (const auto& concern : items(status, "concerns")) {
+    if (flag(concern, "urgent") != urgent) continue;
+    std::vector<std::string> subjects;
+    for (const auto& subject : items(concern, "subjects"))
+      subjects.emplace_back(subject.as_string());
+    subjects.resize(number(concern, "count"));  // the rest are only counted
+    const std::string detail = text(concern, "detail");
+    lines.push_back(fmt::format("{}: {}{}\n    {}", text(concern, "title"), some_of(subjects),
+                                detail.empty() ? "" : " (" + detail + ")",
+                                text(concern, "advice")));
+  }
+}
+
 // The worst first.
 std::vector<std::string> troubles(Api& api, const Json& status) {
   const auto in_state = [&](const std::string& kind, const std::string& state) {
@@ -80,6 +94,7 @@ std::vector<std::string> troubles(Api& api, const Json& status) {
   };
   note("LOST", "vms", "lost");
   note("Presumed lost", "vms", "presumed_lost");
+  add_concerns(status, true, lines);
   if (!flag(status, "store_reachable")) lines.push_back("The store is out of reach");
   if (const auto leaderless = cells(status, false); !leaderless.empty()) {
     lines.push_back("Without a leader, and not counted above: cell " + some_of(leaderless));
@@ -87,6 +102,7 @@ std::vector<std::string> troubles(Api& api, const Json& status) {
   std::ranges::move(pauses_by_rack(in_state("migrations", "paused")), std::back_inserter(lines));
   note("Unreachable", "hosts", "unreachable");
   note("Back from the dead, and waiting for an operator", "hosts", "quarantined");
+  add_concerns(status, false, lines);
   return lines;
 }
 

@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "controller/api/handlers.h"
 #include "controller/cells/paging.h"
+#include "fleet/concerns.h"
 
 namespace ferry::controller {
 namespace {
@@ -28,6 +29,22 @@ json::object cell_summary(const Answer& answer, const Leadership& leadership) {
   cell["term"] = status.term();
   cell["hosts"] = status.hosts().contains("total") ? status.hosts().at("total") : 0;
   return cell;
+}
+
+json::array concerns_of(const std::vector<Answer>& answers) {
+  api::CellStatus whole;
+  for (const Answer& answer : answers) fleet::merge_concerns(whole, answer.status());
+  json::array concerns;
+  for (const api::Concern& concern : whole.concerns()) {
+    const fleet::ConcernWords words = fleet::words_for(concern.kind());
+    json::object entry = to_json(concern);
+    entry["title"] = words.title;
+    entry["advice"] = words.advice;
+    entry["subjects_are"] = words.subjects;
+    entry["urgent"] = words.urgent;
+    concerns.push_back(std::move(entry));
+  }
+  return concerns;
 }
 
 template <typename Item>
@@ -131,7 +148,8 @@ void show_status(const CallPtr& call) {
                         {"cells", cells},
                         {"hosts", hosts},
                         {"vms", vms},
-                        {"migrations", migrations}});
+                        {"migrations", migrations},
+                        {"concerns", concerns_of(answers)}});
   });
 }
 

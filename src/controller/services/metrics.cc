@@ -10,6 +10,8 @@
 #include <map>
 #include <mutex>
 
+#include "fleet/concerns.h"
+
 namespace ferry::controller {
 namespace {
 
@@ -39,6 +41,21 @@ void show_states(Family<Gauge>& gauges, const std::string& cell,
     gauges.Add({{"cell", cell}, {"state", state}})
         .Set(counts.contains(state) ? counts.at(state) : 0);
   }
+}
+
+void show_concerns(Family<Gauge>& gauges, const api::CellStatus& status) {
+  const auto gauge = [&](api::Concern::Kind kind) -> Gauge& {
+    const fleet::ConcernWords words = fleet::words_for(kind);
+    return gauges.Add({{"cell", status.id()},
+                       {"kind", api::Concern::Kind_Name(kind)},
+                       {"title", std::string(words.title)},
+                       {"severity", words.urgent ? "page" : "ticket"}});
+  };
+  const auto& kinds = *api::Concern::Kind_descriptor();
+  for (int index = 0; index < kinds.value_count(); ++index) {
+    gauge(static_cast<api::Concern::Kind>(kinds.value(index)->number()));
+  }
+  for (const api::Concern& concern : status.concerns()) gauge(concern.kind()).Set(concern.count());
 }
 
 }  // namespace
@@ -112,6 +129,7 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
   auto& hosts = family<Gauge>(now, "hosts", "Hosts of the cells led here.");
   auto& vms = family<Gauge>(now, "vms", "Guests of the cells led here.");
   auto& migrations = family<Gauge>(now, "migrations", "Current and recent migrations.");
+  auto& concerns = family<Gauge>(now, "concerns", "Things that need attention, by kind.");
   {
     const std::lock_guard lock(state_->mutex);
     for (const auto& [cell, status] : state_->cells) {
@@ -119,6 +137,7 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
       show_states(hosts, cell.value, *api::HostState_descriptor(), status.hosts());
       show_states(vms, cell.value, *api::Vm::State_descriptor(), status.vms());
       show_states(migrations, cell.value, *api::Migration::State_descriptor(), status.migrations());
+      show_concerns(concerns, status);
     }
   }
   const prometheus::TextSerializer serializer;

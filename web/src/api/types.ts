@@ -12,6 +12,17 @@ export interface Status {
   store_reachable: boolean;
   cells: { id: string; available: boolean; leader?: string }[];
   vms: { total: number } & Partial<Record<Vm["state"], number>>;
+  concerns: Concern[];
+}
+
+export interface Concern {
+  title: string;
+  advice: string;
+  urgent: boolean;
+  count: number;
+  subjects: string[];
+  subjects_are: "hosts" | "vms" | "migrations" | "jobs";
+  detail?: string;
 }
 
 export type HostState =

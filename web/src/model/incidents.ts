@@ -1,6 +1,6 @@
 // Turns the fleet's many symptoms into a few incidents, the gravest first.
 
-import type { Host, Migration, Vm } from "../api/types";
+import type { Concern, Host, Migration, Vm } from "../api/types";
 import { link } from "../route";
 import { count, duration, number, some } from "./format";
 import { groupBy, most, sum } from "./lists";
@@ -26,7 +26,12 @@ const MOST_SEPARATE_RACKS = 3;
 
 export const isPaused = ({ state }: Migration) => state === "paused" || state === "reconciling";
 
-export function findIncidents(hosts: Host[], migrations: Migration[], troubled: Vm[]): Incident[] {
+export function findIncidents(
+  hosts: Host[],
+  migrations: Migration[],
+  troubled: Vm[],
+  concerns: Concern[] = [],
+): Incident[] {
   const silent = hosts.filter(({ state }) => state === "unreachable");
   const held = new Set(migrations.filter(isPaused));
   const flowing = migrations.filter(({ state }) => state === "postcopy");
@@ -35,7 +40,22 @@ export function findIncidents(hosts: Host[], migrations: Migration[], troubled: 
   outages.sort(
     (a, b) => +(b.tone === "grave") - +(a.tone === "grave") || b.held.length - a.held.length,
   );
-  return [...losses(troubled), ...outages, ...hostsToLookAt(hosts)];
+  const told = (urgent: boolean) => concerns.filter((c) => c.urgent === urgent).map(fromConcern);
+  return [...losses(troubled), ...told(true), ...outages, ...hostsToLookAt(hosts), ...told(false)];
+}
+
+function fromConcern(concern: Concern): Incident {
+  const { title, advice, subjects, subjects_are, detail } = concern;
+  const page = subjects_are === "vms" ? "guests" : subjects_are;
+  const names = some(Object.assign(Array<string>(concern.count), subjects));
+  return {
+    tone: concern.urgent ? "grave" : "warning",
+    title,
+    detail: detail ? `${names}: ${detail}` : names,
+    advice,
+    link: link(concern.count === 1 ? `${page}/${subjects[0]}` : page),
+    held: [],
+  };
 }
 
 function* losses(troubled: Vm[]): Iterable<Incident> {

@@ -118,8 +118,9 @@ export function Overview({
     ).value ?? [];
 
   const incidents = useMemo(
-    () => findIncidents(hosts.value ?? [], moving.value ?? [], troubled.value ?? []),
-    [hosts.value, moving.value, troubled.value],
+    () =>
+      findIncidents(hosts.value ?? [], moving.value ?? [], troubled.value ?? [], status.concerns),
+    [hosts.value, moving.value, troubled.value, status.concerns],
   );
   const paused = pausedByRack(incidents);
   const roomToSpare = incidents.length <= (waiting.length > 0 ? 0 : 1);

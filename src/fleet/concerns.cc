@@ -1,0 +1,65 @@
+#include "fleet/concerns.h"
+
+#include <algorithm>
+
+namespace ferry::fleet {
+namespace {
+
+using api::Concern;
+
+constexpr int kMostSubjects = 20;
+
+Concern& concern_of(api::CellStatus& status, Concern::Kind kind, std::string_view detail) {
+  auto& concerns = *status.mutable_concerns();
+  const auto found = std::ranges::find(concerns, kind, &Concern::kind);
+  if (found != concerns.end()) return *found;
+  Concern& added = *concerns.Add();
+  added.set_kind(kind);
+  added.set_detail(std::string(detail));
+  return added;
+}
+
+// A job has a part in each of its cells, and is still one job.
+bool add_subject(Concern& concern, std::string_view subject) {
+  if (std::ranges::count(concern.subjects(), subject) > 0) return false;
+  if (concern.subjects_size() < kMostSubjects) concern.add_subjects(std::string(subject));
+  return true;
+}
+
+}  // namespace
+
+ConcernWords words_for(Concern::Kind kind) {
+  switch (kind) {
+    case Concern::certificate_expiring:
+      return {"Certificates expire soon", "Renew them with 'ferry init --renew'.", "hosts", false};
+    case Concern::certificate_refused:
+      return {"Certificates are refused",
+              "The network is fine. Give each host a new certificate with 'ferry init --renew'.",
+              "hosts", false};
+    case Concern::old_authority:
+      return {"Hosts lag behind the authority's rotation",
+              "Take the rotation's next step only once they have caught up.", "hosts", false};
+    default:
+      return {"Something needs attention", "Ask a newer controller.", "hosts", false};
+  }
+}
+
+void add_concern(api::CellStatus& status, Concern::Kind kind, std::string_view subject,
+                 std::string_view detail) {
+  Concern& concern = concern_of(status, kind, detail);
+  if (add_subject(concern, subject)) concern.set_count(concern.count() + 1);
+}
+
+void merge_concerns(api::CellStatus& into, const api::CellStatus& from) {
+  for (const Concern& part : from.concerns()) {
+    Concern& whole = concern_of(into, part.kind(), part.detail());
+    uint32_t fresh = part.count();
+    for (const std::string& subject : part.subjects()) fresh -= !add_subject(whole, subject);
+    whole.set_count(whole.count() + fresh);
+  }
+  std::ranges::sort(*into.mutable_concerns(), {}, [](const Concern& concern) {
+    return std::pair(!words_for(concern.kind()).urgent, concern.kind());
+  });
+}
+
+}  // namespace ferry::fleet
