@@ -53,6 +53,7 @@ class Users:
             "pattern": draw.choice(["zipf", "uniform", "hotset", "sequential"]),
             "write_percent": draw.choice([10, 50, 90]),
             "zero_percent": draw.choice([0, 0, 40]),
+            "zeroing_percent": 25 if number % 2 else 0,
             "accesses_per_s": 400,
         }
         request = {"id": name, "memory_mib": draw.choice([17, 32, 48, 80])}

@@ -126,6 +126,24 @@ BUGS = [
         "warm",
     ),
     Bug(
+        "stale-zeroed-page",
+        "a page that the guest cleared after its pre-copy keeps the old data",
+        [
+            (
+                "src/agent/inbound.cc",
+                "const Result<> written = memory_",
+                "const Result<> written = frame.payload.empty() ? Result<>() : memory_",
+            ),
+            (
+                "sim/inbound.cc",
+                "write_range(range, [](uint64_t) { return kZeros; });",
+                "write_range(range, [&](uint64_t i) { auto old = guest_.pages[range.begin + i];"
+                "  return old == kGarbage ? kZeros : old; });",
+            ),
+        ],
+        "warm",
+    ),
+    Bug(
         "dirty-bit-cleared-twice",
         "a page that is asked for again has its dirty bit cleared again",
         [core("page_server.cc", ": copied_.absent(range)", ": PageRanges{range}")],

@@ -100,7 +100,8 @@ void Guest::access(Vcpu& vcpu) {
 }
 
 void Guest::write(uint64_t page) {
-  pages[page] = stage_.random.percent(15) ? kZeros : referee_.new_contents();
+  pages[page] =
+      stage_.random.percent(stage_.mix.zeroing_percent) ? kZeros : referee_.new_contents();
   dirty_.set().insert({page, page + 1});
   referee_.on_write(*this, page);
 }

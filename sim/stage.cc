@@ -17,6 +17,7 @@ Mix::Mix(Random& random)
       store_latency(random.scale(200us, 200ms)),
       access_interval(random.scale(8ms, 300ms)),
       write_percent(random.one_of({0, 10, 50, 100})),
+      zeroing_percent(random.one_of({0, 15, 15, 80})),
       storm(random.scale(2s, 16s)) {}
 
 }  // namespace ferry::sim

@@ -28,7 +28,8 @@ struct Mix {
   Duration store_latency;
   Duration access_interval;
   uint64_t write_percent;
-  Duration storm;  // for how long new faults and jobs come
+  uint64_t zeroing_percent;  // of the writes
+  Duration storm;            // for how long new faults and jobs come
 };
 
 // Ends a run.

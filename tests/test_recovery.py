@@ -152,3 +152,20 @@ def test_many_migrations_both_ways_take_no_more_threads_and_leak_nothing():
             move.completes()
     until(lambda: count("fd") <= descriptors, "the descriptors to be closed")
     assert agent.joinpath("maps").read_text().count("ferry-control") == 30
+
+
+@pytest.mark.parametrize("huge_pages", [True, False], ids=["dense", "sparse"])
+@pytest.mark.parametrize("zeroing_percent", [30, 100])
+@sandboxed
+def test_pages_that_are_cleared_after_their_pre_copy_arrive_as_zeros(huge_pages, zeroing_percent):
+    """At 100%, whole frames have no payload; at 30%, some pages only begin with zeros."""
+    bed = Agents(hold=["half"])
+    workload = {"pattern": "sequential", "write_percent": 100, "zeroing_percent": zeroing_percent}
+    vm = bed.boot(32, huge_pages=huge_pages, accesses_per_s=1000, **workload)
+    move = bed.move(vm, mode="WARM")
+    bed.reach("half")
+    steps = lambda: min(vm.record(bed.a).last_steps)
+    copied_at = steps()
+    until(lambda: steps() > copied_at + 1000, "the guest to clear pages that were copied")
+    bed.release()
+    move.completes()

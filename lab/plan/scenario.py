@@ -63,6 +63,7 @@ class Workload:
     write_percent: float = key(percent, 30)
     accesses_per_s: float = key(number(), 2000)
     zero_percent: float = key(percent, 0)
+    zeroing_percent: float = key(percent, 0)
 
 
 @dataclass(frozen=True, kw_only=True)

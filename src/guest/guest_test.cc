@@ -80,6 +80,7 @@ TEST(Guest, RunsMovesAndVerifiesWithEveryPattern) {
   for (const char* keys : {R"("pattern": "uniform", "write_percent": 100)",
                            R"("skew": 1, "shift_every_s": 0.001, "run_pages": 3)",
                            R"("pattern": "hotset", "zero_percent": 50)",
+                           R"("write_percent": 100, "zero_percent": 30, "zeroing_percent": 30)",
                            R"("pattern": "sequential", "run_pages": 8)"}) {
     SCOPED_TRACE(keys);
     expect_to_run_move_and_verify(keys);

@@ -51,7 +51,7 @@ Result<> Memory::fill(const Workload& workload) {
       return;
     }
     for (PageIndex index(first); index.value < end; ++index.value) {
-      page(index).write(workload.seed(), index, 1);
+      page(index).write(workload.seed(), index, {.version = 1});
     }
   });
   if (out_of_memory) return fail("there is no memory to fill the image");
@@ -95,7 +95,7 @@ void Memory::log(Access access) const {
   if ((accessed.load(std::memory_order_relaxed) & bit) == 0) accessed.fetch_or(bit);
   // Even if it is set: an agent that clears the bit and then copies the page must either see this
   // write or find the bit set again.
-  if (access.writes) std::atomic_ref(word[bitmap_words(pages_)]).fetch_or(bit);
+  if (access.write != Write::kNone) std::atomic_ref(word[bitmap_words(pages_)]).fetch_or(bit);
 }
 
 }  // namespace ferry::guest

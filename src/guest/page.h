@@ -8,17 +8,43 @@
 
 namespace ferry::guest {
 
-// A page of guest memory. Version 0, never written, is all zeros; any other version's bytes follow
-// from the seed, the number and the version, and can't be compressed.
+// What one access does to its page after reading it.
+enum class Write {
+  kNone,
+  kWhole,     // replaces every byte
+  kZeros,     // clears the page, as a kernel does before it hands a page out
+  kFewBytes,  // changes only the last 16 bytes
+};
+
+// Names what a page holds. Its bytes follow from this, the seed and the page's number.
+struct Contents {
+  uint64_t version = 0;  // of the last whole write; 0 if there was none since the page was zeros
+  uint64_t mark = 0;     // of the last write of a few bytes since then; 0 if there was none
+
+  // `step` is the vCPU's count of steps, which keeps a cleared page from repeating an old version.
+  Contents after(Write write, uint64_t step) const;
+  // What a vCPU folds into its digest when it reads this.
+  uint64_t fingerprint() const;
+
+  bool operator==(const Contents&) const = default;
+};
+
+// A page of guest memory. Up to `mark`, version 0 is all zeros and any other version can't be
+// compressed.
 struct Page {
   uint64_t number;
   uint64_t version;
-  std::array<uint64_t, kPageBytes / sizeof(uint64_t) - 3> payload;
+  std::array<uint64_t, kPageBytes / sizeof(uint64_t) - 4> payload;
+  uint64_t mark;
   uint64_t checksum;
 
-  void write(uint64_t seed, PageIndex index, uint64_t new_version);
+  // Writes every byte.
+  void write(uint64_t seed, PageIndex index, Contents contents);
+  // Writes only `mark` and `checksum`.
+  void write_mark(PageIndex index, uint64_t new_mark);
 
-  // Is it some written version of this page, whole?
+  Contents contents() const { return {version, mark}; }
+  // Is it some written form of this page, whole? A page of zeros is not.
   bool is_intact(PageIndex index) const;
   bool is_zero() const;
 };

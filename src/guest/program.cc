@@ -49,7 +49,16 @@ Access Program::next(VcpuState& state) const {
                           : draw_run(state) * workload_.run_pages();
   }
   return {.page = PageIndex(first_page_ + (state.run_start + into_run) % pages_),
-          .writes = state.generator.chance(workload_.write_percent())};
+          .write = draw_write(state.generator)};
+}
+
+Write Program::draw_write(Generator& generator) const {
+  if (!generator.chance(workload_.write_percent())) return Write::kNone;
+  const double zeroing = workload_.zeroing_percent();
+  if (zeroing == 0) return Write::kWhole;
+  const double drawn = generator.fraction() * 100;
+  if (drawn < zeroing) return Write::kZeros;
+  return drawn < 2 * zeroing ? Write::kFewBytes : Write::kWhole;
 }
 
 uint64_t Program::draw_run(VcpuState& state) const {

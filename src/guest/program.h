@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "guest/page.h"
 #include "guest/random.h"
 #include "guest/state.h"
 
@@ -31,7 +32,7 @@ class BootLayout {
 
 struct Access {
   PageIndex page;
-  bool writes = false;
+  Write write = Write::kNone;
 };
 
 // One vCPU's accesses. It alone touches its stretch of the image, so they never race.
@@ -44,6 +45,7 @@ class Program {
 
  private:
   uint64_t draw_run(VcpuState& state) const;
+  Write draw_write(Generator& generator) const;
   uint64_t draw_hotset_rank(Generator& generator) const;
 
   Workload workload_;

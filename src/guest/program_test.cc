@@ -76,7 +76,8 @@ TEST(Program, RunsCoverNeighboursAndWritesHaveTheirShare) {
   for (size_t step = 0; step < 1000; ++step) {
     EXPECT_EQ(made[step].page.value, made[step - step % 4].page.value + step % 4);
   }
-  EXPECT_NEAR(std::ranges::count_if(made, &Access::writes), 0.3 * kSteps, 0.005 * kSteps);
+  EXPECT_NEAR(std::ranges::count(made, Write::kWhole, &Access::write), 0.3 * kSteps,
+              0.005 * kSteps);
 }
 
 TEST(Program, EachPageBelongsToOneVcpu) {

@@ -25,6 +25,7 @@ Result<> check_workload(const Workload& workload) {
            Range{"write_percent", workload.write_percent(), 0, 100},
            Range{"accesses_per_s", rate, rate == 0 ? 0 : 1e-6, 1e9},
            Range{"zero_percent", workload.zero_percent(), 0, 100},
+           Range{"zeroing_percent", workload.zeroing_percent(), 0, 100},
        }) {
     const bool in_range = range.value >= range.least && range.value <= range.most;  // NaN is not
     if (!in_range) {

@@ -27,11 +27,11 @@ struct VcpuState {
   uint64_t steps = 0;
   Generator generator;
   uint64_t run_start = 0;  // where, in the vCPU's stretch, its current run of accesses began
-  uint64_t digest = 0;     // of every (page, version) that it has seen
+  uint64_t digest = 0;     // of every (page, contents) that it has seen
 
   // Ends a step.
-  void saw(PageIndex page, uint64_t version) {
-    digest = fold(fold(digest, page.value), version);
+  void saw(PageIndex page, uint64_t fingerprint) {
+    digest = fold(fold(digest, page.value), fingerprint);
     ++steps;
   }
 

@@ -12,7 +12,7 @@
 namespace ferry::guest {
 namespace {
 
-constexpr uint64_t kBadVersion = UINT64_MAX;
+constexpr Contents kBadContents{.version = UINT64_MAX};
 constexpr uint64_t kMaxBadPageEvents = 1000;  // a busy bad page must not fill the disk
 constexpr uint64_t kShortestWaitNs = 1000;    // no thread sleeps and wakes faster
 
@@ -40,6 +40,7 @@ class Vcpu {
   Vcpu(uint32_t index, State& state, const Memory& memory, const Record& record)
       : index_(index),
         seed_(state.workload.seed()),
+        clears_pages_(state.workload.zeroing_percent() > 0),
         state_(state.vcpus[index]),
         program_(state.workload, state.shape(), index),
         layout_(state.workload, state.pages),
@@ -65,12 +66,10 @@ class Vcpu {
   void step() {
     const Access access = program_.next(state_);
     const bool waited = touch(access.page);
-    const uint64_t version = read(access.page);
-    if (access.writes && version != kBadVersion) {
-      memory_.page(access.page).write(seed_, access.page, version + 1);
-    }
+    const Contents found = read(access.page);
+    if (found != kBadContents) write(access, found.after(access.write, state_.steps));
     memory_.log(access);
-    state_.saw(access.page, version);
+    state_.saw(access.page, found.fingerprint());
     slot_.steps.store(state_.steps, std::memory_order_release);
 
     const Time time = now();
@@ -100,20 +99,30 @@ class Vcpu {
     return waited;
   }
 
-  // Reads the whole page, and returns its version.
-  uint64_t read(PageIndex index) {
+  // Reads the whole page. Where the workload clears pages, only the digest can tell wrong zeros.
+  Contents read(PageIndex index) {
     const Page& page = memory_.page(index);
-    if (page.is_intact(index)) return page.version;
-    if (page.is_zero() && layout_.version(index) == 0) return 0;
+    if (page.is_intact(index)) return page.contents();
+    if (page.is_zero() && (clears_pages_ || layout_.version(index) == 0)) return {};
     if (++slot_.bad_pages <= kMaxBadPageEvents) {
       record_.append(
           {Event::Kind::kBadPage, index_, unix_time_ns(), state_.steps, page.number, index.value});
     }
-    return kBadVersion;
+    return kBadContents;
+  }
+
+  void write(Access access, Contents contents) {
+    Page& page = memory_.page(access.page);
+    if (access.write == Write::kFewBytes) {
+      page.write_mark(access.page, contents.mark);
+    } else if (access.write != Write::kNone) {
+      page.write(seed_, access.page, contents);
+    }
   }
 
   uint32_t index_;
   uint64_t seed_;
+  bool clears_pages_;
   VcpuState& state_;
   Program program_;
   BootLayout layout_;

@@ -18,8 +18,8 @@ namespace {
 constexpr uint64_t kBlockBytes = kBlockPages * kPageBytes;
 constexpr size_t kBlocksPerBatch = 128;
 
-// The last version of each page written since boot.
-using Versions = boost::unordered_flat_map<uint64_t, uint64_t>;
+// What each page holds that was written since boot.
+using Versions = boost::unordered_flat_map<uint64_t, Contents>;
 
 class Replay {
  public:
@@ -43,22 +43,22 @@ class Replay {
     for (uint64_t block = 0; block < blocks.size(); ++block) {
       blocks[block] = layout_.is_filled(block);
     }
-    for (const auto& [page, version] : written_) blocks[page / kBlockPages] = true;
+    for (const auto& [page, contents] : written_) blocks[page / kBlockPages] = true;
     return blocks;
   }
 
   bool matches(PageIndex index, const Page& found) const {
-    const uint64_t version = version_in(written_, index);
-    if (version == 0) return found.is_zero();
+    const Contents contents = contents_in(written_, index);
+    if (contents == Contents{}) return found.is_zero();
     Page expected;
-    expected.write(seed_, index, version);
+    expected.write(seed_, index, contents);
     return std::memcmp(&found, &expected, sizeof expected) == 0;
   }
 
  private:
-  uint64_t version_in(const Versions& versions, PageIndex page) const {
+  Contents contents_in(const Versions& versions, PageIndex page) const {
     const auto found = versions.find(page.value);
-    return found == versions.end() ? layout_.version(page) : found->second;
+    return found == versions.end() ? Contents{layout_.version(page)} : found->second;
   }
 
   Versions run(uint32_t vcpu, uint64_t steps) {
@@ -67,9 +67,11 @@ class Replay {
     Versions versions;
     while (state.steps < steps) {
       const Access access = program.next(state);
-      const uint64_t version = version_in(versions, access.page);
-      if (access.writes) versions[access.page.value] = version + 1;
-      state.saw(access.page, version);
+      const Contents found = contents_in(versions, access.page);
+      if (access.write != Write::kNone) {
+        versions[access.page.value] = found.after(access.write, state.steps);
+      }
+      state.saw(access.page, found.fingerprint());
     }
     state_.vcpus[vcpu] = state;
     return versions;

@@ -44,7 +44,7 @@ TEST_F(Verifier, CatchesAStaleReadThatWasLaterOverwritten) {
   guest_.write_page(7, stale);
   sweep();
   Page repaired;
-  repaired.write(0, PageIndex(7), guest_.read_page(7).version + fresh.version - stale.version);
+  repaired.write(0, PageIndex(7), {guest_.read_page(7).version + fresh.version - stale.version});
   guest_.write_page(7, repaired);
   expect_wrong(R"("bad_pages":0,"first_bad_pages":[],"bad_digests":[0])");
 }
@@ -69,6 +69,26 @@ TEST_F(Verifier, CatchesAFlippedBitAndAMisplacedPageAndSoDoesTheGuest) {
 TEST_F(Verifier, CatchesAnotherSeed) {
   EXPECT_EQ(guest_.verify(R"(--workload '{"seed": 1}')").exit_code, 1);
   EXPECT_EQ(guest_.verify("--workload junk").exit_code, 2);
+}
+
+TEST(VerifierOfClearedPages, CatchesOldDataAndALostSmallWrite) {
+  const TestGuest guest(
+      {.pages = 130, .vcpus = 1},
+      R"({"pattern": "sequential", "write_percent": 100, "zeroing_percent": 40})");
+  guest.await_steps(400);
+  guest.ask(Command::kStop);
+  EXPECT_EQ(guest.verify().exit_code, 0);
+
+  uint64_t cleared = 0;
+  while (!guest.read_page(cleared).is_zero()) ++cleared;
+  uint64_t marked = cleared;
+  while (guest.read_page(marked).mark == 0) marked = (marked + 1) % 130;
+  Page old;
+  old.write(0, PageIndex(cleared), {.version = 1});
+  guest.write_page(cleared, old);
+  old.write(0, PageIndex(marked), {.version = guest.read_page(marked).version});
+  guest.write_page(marked, old);
+  EXPECT_THAT(guest.verify().output, HasSubstr(R"("bad_pages":2,)"));
 }
 
 TEST(VerifierOfHoles, CatchesDataWhereThereShouldBeNone) {
