@@ -16,6 +16,8 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   state.set_link_mbit(description.link_mbit());
   state.set_rack_uplink_mbit(description.rack_uplink_mbit());
   state.set_patch_level(description.patch_level());
+  state.clear_hypervisor();
+  if (description.has_hypervisor()) *state.mutable_hypervisor() = description.hypervisor();
   // After a mere restart nothing needs recording, so a full disk strands no guest.
   if (rebooted && !machine.save_state(state)) return fail("can't record the host's incarnation");
   return State(machine, std::move(state));

@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "migration/record.h"
+#include "wire/machine.h"
 
 namespace ferry::migration {
 
@@ -10,7 +11,7 @@ Result<> check_spec(const wire::VmSpec& spec) {
   if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
-  return {};
+  return wire::check_machine(spec);
 }
 
 Result<> check_order(const wire::Orders::Migrate& order) {

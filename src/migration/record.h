@@ -19,7 +19,7 @@ namespace ferry::migration {
 constexpr size_t kMaxStateBytes = 16 * kKiB;
 constexpr size_t kMinTicketBytes = 16;
 constexpr size_t kMaxTicketBytes = 64;
-constexpr size_t kMaxSpecBytes = 1024;
+constexpr size_t kMaxSpecBytes = 5 * kKiB;
 constexpr size_t kMaxReasonBytes = 256;
 
 template <size_t kCapacity>
