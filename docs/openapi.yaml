@@ -69,7 +69,7 @@ paths:
 
   /v1/vms:
     get:
-      summary: Guests, by name
+      summary: Guests, by name. Guests that share a name share a page, even past the limit.
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/after"
@@ -77,6 +77,7 @@ paths:
         - $ref: "#/components/parameters/cell"
         - $ref: "#/components/parameters/state"
         - {name: host, in: query, schema: {type: string}}
+        - {name: vm, in: query, description: A name or a uid, schema: {type: string}}
       responses:
         "200":
           description: One page
@@ -97,7 +98,7 @@ paths:
   /v1/vms/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: One guest
+      summary: One guest. Wherever a guest is named, its uid will do, and a name that several guests have gets 409.
       responses:
         "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -341,9 +342,11 @@ components:
         workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
     Vm:
       type: object
-      required: [id, cell, state, memory_mib, vcpus]
+      required: [id, uid, cell, state, memory_mib, vcpus]
       properties:
-        id: {type: string}
+        id: {type: string, description: "Its name, which is only a label"}
+        uid: {type: string, description: "Unique, and the same for all of its life"}
+        name_conflict: {type: boolean, description: Another guest of its cell has the same name}
         cell: {type: string}
         host: {type: string, description: "Where it runs, or last ran"}
         state:
@@ -375,6 +378,7 @@ components:
         cell: {type: string}
         job: {type: string}
         vm: {type: string}
+        vm_uid: {type: string}
         memory_mib: {type: integer}
         source: {type: string}
         source_rack: {type: string}
@@ -501,6 +505,7 @@ components:
         message: {type: string}
         cell: {type: string}
         host: {type: string}
+        vm_uid: {type: string}
         vm: {type: string}
         job: {type: string}
         migration: {type: string}

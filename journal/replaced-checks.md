@@ -199,3 +199,8 @@ it does not. A word on a boot that has not ended is judged as before. The six re
 if that request is dated after the guest's birth.
 A second reader found it as strict as the promise, which is about the `incarnation` that the answer names. No service can keep an
 answer true while it travels; a client that reboots hosts must compare that name.
+
+## Two guests of one name, taken for one guest started twice
+The audit that ends every test of agents grouped guests' processes by name, so it failed the first test in which two guests
+share one. Promise 1 is about a guest, not a name. That test now tells the audit which guest each process was, from the id in
+its folder's name, and a process that it has not noted fails the audit. Every other test is judged by name, as before.

@@ -87,8 +87,8 @@ void Operator::settle_presumptions(const fleet::Cell& cell) {
   for (const api::Vm& vm : vms) {
     if (vm.reason().find("without a hosts file") == std::string::npos) continue;
     world_.reach("vanished guest given up");
-    world_.referee.on_given_up(vm.id());
-    send(command_to([&](auto& command) { command.set_delete_vm(vm.id()); }));
+    world_.referee.on_given_up(vm.uid());
+    send(command_to([&](auto& command) { command.set_delete_vm(vm.uid()); }));
   }
 }
 
@@ -185,8 +185,8 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
 }
 
 void Operator::delete_vm(const api::Vm& vm) {
-  if (vm.state() == api::Vm::migrating || !world_.referee.knows(vm.id())) return;
-  send(command_to([&](auto& command) { command.set_delete_vm(vm.id()); }));
+  if (vm.state() == api::Vm::migrating || !world_.referee.knows(vm.uid())) return;
+  send(command_to([&](auto& command) { command.set_delete_vm(vm.uid()); }));
 }
 
 bool Operator::reopen_hosts() {

@@ -61,7 +61,7 @@ void Referee::on_boot(Guest& guest) {
          kOneHost, "{} was created again", guest.name());
   vm = {.memory = guest.pages, .images = {&guest}, .owner = &guest, .deleted = vm.deleted};
   vm.doomed = vm.deleted;
-  const auto awaited = unborn_.extract(guest.spec.vm());
+  const auto awaited = unborn_.extract(guest.spec.name());
   vm.misled = awaited && awaited.mapped().contains(guest.node);
 }
 
@@ -247,15 +247,16 @@ void Referee::on_event(const api::Event& event) {
     demand(event.state() != "aborted" || !started_.contains(id), kTrueOutcome,
            "the API calls {} aborted after its start", id);
   } else if (event.kind() == "vm" && event.state() == "lost") {
-    Vm& vm = vms_.at(event.vm());
+    Vm& vm = vms_.at(event.vm_uid());
     demand(vm.misled || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
   } else if (event.kind() == "vm" && event.message().find("retracted") != std::string::npos) {
     stage_.reach("loss retracted");
-    demand(vms_.at(event.vm()).misled, kNoFalseLoss, "the loss of {} was not final", event.vm());
-  } else if (event.kind() == "vm" && event.state() == "failed" && knows(event.vm())) {
-    const Vm& vm = vms_.at(event.vm());
+    demand(vms_.at(event.vm_uid()).misled, kNoFalseLoss, "the loss of {} was not final",
+           event.vm_uid());
+  } else if (event.kind() == "vm" && event.state() == "failed" && knows(event.vm_uid())) {
+    const Vm& vm = vms_.at(event.vm_uid());
     demand(vm.misled || !lives(vm), kNoFalseLoss, "the API calls {} failed", vm.owner->name());
   }
 }

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import signal
 import threading
+import time
 
 import pytest
 
@@ -237,3 +238,31 @@ def test_the_power_probe_and_the_patch_command(tmp_path):
         wait_until(lambda: api.get(f"/v1/vms/{victim}")["state"] == "lost", "the probe is believed")
         wait_until(lambda: api.get(f"/v1/hosts/{silent}")["state"] == "unreachable", "it is missed")
         assert api.get(f"/v1/vms/{survivor}")["state"] != "lost"
+
+
+@pytest.mark.parametrize("next_leader", ["the same", "another"])
+def test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile(tmp_path, next_leader):
+    log, go = tmp_path / "log", tmp_path / "go"
+    wait = f"until test -e {go}; do sleep 0.1; done"
+    patch = f"patch() {{ echo began >>{log}; {wait}; echo ended >>{log}; }}; patch"
+    with small_fleet(["--patch-command", patch, "--patch-time-limit-s", 120]) as plane:
+        try:
+            request = {"kind": "rolling", "hosts": ["a0h0"]}
+            job = plane.client().insist("POST", "/v1/jobs", request)
+            wait_until(log.exists, "the patch begins")
+            first = plane.leaders()["a"]["leader"]
+            others = [name for name in plane.addresses if name != first]
+            plane.kill(first, *(others if next_leader == "the same" else []))
+            asked = first if next_leader == "the same" else others[0]
+            if next_leader == "the same":
+                plane.start_controllers(first)
+            api = plane.client(asked)
+            wait_until(lambda: api.get("/v1/hosts/a0h0")["safe_to_reboot"], "a new leader")
+            time.sleep(3)
+            assert log.read_text().split() == ["began"]
+        finally:
+            go.touch()
+        if next_leader == "another":
+            plane.start_controllers(first)  # only it can tell that the first run has ended
+        api.wait_for_job(job)
+        assert log.read_text().split() == ["began", "ended"] * 2

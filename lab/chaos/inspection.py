@@ -1,9 +1,12 @@
 """Looks at the hosts from outside: replays each guest that arrives, and finds what is left over."""
 
+import collections
 import contextlib
 import os
 import queue
 from pathlib import Path
+
+from lab.fleet.host import guest_in
 
 _REPLAY_PATIENCE_S = 5
 
@@ -44,8 +47,9 @@ def leftovers(host):
     found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
     in_use = {name for pid in pids for name in _nameless_files(pid)}
     found += [f"memory {name}" for name in _nameless_files(host.process.pid) - in_use]
-    folders = {f"{vm}.{generation}" for vm, generation, _ in guests}
-    found += [f"folder {name}" for name in set(os.listdir(host.run_dir / "guests")) - folders]
+    folders = collections.Counter(map(guest_in, (host.run_dir / "guests").iterdir()))
+    folders -= collections.Counter((vm, generation) for vm, generation, _ in guests)
+    found += [f"folder {vm}.{generation}" for vm, generation in folders]
     return found + [f"file {path.name}" for path in host.data_dir.rglob("*") if path.is_file()]
 
 

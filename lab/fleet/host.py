@@ -16,6 +16,12 @@ HUGE_DIR = sandbox.ROOT / "huge"
 GUEST_RECORD_DIR = sandbox.ROOT / "guest-records"
 
 
+def guest_in(folder):
+    """The name and the generation of the guest in NAME.GENERATION or NAME@ID.GENERATION."""
+    guest, _, generation = folder.name.rpartition(".")
+    return guest.partition("@")[0], int(generation)
+
+
 class Host(Machine):
     def __init__(self, place, filters, records, flags):
         super().__init__(place, filters, records)
@@ -64,13 +70,13 @@ class Host(Machine):
         """(vm, generation, pid) for each guest process that is alive here."""
         found = []
         for folder in sorted((self.run_dir / "guests").glob("*.*")):
-            vm, _, generation = folder.name.rpartition(".")
+            vm, generation = guest_in(folder)
             try:
                 pid = int((folder / "pid").read_text())
                 os.readlink(f"/proc/{pid}/exe")
             except (OSError, ValueError):
                 continue
-            found.append((vm, int(generation), pid))
+            found.append((vm, generation, pid))
         return found
 
     def kill_guest(self, vm=None):
@@ -85,7 +91,9 @@ class Host(Machine):
 
     def verify(self, vm, generation, workload=None, timeout_s=600):
         """ferry-verify's line about one guest: `ok` is true, or false, or there is an `error`."""
-        path = self.run_dir / "guests" / f"{vm}.{generation}" / "socket"
+        folders = self.run_dir / "guests"
+        with_id = folders.glob(f"{vm}@*.{generation}")
+        path = next(with_id, folders / f"{vm}.{generation}") / "socket"
         command = [system.program("ferry-verify"), "--socket", str(path)]
         if workload is not None:
             command += ["--workload", json.dumps(workload)]

@@ -16,14 +16,19 @@ std::string read_first_line(const std::filesystem::path& path) {
   return migration::printable(text.substr(0, text.find('\n')));
 }
 
+// The name comes first, for whoever looks in the folder.
+std::string folder_name(const wire::VmSpec& spec, Generation generation) {
+  return fmt::format("{}{}{}.{}", spec.name(), spec.name().empty() ? "" : "@", spec.vm(),
+                     generation.value);
+}
+
 }  // namespace
 
 Guest::Guest(Machine& machine, wire::VmSpec vm, Generation generation)
     : host::Guest(std::move(vm), generation),
       machine_(machine),
       runtime_(machine.runtime()),
-      folder_(runtime_.options.run_dir / "guests" /
-              fmt::format("{}.{}", spec().vm(), generation.value)) {}
+      folder_(runtime_.options.run_dir / "guests" / folder_name(spec(), generation)) {}
 
 Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesystem::path& folder) {
   // Only a socket that nobody listens on proves death: the process id may be another's by now.
@@ -72,7 +77,7 @@ Result<Process> Guest::spawn(const std::string& workload) const {
 
   std::vector<std::string> arguments = {options.guest_program,
                                         "--vm",
-                                        spec().vm(),
+                                        wire::name_of(spec()),
                                         "--generation",
                                         std::to_string(generation().value),
                                         "--host",

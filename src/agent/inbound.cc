@@ -91,7 +91,8 @@ bool Inbound::command_guest(const migration::Effect& effect) {
   if (start == nullptr || !link_) return start != nullptr;
   link_->start(start->state, [self = self()](const wire::GuestStatus& status, const auto&) {
     if (!status.refusal().empty()) {
-      log_error("start_refused", {{"vm", self->spec().vm().vm()}, {"reason", status.refusal()}});
+      log_error("start_refused",
+                {{"vm", wire::name_of(self->spec().vm())}, {"reason", status.refusal()}});
     }
     self->step([&](Time) {
       status.refusal().empty() ? self->core_.on_guest_started() : self->core_.on_guest_died();

@@ -93,9 +93,11 @@ net::Monitoring monitoring_of(const Services& services) {
   EventLog events(*store, name, options.events_kept);
   Metrics metrics;
   HostCommand power_probe(options.power_probe, kProbesAtOnce, kProbeTimeLimit);
-  HostCommand patch_command(options.patch_command, kPatchesAtOnce, std::nullopt);
-  const Services services{options, name,    *credentials, *store,        election,
-                          events,  metrics, power_probe,  patch_command, hosts_file};
+  const Duration patch_time_limit = from_seconds(options.patch_time_limit_s);
+  HostCommand patch_command(options.patch_command, kPatchesAtOnce, patch_time_limit);
+  PatchLocks patch_locks(*store, name + " at " + options.advertise, patch_time_limit);
+  const Services services{options, name,        *credentials,  *store,      election,  events,
+                          metrics, power_probe, patch_command, patch_locks, hosts_file};
   Housekeeping housekeeping(*store, election, name);
   Desks desks(services);
   FleetPort port(services, desks);

@@ -32,6 +32,9 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--power-probe", options.power_probe,
                  "A command that prints on or off for a host");
   app.add_option("--patch-command", options.patch_command, "A command that patches a host");
+  app.add_option("--patch-time-limit-s", options.patch_time_limit_s,
+                 "Time after which the patch command is killed")
+      ->check(CLI::Range(1.0, 1e6));
   app.add_option("--max-in-flight", options.max_in_flight, "Migrations at once in the whole fleet")
       ->check(CLI::PositiveNumber);
   app.add_option("--presume-lost-after-s", options.presume_lost_after_s,

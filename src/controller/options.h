@@ -19,6 +19,7 @@ struct Options {
   std::string metrics_listen;
   std::string power_probe;
   std::string patch_command;
+  double patch_time_limit_s = 3600;
   uint32_t max_in_flight = 2000;
   double presume_lost_after_s = 300;
   size_t events_kept = 100'000;

@@ -8,13 +8,15 @@
 namespace ferry::fleet {
 namespace {
 
+constexpr size_t kRefusalsAnnounced = 100;  // for each host, in one term
+
 using Guest = wire::GuestReport;
 using Outcome = wire::Outcome;
 
 bool is_sound(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
   return is_valid_name(spec.id()) && is_valid_name(spec.vm().vm()) &&
-         is_valid_name(spec.source()) && is_valid_name(spec.destination()) &&
-         spec.source() != spec.destination() &&
+         is_valid_name(wire::name_of(spec.vm())) && is_valid_name(spec.source()) &&
+         is_valid_name(spec.destination()) && spec.source() != spec.destination() &&
          (role == wire::SOURCE ? spec.source() : spec.destination()) == host.record.name();
 }
 
@@ -69,7 +71,8 @@ class Adoption {
     if (const Label label = label_of(guest.spec().anti_affinity())) {
       host_.listed_labels.push_back(label);
     }
-    if (!is_valid_name(guest.spec().vm())) return;
+    if (!is_valid_name(guest.spec().vm()) || !is_valid_name(wire::name_of(guest.spec()))) return;
+    if (is_refused(guest)) return;
     Vm* known = inventory_.find_vm(host_, guest.spec().vm());
     Vm& vm = known ? *known : inventory_.add_vm(guest.spec());
     vm.copies.push_back({&host_, guest.generation(), guest.state()});
@@ -80,35 +83,55 @@ class Adoption {
     inventory_.place(vm, host_, host_.record.incarnation(), started ? guest.generation() : 0);
   }
 
-  // A claim to a generation is not believed while another host shows that generation, or an earlier
-  // one, and has not been moving the guest here. It is about a namesake, or it is a lie; and it
-  // could get an image freed that a split guest still needs.
-  bool is_contradicted(const std::string& name, uint64_t generation) {
-    const Vm* vm = inventory_.find_vm(host_, name);
-    if (vm == nullptr || !vm->tracked || generation < vm->record.generation()) return false;
-    const Copy* own = vm->copy_on(*vm->host, vm->record.generation());
-    if (own == nullptr || own->host == &host_) return false;
-    const bool leaving = own->state == Guest::FROZEN && !vm->migrations.empty();
-    if (own->state != Guest::RUNNING && own->state != Guest::SPLIT && !leaving) return false;
-    for (const MigrationId& id : vm->migrations) {
-      const Migration& migration = inventory_.migrations.at(id);
-      if (migration.destination.host == &host_ && (migration.ours() || migration.source.seen)) {
-        return false;
-      }
-    }
-    if (!std::exchange(host_.contradicted, true)) {
-      const std::string story = host_.record.name() + " claims " + name + ", which is elsewhere";
-      inventory_.announce("audit", "refused", story).set_host(host_.record.name());
+  bool refuse(const wire::VmSpec& vm) {
+    if (host_.refused.size() < kRefusalsAnnounced && host_.refused.insert(vm.vm()).second) {
+      api::Event& event = inventory_.announce(
+          "audit", "refused",
+          host_.record.name() + " reports on " + wire::name_of(vm) + ", in which it has no part");
+      event.set_host(host_.record.name());
+      event.set_vm(wire::name_of(vm));
+      event.set_vm_uid(vm.vm());
     }
     return true;
   }
 
-  bool is_contradicted(const wire::MigrationSpec& spec, wire::Role role, bool started) {
-    if (role == wire::SOURCE) return is_contradicted(spec.vm().vm(), spec.generation());
-    // A destination that was merely prepared claims only that the source had every page.
+  // The guest is here, or a migration that we or its source vouch for has an end here.
+  bool is_party_to(const Vm& vm) const {
+    const auto has_end_here = [&](const std::string& id) {
+      const Migration* migration = find(inventory_.migrations, id);
+      return migration &&
+             (migration->source.host == &host_ || migration->destination.host == &host_) &&
+             (migration->ours() || migration->source.seen || id == vm.arrived_by ||
+              migration->view().state() == api::Migration::lost);
+    };
+    return vm.host == &host_ || std::ranges::any_of(vm.record.lost_in(), has_end_here) ||
+           std::ranges::any_of(vm.migrations, has_end_here, &MigrationId::value);
+  }
+
+  // Once we have seen a guest, it goes nowhere without our knowing. So a host that is no party to
+  // it may speak only of its past, or of room that the host has reserved.
+  bool is_refused(const Guest& guest) {
+    const Vm* vm = inventory_.find_vm(host_, guest.spec().vm());
+    if (vm == nullptr || !vm->tracked || guest.generation() < vm->record.generation()) return false;
+    if (guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING) return false;
+    return !is_party_to(*vm) && refuse(vm->record.spec());
+  }
+
+  bool is_refused(const wire::MigrationSpec& spec, wire::Role role, bool started) {
+    if (const Migration* known = inventory_.find_migration(host_, spec.id())) {
+      if (known->spec().SerializeAsString() != spec.SerializeAsString()) return refuse(spec.vm());
+      if (known->ended()) return false;
+    }
     const Vm* vm = inventory_.find_vm(host_, spec.vm().vm());
-    if (!started && vm && spec.generation() <= vm->whole_generation) return false;
-    return is_contradicted(spec.vm().vm(), spec.generation() + (started ? 1 : 0));
+    if (vm == nullptr || !vm->tracked || is_party_to(*vm) || spec.id() == vm->arrived_by) {
+      return false;
+    }
+    const uint64_t latest = vm->record.generation();
+    if (spec.generation() < latest && (!started || spec.generation() + 1 < latest)) return false;
+    // A destination that was merely prepared claims only that the source had every page.
+    const bool prepared = role == wire::DESTINATION && !started && spec.generation() == latest &&
+                          latest <= vm->whole_generation && spec.source() == vm->record.host();
+    return !prepared && refuse(vm->record.spec());
   }
 
   void absorb(const Guest& guest) {
@@ -117,15 +140,8 @@ class Adoption {
       return;
     }
     const uint64_t generation = guest.generation();
-    if (is_contradicted(guest.spec().vm(), generation)) return;
+    if (is_refused(guest)) return;
     const bool runs = guest.state() == Guest::RUNNING || guest.state() == Guest::SPLIT;
-    if (runs && !vm->tracked && generation < vm->record.generation() && vm->migrations.empty() &&
-        host_.as_of >= vm->placed_at) {
-      // The record is of an earlier guest of that name.
-      inventory_.add_vm(guest.spec());
-      vm->whole_generation = 0;
-      inventory_.place(*vm, host_, host_.record.incarnation(), generation);
-    }
     note_started(inventory_, *vm, host_, host_.record.incarnation(), generation,
                  guest.arrived_by());
     if (guest.state() != Guest::SPLIT) note_whole(*vm, generation);
@@ -157,7 +173,7 @@ class Adoption {
 
   void absorb(const wire::MigrationReport& report) {
     if (!is_sound(report.spec(), report.role(), host_)) return;
-    if (is_contradicted(report.spec(), report.role(), report.committed())) return;
+    if (is_refused(report.spec(), report.role(), report.committed())) return;
     Migration& migration = adopt(report.spec());
     Migration::Side* side = own_side(migration, report.role());
     if (side == nullptr) return;
@@ -183,7 +199,8 @@ class Adoption {
   void absorb(const Outcome& outcome) {
     Vm* vm = find(inventory_.vms, VmId(outcome.vm()));
     if (outcome.result() >= Outcome::VERIFIED) {
-      if (vm && vm->verification_id == outcome.id()) note_verification(*vm, outcome);
+      if (vm == nullptr || vm->verification_id != outcome.id()) return;
+      vm->host == &host_ ? note_verification(*vm, outcome) : void(refuse(vm->record.spec()));
     } else if (outcome.has_migration()) {
       absorb_end(outcome, vm);
     } else if (vm && outcome.result() == Outcome::DIED) {
@@ -195,12 +212,12 @@ class Adoption {
     const wire::MigrationSpec& spec = outcome.migration();
     if (!is_sound(spec, outcome.role(), host_)) return;
     const bool never_started = outcome.result() == Outcome::ABORTED;
-    if (is_contradicted(spec, outcome.role(), !never_started)) return;
     // An old disk repeats outcomes from long ago, perhaps of a guest that has since been deleted.
     const bool outdated = known_vm ? known_vm->tracked && known_vm->migrations.empty() &&
-                                         spec.generation() != known_vm->record.generation()
+                                         spec.generation() < known_vm->record.generation()
                                    : host_.in_store;
     if (outdated && !inventory_.migrations.contains(MigrationId(spec.id()))) return;
+    if (is_refused(spec, outcome.role(), !never_started)) return;
 
     Migration& migration = adopt(spec);
     Migration::Side* side = own_side(migration, outcome.role());
@@ -235,7 +252,10 @@ class Adoption {
 
   void note_death(Vm& vm, const Outcome& outcome) {
     if (vm.copy_on(host_) || outcome.generation() < vm.record.generation()) return;
-    if (vm.record.host() != host_.record.name()) return;
+    if (vm.host != &host_) {
+      if (vm.tracked && outcome.generation() == vm.record.generation()) refuse(vm.record.spec());
+      return;
+    }
     vm.death = host_.record.name() + " says: " + outcome.reason();
     if (vm.migrations.empty()) vm.tracked = true;
     touched_.insert(vm);

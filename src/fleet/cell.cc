@@ -162,6 +162,16 @@ void Cell::handle_probe(const Probe& probe, Power power, Time now) {
   absorb_probe(parts_->at(now), probe, power);
 }
 
+bool Cell::confirm_patch(const Patch& patch, Time now) {
+  Inventory& inventory = parts_->at(now);
+  Host& host = inventory.hosts.at(patch.host);
+  const api::Host view = view_of(inventory, host);
+  host.patch_asked = view.state() == api::patching && view.safe_to_reboot() && !host.patch_done &&
+                     view.incarnation() == patch.incarnation.value &&
+                     host.record.job() == patch.job.value;
+  return host.patch_asked;
+}
+
 void Cell::handle_patched(const Patch& patch, const std::string& failure, Time now) {
   Inventory& inventory = parts_->at(now);
   Host* host = find(inventory.hosts, patch.host);
@@ -203,8 +213,9 @@ std::optional<api::Host> Cell::host(const HostId& name) const {
   return show(parts_->inventory, find(parts_->inventory.hosts, name));
 }
 
-std::optional<api::Vm> Cell::vm(const VmId& name) const {
-  return show(parts_->inventory, find(parts_->inventory.vms, name));
+std::optional<api::Vm> Cell::vm(const VmId& id_or_name) const {
+  const Members<Vm> found = parts_->inventory.vms_called(id_or_name.value);
+  return show<Vm>(parts_->inventory, found.size() == 1 ? *found.begin() : nullptr);
 }
 
 std::optional<api::Migration> Cell::migration(const MigrationId& id) const {
@@ -220,7 +231,23 @@ std::vector<api::Host> Cell::hosts(const Query& query) const {
 }
 
 std::vector<api::Vm> Cell::vms(const Query& query) const {
-  return list(parts_->inventory, parts_->inventory.vms, query);
+  const Inventory& inventory = parts_->inventory;
+  Query unlimited = query;
+  unlimited.limit = SIZE_MAX;
+  std::vector<api::Vm> views;
+  if (!query.vm.empty()) {
+    for (const Vm* vm : inventory.vms_called(query.vm)) {
+      offer(inventory, unlimited, vm->label(), *vm, views);
+    }
+    return views;
+  }
+  for (auto entry = inventory.vms_by_label.upper_bound(query.after);
+       entry != inventory.vms_by_label.end(); ++entry) {
+    const auto& [name, vms] = *entry;
+    if (views.size() >= query.limit || !query.spans(name)) break;
+    for (const Vm* vm : vms) offer(inventory, unlimited, name, *vm, views);
+  }
+  return views;
 }
 
 std::vector<api::Migration> Cell::migrations(const Query& query) const {

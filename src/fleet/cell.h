@@ -40,7 +40,7 @@ struct Query {
   std::string host;
   std::string rack;
   std::string job;
-  std::string vm;
+  std::string vm;  // a name or an id
 
   bool spans(std::string_view name) const {
     return name > after && (through.empty() || name <= through);
@@ -65,6 +65,8 @@ class Cell {
   void handle_command(CommandId id, const api::Command& command, Time now);
   void handle_written();
   void handle_probe(const Probe& probe, Power power, Time now);
+  // Whether a patch that had to wait may still be run. If not, it is asked for again when it may.
+  bool confirm_patch(const Patch& patch, Time now);
   // How the patch command ended; `failure` is empty if it succeeded.
   void handle_patched(const Patch& patch, const std::string& failure, Time now);
 
@@ -82,11 +84,13 @@ class Cell {
   bool ready() const;
   api::CellStatus status() const;
   std::optional<api::Host> host(const HostId& name) const;
-  std::optional<api::Vm> vm(const VmId& name) const;
+  // By its id, or by a name that only one guest has.
+  std::optional<api::Vm> vm(const VmId& id_or_name) const;
   std::optional<api::Migration> migration(const MigrationId& id) const;
   // Only the names of `waiting` count. A job that has ended lists all that it kept.
   std::optional<api::Job> job(const JobId& id, const Query& waiting = {}) const;
   std::vector<api::Host> hosts(const Query& query = {}) const;
+  // Guests of one name are never parted, so there may be more than the limit.
   std::vector<api::Vm> vms(const Query& query = {}) const;
   std::vector<api::Migration> migrations(const Query& query = {}) const;
   std::vector<api::Job> jobs(const Query& query = {}) const;

@@ -49,10 +49,21 @@ Reply show(const Inventory& inventory, const Host& host) {
   return reply;
 }
 
+// Says why not, unless `found` is exactly one guest.
+std::optional<Reply> check_unique(const Members<Vm>& found, const std::string& name) {
+  if (found.empty()) return refuse(Error::not_found, "there is no VM '{}'", name);
+  if (found.size() == 1) return std::nullopt;
+  std::vector<std::string> choices;
+  for (const Vm* vm : found) choices.push_back(vm->id().value + " on " + vm->record.host());
+  return refuse(Error::conflict, "{} guests are called {}, so give a uid: {}", found.size(), name,
+                fmt::join(choices, ", "));
+}
+
 std::optional<Reply> check_migrate(const Inventory& inventory, const Request& request) {
   if (request.hosts_size() > 0) return refuse(Error::invalid, "a migrate job takes no hosts");
-  const Vm* vm = find(inventory.vms, VmId(request.vm()));
-  if (vm == nullptr) return refuse(Error::not_found, "there is no VM '{}'", request.vm());
+  const Members<Vm> found = inventory.vms_called(request.vm());
+  if (auto refusal = check_unique(found, request.vm())) return refusal;
+  const Vm* vm = *found.begin();
   if (vm->record.life() != Life::ALIVE || !vm->migrations.empty()) {
     return refuse(Error::conflict, "{} is {}", request.vm(),
                   api::Vm::State_Name(state_of(inventory, *vm)));
@@ -61,7 +72,7 @@ std::optional<Reply> check_migrate(const Inventory& inventory, const Request& re
     return refuse(Error::unavailable, "{} has yet to answer its host", request.vm());
   }
   for (const auto& [id, job] : inventory.jobs) {
-    if (job.active() && job.request().vm() == request.vm()) {
+    if (job.active() && job.record.vm() == vm->name) {
       return refuse(Error::conflict, "job {} is already moving {}", id.value, request.vm());
     }
   }
@@ -124,7 +135,11 @@ Reply submit(Inventory& inventory, const Command::SubmitJob& command) {
   const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
   job.record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
   job.record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
-  if (migrate) job.record.set_generation(inventory.vms.at(VmId(request.vm())).record.generation());
+  if (migrate) {
+    const Vm& vm = **inventory.vms_called(request.vm()).begin();
+    job.record.set_vm(vm.id().value);
+    job.record.set_generation(vm.record.generation());
+  }
 
   if (request.dry_run()) {
     Reply reply;
@@ -197,16 +212,23 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
                   kMaxMemoryMib, kMaxVcpus, kMaxNameBytes);
   }
   wire::VmSpec spec;
-  spec.set_vm(request.id());
+  spec.set_name(request.id());
   spec.set_pages(request.memory_mib() * kMiB / kPageBytes);
   spec.set_vcpus(std::max(request.vcpus(), 1u));
   spec.set_huge_pages(!request.has_huge_pages() || request.huge_pages());
   spec.set_priority(request.priority());
   spec.set_anti_affinity(request.anti_affinity());
 
-  Vm* first = find(inventory.vms, VmId(request.id()));
-  if (first && (first->record.life() != Life::FAILED || !first->copies.empty())) {
-    if (first->is_alive() && MessageDifferencer::Equals(first->record.spec(), spec)) {
+  const Members<Vm> earlier = inventory.vms_called(request.id());
+  for (const Vm* first : earlier) {
+    if (first->record.life() == Life::FAILED && first->copies.empty() &&
+        first->migrations.empty()) {
+      continue;
+    }
+    wire::VmSpec asked = first->record.spec();
+    asked.clear_vm();
+    asked.set_name(first->label());
+    if (earlier.size() == 1 && first->is_alive() && MessageDifferencer::Equals(asked, spec)) {
       return show(inventory, *first);
     }
     return refuse(Error::conflict, "there is already a VM '{}'", request.id());
@@ -223,7 +245,8 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
     return refuse(inventory.reachable(*host) ? Error::impossible : Error::unavailable, "{} {}",
                   host->record.name(), why);
   }
-  if (first) inventory.erase(*first);
+  for (Vm* failed : earlier) inventory.erase(*failed);
+  spec.set_vm(inventory.random_name("g"));
   Vm& vm = inventory.add_vm(spec);
   vm.tracked = vm.asked_here = true;
   inventory.place(vm, *host, host->record.incarnation(), 0);
@@ -234,7 +257,7 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
 
 Reply verify(Inventory& inventory, Vm& vm) {
   if (const api::Vm::State state = state_of(inventory, vm); state != api::Vm::running) {
-    return refuse(Error::conflict, "{} is {}", vm.id().value, api::Vm::State_Name(state));
+    return refuse(Error::conflict, "{} is {}", vm.label(), api::Vm::State_Name(state));
   }
   if (vm.verification_id.empty()) {
     vm.verification.emplace();
@@ -248,7 +271,7 @@ Reply destroy(Inventory& inventory, Vm& vm) {
   if (has_vanished(inventory, vm)) {
     count_loss(inventory, vm);
   } else if (!vm.migrations.empty()) {
-    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.id().value);
+    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.label());
   }
   vm.asked_here = true;
   set_life(inventory, vm, Life::DELETING, "");
@@ -306,8 +329,9 @@ Reply patched(Inventory& inventory, Host& host) {
 
 template <typename Action>
 Reply with_vm(Inventory& inventory, const std::string& name, Action action) {
-  Vm* vm = find(inventory.vms, VmId(name));
-  return vm ? action(inventory, *vm) : refuse(Error::not_found, "there is no VM '{}'", name);
+  const Members<Vm> found = inventory.vms_called(name);
+  const std::optional<Reply> refusal = check_unique(found, name);
+  return refusal ? *refusal : action(inventory, **found.begin());
 }
 
 template <typename Action>

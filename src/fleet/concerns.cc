@@ -39,6 +39,12 @@ ConcernWords words_for(Concern::Kind kind) {
     case Concern::old_authority:
       return {"Hosts lag behind the authority's rotation",
               "Take the rotation's next step only once they have caught up.", "hosts", false};
+    case Concern::name_conflict:
+      return {"Guests share a name", "Delete the one that is not wanted, by its uid.", "vms",
+              false};
+    case Concern::false_report:
+      return {"Hosts report on guests that are not theirs",
+              "Their claims are refused. Find out whether their keys were stolen.", "hosts", true};
     default:
       return {"Something needs attention", "Ask a newer controller.", "hosts", false};
   }

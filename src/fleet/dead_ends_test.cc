@@ -21,7 +21,7 @@ class DeadEnds : public ::testing::Test {
     move_to("r0h1", "job");
     rig.await("vm", Guest::SPLIT);
     rig.depose();
-    rig.store.at("vm/vm").mutable_vm()->set_life(life);
+    record_of(rig.store, "vm")->set_life(life);
     for (ModelHosts::Host* host : {&source, &destination}) {
       rig.hosts.power_off(*host);
       rig.hosts.power_on(*host);
@@ -52,7 +52,7 @@ TEST_F(DeadEnds, AMoveEndsWithAGuestThatTheStoreCallsNew) {
 
 TEST_F(DeadEnds, AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost) {
   Store old = rig.store;
-  old.at("vm/vm").mutable_vm()->set_life(records::Vm::CREATING);
+  record_of(old, "vm")->set_life(records::Vm::CREATING);
   move_to("r0h1", "job");
   rig.await("vm", Guest::SPLIT);
   rig.hosts.power_off(destination);

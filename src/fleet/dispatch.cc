@@ -177,7 +177,9 @@ class Survey {
   void add_guests_of(Index index) {
     const Layout::Host& host = layout.hosts[index];
     if (host.stage == HostStage::kSettled) return;
-    for (Vm* vm : hosts[index]->vms) {
+    std::vector<Vm*> by_name(hosts[index]->vms.begin(), hosts[index]->vms.end());
+    std::ranges::stable_sort(by_name, {}, &Vm::label);
+    for (Vm* vm : by_name) {
       if (vm->is_alive() && vm->migrations.empty() && !migrants_.contains(vm)) {
         add_guest(*vm, index, host.job);
       }
@@ -291,7 +293,7 @@ api::Plan dry_run(Inventory& inventory, const Job& job) {
   for (const Rehearsal::Move& planned : rehearsal.moves) {
     const wire::VmSpec& spec = survey.guests[planned.guest]->record.spec();
     api::Plan::Move& move = *plan.add_moves();
-    move.set_vm(spec.vm());
+    move.set_vm(wire::name_of(spec));
     move.set_source(survey.hosts[planned.source]->record.name());
     move.set_destination(survey.hosts[planned.destination]->record.name());
     move.set_memory_mib(to_mib(spec.pages()));
@@ -299,7 +301,7 @@ api::Plan dry_run(Inventory& inventory, const Job& job) {
   }
   for (const Rehearsal::Unplaced& unplaced : rehearsal.unplaced) {
     api::Waiting& waiting = *plan.add_unplaced();
-    waiting.set_vm(survey.guests[unplaced.guest]->id().value);
+    waiting.set_vm(survey.guests[unplaced.guest]->label());
     waiting.set_host(survey.hosts[unplaced.host]->record.name());
     waiting.set_fits_nowhere(cannot_fit(unplaced.wait));
     waiting.set_reason(std::string(describe(unplaced.wait)));

@@ -23,6 +23,7 @@ void announce(Inventory& inventory, const Vm& vm, const std::string& detail) {
       "vm", state,
       sentence(view.id() + " on " + view.host(), state, detail.empty() ? view.reason() : detail));
   event.set_vm(view.id());
+  event.set_vm_uid(view.uid());
   event.set_host(view.host());
   event.set_migration(view.migration());
 }
@@ -36,6 +37,7 @@ void announce(Inventory& inventory, const Migration& migration) {
       inventory.announce("migration", state, sentence(subject, state, view.reason()));
   event.set_migration(view.id());
   event.set_vm(view.vm());
+  event.set_vm_uid(view.vm_uid());
   event.set_host(view.source());
   event.set_job(view.job());
   event.set_epoch(view.epoch());

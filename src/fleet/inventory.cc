@@ -57,6 +57,7 @@ Inventory::Inventory(Reign new_reign, Settings chosen, const std::vector<records
     } else if (record.has_vm()) {
       Vm& loaded = find_or_add(vms, record.vm().spec().vm());
       loaded.record = record.vm();
+      vms_by_label[loaded.label()].insert(loaded);
       move_to(host(record.vm().host()), loaded);
     } else if (record.has_job()) {
       jobs[JobId(record.job().view().id())].record = record.job();
@@ -149,9 +150,21 @@ Migration* Inventory::find_migration(const Host& host, std::string_view name) {
   return own ? own : find(migrations, name);
 }
 
+Members<Vm> Inventory::vms_called(std::string_view id_or_name) const {
+  const Vm* vm = find(vms, id_or_name);
+  const Members<Vm>* named = find(vms_by_label, id_or_name);
+  Members<Vm> found = named ? *named : Members<Vm>();
+  if (vm && vm->label() != id_or_name) {
+    found = {};
+    found.insert(const_cast<Vm&>(*vm));
+  }
+  return found;
+}
+
 Vm& Inventory::add_vm(const wire::VmSpec& spec) {
   Vm& vm = find_or_add(vms, spec.vm());
   *vm.record.mutable_spec() = spec;
+  vms_by_label[vm.label()].insert(vm);
   save(vm);
   return vm;
 }
@@ -169,6 +182,8 @@ void Inventory::place(Vm& vm, Host& to, uint64_t incarnation, uint64_t generatio
 void Inventory::erase(Vm& vm) {
   save(vm);
   vm.host->vms.erase(vm);
+  vms_by_label.at(vm.label()).erase(vm);
+  if (vms_by_label.at(vm.label()).empty()) vms_by_label.erase(vm.label());
   vms.erase(vm.id());
 }
 
@@ -179,7 +194,8 @@ Migration& Inventory::add_migration(const wire::MigrationSpec& spec) {
   view.set_id(spec.id());
   view.set_cell(reign.cell.value);
   view.set_job(spec.job());
-  view.set_vm(spec.vm().vm());
+  view.set_vm(wire::name_of(spec.vm()));
+  view.set_vm_uid(spec.vm().vm());
   view.set_memory_mib(to_mib(spec.vm().pages()));
   view.set_source(spec.source());
   view.set_destination(spec.destination());

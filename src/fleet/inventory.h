@@ -18,6 +18,7 @@
 #include "fleet/cell.h"
 #include "fleet/members.h"
 #include "fleet/planner/planner.h"
+#include "wire/vm.h"
 
 namespace ferry::fleet {
 
@@ -51,7 +52,7 @@ struct Host {
   bool declared_here = false;  // dead, to this leader
   bool doubted = false;        // only the store calls it dead, and something waits on it
   Time next_probe_at;
-  bool contradicted = false;  // it has claimed another's guest in this term
+  std::set<std::string> refused;  // what it has claimed in this term without being party to it
 
   Stamp sent = 0;
   Time sent_at;
@@ -118,6 +119,7 @@ struct Vm {
   bool announced_presumed_lost = false;
 
   VmId id() const { return VmId(record.spec().vm()); }
+  const std::string& label() const { return wire::name_of(record.spec()); }
   bool is_alive() const { return record.life() <= Life::CREATING; }
   // Nothing more is expected of it.
   bool is_settled() const {
@@ -193,6 +195,7 @@ class Inventory {
 
   Table<HostId, Host> hosts;  // never erased, so they may be pointed to
   Table<VmId, Vm> vms;
+  Table<std::string, Members<Vm>> vms_by_label;
   Table<MigrationId, Migration> migrations;
   Table<JobId, Job> jobs;
   std::map<std::string, Rack> racks;
@@ -240,6 +243,9 @@ class Inventory {
   // Either may be null. They are quickest for what the host has already.
   Vm* find_vm(const Host& host, std::string_view name);
   Migration* find_migration(const Host& host, std::string_view name);
+
+  // The guest with that id, or else all that have that name.
+  Members<Vm> vms_called(std::string_view id_or_name) const;
 
   Vm& add_vm(const wire::VmSpec& spec);
   void place(Vm& vm, Host& host, uint64_t incarnation, uint64_t generation);

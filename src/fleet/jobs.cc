@@ -190,7 +190,7 @@ std::vector<const Vm*> waiting_guests(const Inventory& inventory, const Job& job
   std::vector<const Vm*> guests;
   const auto waits = [](const Vm& vm) { return vm.is_alive() && vm.migrations.empty(); };
   if (job.is(Request::migrate)) {
-    const Vm* vm = find(inventory.vms, VmId(job.request().vm()));
+    const Vm* vm = find(inventory.vms, job.record.vm());
     if (vm && waits(*vm) && vm->record.generation() == job.record.generation()) {
       guests.push_back(vm);
     }
@@ -279,7 +279,7 @@ void count_loss(Inventory& inventory, Vm& vm) {
     if (!job.active()) continue;
     const Host& host = *vm.host;
     const bool waiting = job.is(Request::migrate)
-                             ? job.request().vm() == vm.id().value
+                             ? job.record.vm() == vm.id().value
                              : inventory.job_of(host) == &job && is_to_be_emptied(host);
     const bool moving = std::ranges::any_of(vm.migrations, [&](const MigrationId& migration) {
       return inventory.job_of(inventory.migrations.at(migration)) == &job;

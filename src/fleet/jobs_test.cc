@@ -230,7 +230,7 @@ TEST(Vms, AreCreatedVerifiedAndDeleted) {
   EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::verified);
   rig.command("delete_vm: 'vm'");
   rig.run(1s);
-  EXPECT_FALSE(rig.store.contains("vm/vm"));
+  EXPECT_FALSE(record_of(rig.store, "vm"));
   EXPECT_TRUE(rig.hosts["r0h0"].images.empty());
 }
 

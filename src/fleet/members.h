@@ -37,6 +37,7 @@ class Members {
  public:
   auto begin() const { return items_.begin(); }
   auto end() const { return items_.end(); }
+  size_t size() const { return items_.size(); }
   bool empty() const { return items_.empty(); }
 
   Item* find(std::string_view name) const {

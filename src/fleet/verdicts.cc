@@ -153,7 +153,9 @@ void review(Inventory& inventory, Vm& vm) {
     // We may have heard of a migration only after the deletion was asked for.
     if (!vm.migrations.empty() && is_beyond_hope(inventory, vm)) lose(inventory, vm);
     if (vm.copies.empty() && vm.migrations.empty() && host_has_answered(vm)) {
-      inventory.announce("vm", "deleted", vm.id().value + ": deleted").set_vm(vm.id().value);
+      api::Event& event = inventory.announce("vm", "deleted", vm.label() + ": deleted");
+      event.set_vm(vm.label());
+      event.set_vm_uid(vm.id().value);
       return inventory.erase(vm);
     }
     // The record may be older than the guest of that name, so it is no licence to destroy.

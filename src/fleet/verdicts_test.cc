@@ -141,8 +141,8 @@ TEST_F(VerdictsWithoutProbe, ARetractionReopensAMoveThatWasLostBeforeAnotherWasH
   rig.hosts.power_off(destination);
   rig.hosts.power_on(destination);
   destination.cut = false;
-  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::LOST);
-  rig.store.at("vm/vm").mutable_vm()->add_lost_in(earlier.id());
+  record_of(rig.store, "vm")->set_life(records::Vm::LOST);
+  record_of(rig.store, "vm")->add_lost_in(earlier.id());
   records::Migration& lost = *rig.store.at("migration/" + earlier.id()).mutable_migration();
   earlier.set_id("m-earlier");
   *rig.store["migration/m-earlier"].mutable_migration() = lost;
@@ -252,7 +252,7 @@ TEST_F(Verdicts, AnInterruptedDeletionLeavesALostGuestLost) {
   rig.hosts.power_off(destination);
   ASSERT_TRUE(becomes(api::Vm::lost));
   rig.run(1s);
-  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::DELETING);
+  record_of(rig.store, "vm")->set_life(records::Vm::DELETING);
   rig.hosts["r0h2"].cut = true;
   rig.elect();
   EXPECT_TRUE(becomes(api::Vm::lost, 5s));
@@ -279,7 +279,7 @@ TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   move_until(Guest::SPLIT);
   wire::Report lie = rig.hosts.report(rig.hosts["r0h2"]);
   Guest& claim = *lie.add_guests();
-  claim.mutable_spec()->set_vm("vm");
+  claim.mutable_spec()->set_vm(rig.vm("vm").uid());
   claim.set_generation(9);
   claim.set_state(Guest::RUNNING);
   rig.cell->handle_report(lie, rig.now);
@@ -299,7 +299,7 @@ TEST_F(Verdicts, AGuestOfUnknownGenerationIsNotYetGivenAJob) {
 
 TEST_F(Verdicts, AnOldStoreNeitherLosesNorCopiesAGuestThatMovedToASilentHost) {
   Store old = rig.store;
-  old.at("vm/vm").mutable_vm()->set_life(records::Vm::CREATING);
+  record_of(old, "vm")->set_life(records::Vm::CREATING);
   move_until(Guest::SPLIT);
   rig.finish();
   rig.run(1s);
@@ -351,7 +351,7 @@ TEST_F(VerdictsOnAForgottenHost, ItsDeathIsStillFoundOut) {
 }
 
 TEST_F(Verdicts, AStoredDeletionDestroysNothing) {
-  rig.store.at("vm/vm").mutable_vm()->set_life(records::Vm::DELETING);
+  record_of(rig.store, "vm")->set_life(records::Vm::DELETING);
   rig.elect();
   EXPECT_TRUE(becomes(api::Vm::running));
 }

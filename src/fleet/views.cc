@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "fleet/concerns.h"
 #include "fleet/evidence.h"
 #include "fleet/jobs.h"
 
@@ -43,7 +44,7 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   if (state == api::patching || state == api::safe_to_reboot) return "";
   for (const wire::GuestReport& guest : host.report.guests()) {
     if (guest.state() == wire::GuestReport::KEPT) {
-      return "it keeps the image of " + guest.spec().vm() +
+      return "it keeps the image of " + wire::name_of(guest.spec()) +
              ", which is lost, until that is deleted";
     }
   }
@@ -106,14 +107,14 @@ void count_flights(const Inventory& inventory, const Job& job, api::Job& view) {
 }
 
 void list_waiting(std::vector<const Vm*> guests, const Query& page, api::Job& view) {
-  std::erase_if(guests, [&](const Vm* vm) { return !page.spans(vm->name); });
+  std::erase_if(guests, [&](const Vm* vm) { return !page.spans(vm->label()); });
   if (guests.size() > page.limit) {
-    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
+    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::label);
     guests.resize(page.limit);
   }
   for (const Vm* vm : guests) {
     api::Waiting& waiting = *view.add_waiting();
-    waiting.set_vm(std::string(vm->name));
+    waiting.set_vm(vm->label());
     if (page.names_only) continue;
     waiting.set_host(vm->record.host());
     waiting.set_fits_nowhere(cannot_fit(vm->wait));
@@ -212,7 +213,9 @@ api::Host view_of(const Inventory& inventory, const Host& host) {
 api::Vm view_of(const Inventory& inventory, const Vm& vm) {
   const records::Vm& record = vm.record;
   api::Vm view;
-  view.set_id(record.spec().vm());
+  view.set_id(vm.label());
+  view.set_uid(record.spec().vm());
+  view.set_name_conflict(inventory.vms_by_label.at(vm.label()).size() > 1);
   view.set_cell(inventory.reign.cell.value);
   view.set_host(record.host());
   view.set_state(state_of(inventory, vm));
@@ -295,13 +298,14 @@ bool matches(const Inventory& inventory, const Query& query, const Host& host) {
 }
 
 bool matches(const Inventory& inventory, const Query& query, const Vm& vm) {
-  return admits(query, *vm.host) && admits(query.vm, vm.name) &&
+  return admits(query, *vm.host) &&
          admits_state(query, [&] { return api::Vm::State_Name(state_of(inventory, vm)); });
 }
 
 bool matches(const Inventory&, const Query& query, const Migration& migration) {
   const api::Migration& view = migration.view();
-  return admits(query.job, view.job()) && admits(query.vm, view.vm()) &&
+  return admits(query.job, view.job()) &&
+         (admits(query.vm, view.vm()) || query.vm == view.vm_uid()) &&
          (admits(query, *migration.source.host) || admits(query, *migration.destination.host)) &&
          admits_state(query, [&] { return api::Migration::State_Name(view.state()); });
 }
@@ -322,6 +326,14 @@ api::CellStatus status_of(const Inventory& inventory) {
   for (const auto& [id, host] : inventory.hosts) {
     ++hosts[state_of(inventory, host)];
     for (const Vm* vm : host.vms) ++vms[state_of(inventory, *vm)];
+    if (!host.refused.empty()) add_concern(status, api::Concern::false_report, id.value);
+  }
+  for (const auto& [name, named] : inventory.vms_by_label) {
+    if (named.size() == 1) continue;
+    for (const Vm* vm : named) {
+      add_concern(status, api::Concern::name_conflict, vm->name,
+                  fmt::format("{} guests are called {}", named.size(), name));
+    }
   }
   for (const Migration* migration : inventory.in_flight) ++migrations[migration->view().state()];
   write_counts(hosts, *status.mutable_hosts());

@@ -92,7 +92,7 @@ void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
     const GuestPtr guest = weak.lock();
     if (!guest || !guest->ours_) return;
     machine_.note(Level::kError, "guest_unreachable",
-                  {{"vm", guest->spec().vm()}, {"reason", reason}});
+                  {{"vm", wire::name_of(guest->spec())}, {"reason", reason}});
     guest->attached_ = false;
     if (guest->inbound_) return guest->inbound_->refuse(reason);
     if (guest->outbound_ || guest->kept_) return;
@@ -124,7 +124,8 @@ void Host::set_epitaph(Guest& guest, const MigrationPtr& migration) {
 
 void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
   if (!guest->ours_) return;
-  machine_.note(Level::kWarning, "guest_died", {{"vm", guest->spec().vm()}, {"reason", cause}});
+  machine_.note(Level::kWarning, "guest_died",
+                {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
 
   // A migration that has ended, but whose outcome we have yet to take, gets no say.
   const wire::GuestReport::State state = guest->state();
@@ -164,7 +165,7 @@ void Host::remove(const wire::Orders::Delete& order) {
   if (guest->unheard_ || guest->state() == wire::GuestReport::FROZEN) {
     return refuse_order("an image that a destination may need can't be deleted");
   }
-  machine_.note(Level::kInfo, "guest_deleted", {{"vm", order.vm()}});
+  machine_.note(Level::kInfo, "guest_deleted", {{"vm", wire::name_of(guest->spec())}});
   destroy(guest, {});
 }
 

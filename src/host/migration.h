@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/log.h"
-#include "wire/control.pb.h"
+#include "wire/vm.h"
 
 namespace ferry::host {
 
@@ -19,7 +19,7 @@ class Migration {
   // What every line about it carries, less the epoch.
   LogFields log_fields() const {
     return {{"migration", spec_.id()},
-            {"vm", spec_.vm().vm()},
+            {"vm", wire::name_of(spec_.vm())},
             {"role", role_ == wire::SOURCE ? "source" : "destination"},
             {"source", spec_.source()},
             {"destination", spec_.destination()}};

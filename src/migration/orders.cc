@@ -3,11 +3,13 @@
 #include "base/ids.h"
 #include "migration/record.h"
 #include "wire/machine.h"
+#include "wire/vm.h"
 
 namespace ferry::migration {
 
 Result<> check_spec(const wire::VmSpec& spec) {
-  if (!is_valid_name(spec.vm())) return fail("the VM's name is not valid");
+  if (!is_valid_name(spec.vm())) return fail("the VM's id is not valid");
+  if (!is_valid_name(wire::name_of(spec))) return fail("the VM's name is not valid");
   if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");

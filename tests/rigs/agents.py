@@ -251,9 +251,13 @@ class Agents(Testbed):
         assert not [(record.vm, record.host) for record in records if record.bad_pages]
         lives = collections.defaultdict(list)
         for record in sorted((r for r in records if r.runs), key=lambda r: r.runs[0].start):
-            lives[record.vm].append(record)
+            lives[self.guest_of(record)].append(record)
         history = SimpleNamespace(lives=lives, clock_doubt_s=0)
         assert not list(promises.one_host_runs_each_guest(history, None))
+
+    def guest_of(self, record):
+        """Which guest a process was a copy of. A test that uses a name twice must say."""
+        return record.vm
 
     def print_logs(self):
         for host in self.hosts.values():

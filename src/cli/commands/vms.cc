@@ -19,8 +19,8 @@ struct CreateOptions {
 };
 
 Row vm_row(const Json& vm) {
-  return {text(vm, "id"),    text(vm, "host"),     text(vm, "state"),    memory_text(vm),
-          text(vm, "vcpus"), text(vm, "priority"), text(vm, "migration")};
+  return {text(vm, "id"),    text(vm, "host"),     text(vm, "state"),     memory_text(vm),
+          text(vm, "vcpus"), text(vm, "priority"), text(vm, "migration"), text(vm, "uid")};
 }
 
 std::string verdict(const Json& vm) { return text(field(vm, "verification"), "result"); }
@@ -33,6 +33,7 @@ std::string verdict_in_words(const Json& vm) {
 std::string vm_details(const Json& vm) {
   return details({
       {"Guest", text(vm, "id")},
+      {"UID", text(vm, "uid") + (flag(vm, "name_conflict") ? "; another guest has its name" : "")},
       {"State", with_reason(text(vm, "state"), vm)},
       {"Host", text(vm, "host")},
       {"Cell", text(vm, "cell")},
@@ -75,7 +76,7 @@ Exit create(Client& client, const std::string& id, const CreateOptions& options)
     return text(now, "state") == "running" || text(now, "state") == "migrating";
   };
   if (!options.detach) {
-    vm = client.wait_for(path_of("vms", id), [](const Json& now) {
+    vm = client.wait_for(path_of("vms", text(vm, "uid")), [](const Json& now) {
       return text(now, "state") != "creating" && text(now, "state") != "unknown";
     });
     if (!has_run(vm)) return complain(Exit::kFailed, with_reason(id + " did not start", vm));
@@ -85,8 +86,8 @@ Exit create(Client& client, const std::string& id, const CreateOptions& options)
 }
 
 Exit verify(Client& client, const std::string& id) {
-  client.api().post(path_of("vms", id, "/verify"));
-  const Json vm = client.wait_for(path_of("vms", id),
+  const std::string uid = text(client.api().post(path_of("vms", id, "/verify")), "uid");
+  const Json vm = client.wait_for(path_of("vms", uid),
                                   [](const Json& now) { return verdict(now) != "pending"; });
   if (vm.is_null()) return complain(Exit::kFailed, id + " is gone");
   if (verdict(vm).empty()) {
@@ -98,10 +99,10 @@ Exit verify(Client& client, const std::string& id) {
 }
 
 Exit destroy(Client& client, const std::string& id) {
-  // Otherwise a mistyped name would look like a retry of a deletion that worked.
-  client.api().get(path_of("vms", id));
-  client.api().remove(path_of("vms", id));
-  client.wait_for(path_of("vms", id), &Json::is_null);
+  // A retry must not reach another guest that has taken the name since.
+  const std::string uid = text(client.api().get(path_of("vms", id)), "uid");
+  client.api().remove(path_of("vms", uid));
+  client.wait_for(path_of("vms", uid), &Json::is_null);
   client.print({{"id", id}, {"deleted", true}}, id + ": deleted\n");
   return Exit::kOk;
 }
@@ -134,13 +135,14 @@ CLI::App& add_create_command(CLI::App& vms, Client& client) {
 }  // namespace
 
 void add_vm_commands(CLI::App& program, Client& client) {
-  auto& vms = add_collection(program, client,
-                             {"vm",
-                              "List, create, check and delete guests",
-                              {"state", "host", "cell"},
-                              {"VM", "HOST", "STATE", "MEMORY", "VCPUS", "PRIORITY", "MIGRATION"},
-                              vm_row,
-                              vm_details});
+  auto& vms =
+      add_collection(program, client,
+                     {"vm",
+                      "List, create, check and delete guests",
+                      {"state", "host", "cell"},
+                      {"VM", "HOST", "STATE", "MEMORY", "VCPUS", "PRIORITY", "MIGRATION", "UID"},
+                      vm_row,
+                      vm_details});
   add_timeout_flag(add_create_command(vms, client), client);
   add_timeout_flag(
       add_command_on("VM", vms, "verify", "Check its memory against a replay of its run",

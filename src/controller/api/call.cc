@@ -91,6 +91,15 @@ bool Call::failed(const std::vector<Answer>& answers) {
   return std::ranges::any_of(answers, [this](const Answer& answer) { return failed(answer); });
 }
 
+bool Call::is_ambiguous(const google::protobuf::RepeatedPtrField<api::Vm>& found) {
+  if (found.size() < 2) return false;
+  std::vector<std::string> choices;
+  for (const api::Vm& vm : found) choices.push_back(vm.uid() + " on " + vm.host());
+  refuse(409, fmt::format("{} guests are called {}, so give a uid: {}", found.size(), id,
+                          fmt::join(choices, ", ")));
+  return true;
+}
+
 void Call::audit(int status, const json::object& response) const {
   const json::value* created = response.if_contains("id");
   const std::string subject = created != nullptr ? std::string(created->as_string()) : id;
@@ -102,6 +111,8 @@ void Call::audit(int status, const json::object& response) const {
   event.set_state(status < 400 ? "accepted" : status < 500 ? "refused" : "unknown");
   if (path.starts_with("/v1/hosts")) event.set_host(subject);
   if (path.starts_with("/v1/vms")) event.set_vm(subject);
+  if (const json::value* uid = response.if_contains("uid"))
+    event.set_vm_uid(uid->as_string().c_str());
   if (path.starts_with("/v1/jobs")) event.set_job(subject);
   event.set_message(fmt::format("{} asked {} {}{}{}: {}", user.name, request.method, path,
                                 request.body.empty() ? "" : " ", abridged(request.body), status));

@@ -41,6 +41,8 @@ class Call {
   // Each answers with the first error, if there is one, and says whether there was.
   bool failed(const Answer& answer);
   bool failed(const std::vector<Answer>& answers);
+  // Refuses with 409, and lists them, if the path's name has found more than one guest.
+  bool is_ambiguous(const google::protobuf::RepeatedPtrField<api::Vm>& found);
 
   const ApiParts& parts;
   const std::string route;

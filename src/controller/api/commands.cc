@@ -4,49 +4,63 @@
 namespace ferry::controller {
 namespace {
 
-enum class Subject { kHost, kVm };
+using CommandKind = std::string* (api::Command::*)();
 
-// Finds the cell of the host or guest that the path names, and gives it the command.
-void order(const CallPtr& call, Subject subject, const api::Command& command) {
-  if (!call->may_change()) return;
-  const bool is_host = subject == Subject::kHost;
-  Question search;
-  is_host ? search.set_host(call->id) : search.set_vm(call->id);
-  call->parts.leaders.find(search, [=](const Answer& found) {
-    if (call->failed(found)) return;
-    if (found.cell().empty()) {
-      return call->refuse(404, (is_host ? "there is no host " : "there is no guest ") + call->id);
-    }
-    Question question;
-    *question.mutable_command() = command;
-    call->parts.leaders.ask(found.cell(), question, [=](const Answer& answer) {
-      if (call->failed(answer)) return;
-      json::object body;
-      if (!answer.hosts().empty()) body = to_json(answer.hosts(0));
-      if (!answer.vms().empty()) body = to_json(answer.vms(0));
-      call->respond(is_host ? 200 : 202, body);
-    });
+void order(const CallPtr& call, const std::string& cell, const api::Command& command, int status) {
+  Question question;
+  *question.mutable_command() = command;
+  call->parts.leaders.ask(cell, question, [=](const Answer& answer) {
+    if (call->failed(answer)) return;
+    json::object body;
+    if (!answer.hosts().empty()) body = to_json(answer.hosts(0));
+    if (!answer.vms().empty()) body = to_json(answer.vms(0));
+    call->respond(status, body);
   });
 }
 
-void order(const CallPtr& call, Subject subject, std::string* (api::Command::*kind)()) {
+// Finds the cell of the host that the path names, and gives it the command.
+void order_host(const CallPtr& call, const api::Command& command) {
+  if (!call->may_change()) return;
+  Question search;
+  search.set_host(call->id);
+  call->parts.leaders.find(search, [=](const Answer& found) {
+    if (call->failed(found)) return;
+    if (found.cell().empty()) return call->refuse(404, "there is no host " + call->id);
+    order(call, found.cell(), command, 200);
+  });
+}
+
+void order_host(const CallPtr& call, CommandKind kind) {
   api::Command command;
   *(command.*kind)() = call->id;
-  order(call, subject, command);
+  order_host(call, command);
+}
+
+// Every cell is asked, since guests in two cells may have one name. The command names the guest by
+// its id, so it can't reach another that takes the name meanwhile.
+void order_vm(const CallPtr& call, CommandKind kind) {
+  if (!call->may_change()) return;
+  Question search;
+  search.set_vm(call->id);
+  call->parts.leaders.ask_all(search, [=](const std::vector<Answer>& answers) {
+    google::protobuf::RepeatedPtrField<api::Vm> found;
+    for (const Answer& answer : answers) found.MergeFrom(answer.vms());
+    if (call->is_ambiguous(found) || (found.empty() && call->failed(answers))) return;
+    if (found.empty()) return call->refuse(404, "there is no guest " + call->id);
+    api::Command command;
+    *(command.*kind)() = found[0].uid();
+    order(call, found[0].cell(), command, 202);
+  });
 }
 
 }  // namespace
 
-void cordon_host(const CallPtr& call) {
-  order(call, Subject::kHost, &api::Command::mutable_cordon_host);
-}
+void cordon_host(const CallPtr& call) { order_host(call, &api::Command::mutable_cordon_host); }
 
-void uncordon_host(const CallPtr& call) {
-  order(call, Subject::kHost, &api::Command::mutable_uncordon_host);
-}
+void uncordon_host(const CallPtr& call) { order_host(call, &api::Command::mutable_uncordon_host); }
 
 void mark_host_patched(const CallPtr& call) {
-  order(call, Subject::kHost, &api::Command::mutable_host_patched);
+  order_host(call, &api::Command::mutable_host_patched);
 }
 
 void declare_host_dead(const CallPtr& call) {
@@ -55,11 +69,11 @@ void declare_host_dead(const CallPtr& call) {
   api::Command command;
   *command.mutable_declare_dead() = *declared;
   command.mutable_declare_dead()->set_host(call->id);
-  order(call, Subject::kHost, command);
+  order_host(call, command);
 }
 
-void verify_vm(const CallPtr& call) { order(call, Subject::kVm, &api::Command::mutable_verify_vm); }
+void verify_vm(const CallPtr& call) { order_vm(call, &api::Command::mutable_verify_vm); }
 
-void delete_vm(const CallPtr& call) { order(call, Subject::kVm, &api::Command::mutable_delete_vm); }
+void delete_vm(const CallPtr& call) { order_vm(call, &api::Command::mutable_delete_vm); }
 
 }  // namespace ferry::controller

@@ -19,7 +19,8 @@ EventLog::Filter filter_of(const Call& call) {
         const auto fits = [](const auto& wanted, const auto& is) {
           return wanted.empty() || wanted == is;
         };
-        return fits(kind, event.kind()) && fits(job, event.job()) && fits(vm, event.vm()) &&
+        return fits(kind, event.kind()) && fits(job, event.job()) &&
+               (fits(vm, event.vm()) || vm == event.vm_uid()) &&
                fits(migration, event.migration()) && fits(host, event.host()) &&
                (states.empty() || std::ranges::count(states, event.state()) > 0);
       };

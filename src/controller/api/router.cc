@@ -37,7 +37,7 @@ const std::vector<Route>& routes() {
       {"GET",
        "/v1/vms",
        list_vms,
-       {"limit", "after", "partial", "cell", "state", "host"},
+       {"limit", "after", "partial", "cell", "state", "host", "vm"},
        api::Vm::State_descriptor()},
       {"POST", "/v1/vms", create_vm},
       {"GET", "/v1/vms/{id}", show_vm},

@@ -64,6 +64,10 @@ class Submission : public std::enable_shared_from_this<Submission> {
           422, fmt::format("there is no {} {}", request.vm().empty() ? "host or rack" : "guest",
                            *unknown.begin()));
     }
+    if (!request.vm().empty() && cells.size() > 1) {
+      return call_->refuse(
+          409, "guests in several cells are called " + request.vm() + ", so give a uid");
+    }
     for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
       Question& question = parts_.emplace_back();
       question.set_cell(cells[index++].cell);

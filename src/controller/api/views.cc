@@ -62,14 +62,16 @@ void respond_with_page(Call& call, const std::vector<Answer>& answers, const std
       if (through.empty() || item.id() <= through) items.push_back(&item);
     }
   }
-  const size_t count = std::min(items.size(), call.limit());
-  std::ranges::partial_sort(items, items.begin() + count, {}, &Item::id);
+  std::ranges::stable_sort(items, {}, &Item::id);
+  size_t count = std::min(items.size(), call.limit());
+  // The next page begins after a name, so guests that share one must share a page.
+  while (count < items.size() && items[count]->id() == items[count - 1]->id()) ++count;
 
   json::object page;
   json::array& listed = page["items"].emplace_array();
   for (size_t index = 0; index < count; ++index) listed.push_back(to_json(*items[index]));
   if (!through.empty()) page["next"] = through;
-  if (count < items.size()) page["next"] = items[count - 1]->id();
+  if (items.size() > call.limit()) page["next"] = items[count - 1]->id();
   if (!unavailable_cells.empty()) page["unavailable_cells"] = std::move(unavailable_cells);
   call.respond(200, page);
 }
@@ -106,7 +108,7 @@ template <typename Item>
 void show(const CallPtr& call, const Question& question, const std::string& noun,
           ItemsOf<Item> items_of, std::function<void(json::object&)> add = nullptr) {
   call->parts.leaders.find(question, [=](const Answer& answer) {
-    if (call->failed(answer)) return;
+    if (call->failed(answer) || call->is_ambiguous(answer.vms())) return;
     const auto& found = (answer.*items_of)();
     if (found.empty()) return call->refuse(404, "there is no " + noun + " " + call->id);
     json::object body = to_json(found[0]);

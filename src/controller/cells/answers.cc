@@ -54,7 +54,9 @@ void find_job(const fleet::Cell& cell, const Question& question, Answer& answer)
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
   const api::JobRequest& request = question.request();
   add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
-  if (cell.vm(VmId(request.vm()))) answer.add_known_names(request.vm());
+  if (!request.vm().empty() && !cell.vms({.vm = request.vm()}).empty()) {
+    answer.add_known_names(request.vm());
+  }
   if (request.hosts().empty()) return;
 
   const std::set<std::string> names(request.hosts().begin(), request.hosts().end());
@@ -99,7 +101,8 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       stands_alone = add(answer.mutable_hosts(), cell.host(HostId(question.host())));
       break;
     case Question::kVm:
-      stands_alone = add(answer.mutable_vms(), cell.vm(VmId(question.vm())));
+      add(answer.mutable_vms(), cell.vms({.vm = question.vm()}));
+      stands_alone = !answer.vms().empty();
       break;
     case Question::kMigration:
       stands_alone =

@@ -179,8 +179,21 @@ void Reign::probe(const fleet::Probe& probe) {
 
 void Reign::patch(const fleet::Patch& patch) {
   if (!services_.patch_command.exists()) return;
+  services_.patch_locks.lock(patch.host, resuming([this, patch](const PatchLocks::Lock& lock) {
+                               run_patch(patch, lock);
+                             }));
+}
+
+// An earlier leader's run may have held the lock for long, and the host be back in service by now.
+void Reign::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock) {
+  if (now() >= lease_end_) {
+    return hooks_.on_over(term_, "its lease ran out while it waited to patch " + patch.host.value);
+  }
+  if (!mind_->confirm_patch(patch, now())) return;
   log_info("patch_started", {{"host", patch.host}, {"job", patch.job}});
-  services_.patch_command.run(target(patch.host), resuming([this, patch](const auto& printed) {
+  HostCommand::Target locked = target(patch.host);
+  locked.lock = lock;
+  services_.patch_command.run(std::move(locked), resuming([this, patch](const auto& printed) {
                                 mind_->handle_patched(patch, printed ? "" : printed.error(), now());
                                 poll_soon();
                               }));

@@ -64,6 +64,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   void release_reads();
   void probe(const fleet::Probe& probe);
   void patch(const fleet::Patch& patch);
+  void run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock);
   void announce(api::Event event);
   HostCommand::Target target(const HostId& host) const;
 

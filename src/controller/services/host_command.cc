@@ -10,7 +10,6 @@
 #include <csignal>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/log.h"
 
 namespace ferry::controller {
@@ -19,6 +18,7 @@ namespace {
 constexpr Duration kCheckInterval = 20ms;
 constexpr Duration kRetryPause = 500ms;
 constexpr size_t kLongestLine = 200;
+constexpr int kLockFd = STDERR_FILENO + 1;
 
 std::vector<char*> pointers_to(std::vector<std::string>& words) {
   std::vector<char*> pointers;
@@ -39,8 +39,7 @@ Result<std::string> result_of(int status, const Fd& output) {
 
 }  // namespace
 
-HostCommand::HostCommand(std::string command, size_t most_at_once,
-                         std::optional<Duration> time_limit)
+HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
     : command_(std::move(command)), most_at_once_(most_at_once), time_limit_(time_limit) {}
 
 void HostCommand::run(Target target, Done done) {
@@ -51,9 +50,8 @@ void HostCommand::run(Target target, Done done) {
 }
 
 void HostCommand::advance() {
-  std::erase_if(running_, [this](const auto& entry) {
+  std::erase_if(running_, [](const auto& entry) {
     const Running& running = entry.second;
-    if (time_limit_ && now() - running.start > *time_limit_) kill(-running.process, SIGKILL);
     int status = 0;
     if (waitpid(running.process, &status, WNOHANG) <= 0) return false;
     running.done(result_of(status, running.output));
@@ -80,7 +78,14 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
   Fd output(memfd_create("output", MFD_CLOEXEC));
   if (!output) return fail_with_errno("memfd_create");
   const Target& target = request.target;
-  std::vector<std::string> arguments{"sh", "-c", command_ + " \"$@\"", "sh", target.host.value};
+  std::vector<std::string> arguments{"timeout",
+                                     "--signal=KILL",
+                                     std::to_string(to_seconds(time_limit_)),
+                                     "/bin/sh",
+                                     "-c",
+                                     command_ + " \"$@\"",
+                                     "sh",
+                                     target.host.value};
   std::vector<std::string> environment;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     environment.emplace_back(*variable);
@@ -93,7 +98,8 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  if (target.lock) posix_spawn_file_actions_adddup2(&files, target.lock->get(), kLockFd);
+  posix_spawn_file_actions_addclosefrom_np(&files, kLockFd + (target.lock ? 1 : 0));
   // A group of its own, so that the time limit reaches its children too.
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -103,13 +109,13 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
 
   pid_t process = 0;
-  const int error = posix_spawn(&process, "/bin/sh", &files, &attributes,
-                                pointers_to(arguments).data(), pointers_to(environment).data());
+  const int error = posix_spawnp(&process, "timeout", &files, &attributes,
+                                 pointers_to(arguments).data(), pointers_to(environment).data());
   posix_spawn_file_actions_destroy(&files);
   posix_spawnattr_destroy(&attributes);
   errno = error;
-  if (error != 0) return fail_with_errno("can't start /bin/sh");
-  return Running{process, std::move(output), now(), request.done};
+  if (error != 0) return fail_with_errno("can't start timeout(1)");
+  return Running{process, std::move(output), request.done};
 }
 
 }  // namespace ferry::controller

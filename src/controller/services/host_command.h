@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "base/fd.h"
@@ -22,11 +22,13 @@ class HostCommand {
     HostId host;
     RackId rack;
     CellId cell;
+    std::shared_ptr<const Fd> lock;  // if there is one, the run holds it for as long as it lasts
   };
   // The first line that it printed, if it exited with 0. Runs on this object's thread.
   using Done = std::function<void(const Result<std::string>&)>;
 
-  HostCommand(std::string command, size_t most_at_once, std::optional<Duration> time_limit);
+  // A run is killed at the time limit, even if the controller has gone by then.
+  HostCommand(std::string command, size_t most_at_once, Duration time_limit);
 
   bool exists() const { return !command_.empty(); }
 
@@ -42,7 +44,6 @@ class HostCommand {
   struct Running {
     pid_t process;
     Fd output;
-    Time start;
     Done done;
   };
 
@@ -51,7 +52,7 @@ class HostCommand {
 
   const std::string command_;
   const size_t most_at_once_;
-  const std::optional<Duration> time_limit_;
+  const Duration time_limit_;
   net::EventLoop loop_;
   net::Timer timer_{loop_};
   std::deque<Request> waiting_;

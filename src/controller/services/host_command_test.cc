@@ -11,7 +11,7 @@ namespace {
 TEST(HostCommand, WaitsOutAShortageOfDescriptors) {
   std::promise<Result<std::string>> printed;
   std::future result = printed.get_future();
-  HostCommand command("echo", 1, std::nullopt);
+  HostCommand command("echo", 1, 60s);
   rlimit usual{};
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit none{0, usual.rlim_max};

@@ -8,6 +8,7 @@
 #include "controller/services/host_command.h"
 #include "controller/services/hosts_file.h"
 #include "controller/services/metrics.h"
+#include "controller/services/patch_locks.h"
 #include "net/tls.h"
 #include "store/client.h"
 
@@ -24,6 +25,7 @@ struct Services {
   Metrics& metrics;
   HostCommand& power_probe;
   HostCommand& patch_command;
+  PatchLocks& patch_locks;
   const HostsFile& hosts_file;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/vm.h"
+
 namespace ferry::fleet::testing {
 namespace {
 
@@ -68,16 +70,21 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     if (outcome != outcomes.end()) outcomes.erase(outcome);
   }
   for (const wire::Orders::Create& create : orders.create()) {
-    if (host.images.contains(create.spec().vm())) continue;
-    ++creations[create.spec().vm()];
-    Guest& guest = host.images[create.spec().vm()].guest;
+    if (host.images.contains(name_of(create.spec()))) continue;
+    ++creations[name_of(create.spec())];
+    Guest& guest = host.images[name_of(create.spec())].guest;
     *guest.mutable_spec() = create.spec();
     guest.set_generation(1);
   }
-  for (const wire::Orders::Delete& remove : orders.remove()) host.images.erase(remove.vm());
+  for (const wire::Orders::Delete& remove : orders.remove()) {
+    std::erase_if(host.images,
+                  [&](const auto& entry) { return entry.second.guest.spec().vm() == remove.vm(); });
+  }
   for (const wire::Orders::Verify& verify : orders.verify()) {
-    if (!host.images.contains(verify.vm())) continue;
-    conclude(host, host.images.at(verify.vm()), Outcome::VERIFIED, {}).set_id(verify.id());
+    for (const auto& [name, image] : host.images) {
+      if (image.guest.spec().vm() != verify.vm()) continue;
+      conclude(host, image, Outcome::VERIFIED, {}).set_id(verify.id());
+    }
   }
   for (const wire::Orders::Migrate& order : orders.migrate()) migrate(host, order);
   for (const Verdict& verdict : orders.verdicts()) judge(host, verdict);
@@ -85,7 +92,7 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
 
 void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
-  const auto found = host.images.find(spec.vm().vm());
+  const auto found = host.images.find(name_of(spec.vm()));
   if (spec.source() == host.self.host()) {
     if (found == host.images.end()) return;
     Image& image = found->second;
@@ -95,7 +102,7 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
     }
     if (image.outbound && image.outbound->spec().id() == spec.id()) image.allowed = !order.wait();
   } else if (found == host.images.end()) {
-    Image& image = host.images[spec.vm().vm()];
+    Image& image = host.images[name_of(spec.vm())];
     *image.guest.mutable_spec() = spec.vm();
     image.guest.set_generation(spec.generation() + 1);
     image.guest.set_state(Guest::INCOMING);
@@ -131,12 +138,12 @@ void ModelHosts::end_inbound(Host& host, Image& image) {
                       : image.inbound->committed() ? Outcome::LOST
                                                    : Outcome::ABORTED;
   conclude(host, image, result, std::exchange(image.inbound, {}));
-  if (!whole) host.images.erase(std::string(image.guest.spec().vm()));
+  if (!whole) host.images.erase(std::string(name_of(image.guest.spec())));
 }
 
 void ModelHosts::step_inbound(Host& host, Image& image) {
   wire::MigrationReport& in = *image.inbound;
-  const std::string vm = in.spec().vm().vm();
+  const std::string vm = name_of(in.spec().vm());
   Host& source = hosts.at(in.spec().source());
   const auto found = source.images.find(vm);
   Image* origin = found == source.images.end() ? nullptr : &found->second;

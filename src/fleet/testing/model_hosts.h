@@ -20,8 +20,8 @@ class ModelHosts {
   };
 
   struct Host {
-    wire::Report self;  // less its guests and migrations
-    std::map<std::string, Image> images;
+    wire::Report self;                    // less its guests and migrations
+    std::map<std::string, Image> images;  // by name
     bool powered = true;
     bool cut = false;  // from the controller and from other hosts
     bool draining = false;

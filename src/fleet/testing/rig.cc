@@ -7,6 +7,13 @@
 
 namespace ferry::fleet::testing {
 
+records::Vm* record_of(Store& store, const std::string& name) {
+  for (auto& [key, record] : store) {
+    if (record.vm().spec().name() == name) return record.mutable_vm();
+  }
+  return nullptr;
+}
+
 Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, uint64_t seed)
     : random(seed), settings_(settings) {
   for (int rack = 0; rack < racks; ++rack) {

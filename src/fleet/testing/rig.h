@@ -14,6 +14,9 @@ namespace ferry::fleet::testing {
 
 using Store = std::map<std::string, records::Record>;
 
+// The stored record of the guest of that name, or null.
+records::Vm* record_of(Store& store, const std::string& name);
+
 // A Cell, a store and model hosts under made-up time. Reports and orders take a few steps to
 // arrive.
 class Rig {

@@ -53,7 +53,10 @@ export interface Host {
 }
 
 export interface Vm {
+  /** Its name, which another guest may have too. */
   id: string;
+  uid: string;
+  name_conflict: boolean;
   host?: string;
   state:
     | "creating"
@@ -73,6 +76,7 @@ export interface Vm {
 export interface Migration {
   id: string;
   job?: string;
+  vm_uid?: string;
   vm: string;
   memory_mib: number;
   source: string;

@@ -98,13 +98,14 @@ export function GuestPage({ id }: { id: string }) {
           <Panel
             title={
               <>
-                Guest {id} <State is={vm.state} />
+                Guest {vm.id} <State is={vm.state} />
               </>
             }
           >
             {vm.reason && <p class="story">{sentence(vm.reason)}.</p>}
             <Facts
               of={{
+                UID: vm.uid,
                 Host: <HostLink id={vm.host} />,
                 Memory: mebibytes(vm.memory_mib),
                 vCPUs: vm.vcpus,

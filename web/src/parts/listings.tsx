@@ -69,10 +69,14 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
 export const GuestTable = ({ vms }: { vms: Vm[] }) => (
   <Table
     rows={vms.toSorted((a, b) => byName(a.id, b.id))}
-    keyOf={({ id }) => id}
+    keyOf={({ uid }) => uid}
     empty="No guests."
     columns={{
-      Guest: (vm) => <a href={link(`guests/${vm.id}`)}>{vm.id}</a>,
+      Guest: ({ id, uid, name_conflict }) => (
+        <a href={link(`guests/${name_conflict ? uid : id}`)}>
+          {name_conflict ? `${id} (${uid})` : id}
+        </a>
+      ),
       State: (vm) => <State is={vm.state} />,
       Host: (vm) => <HostLink id={vm.host} />,
       Memory: (vm) => mebibytes(vm.memory_mib),
