@@ -21,7 +21,10 @@ class Guest:
 
     @property
     def workload(self):
-        return vars(self.group.workload) | {"seed": self.seed}
+        # The default is left out, so that older programs can run the same scenario.
+        bits = {"accessed_bits": self.group.accessed_bits}
+        given = {key: value for key, value in bits.items() if value != "page"}
+        return vars(self.group.workload) | given | {"seed": self.seed}
 
     @property
     def request(self):

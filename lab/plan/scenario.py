@@ -76,6 +76,7 @@ class Group:
     priority: int = key(whole(-(2**31), 2**31 - 1), 0)
     anti_affinity: str | None = key(text, None)
     huge_pages: bool = key(flag, True)
+    accessed_bits: str = key(one_of("page", "huge", "none"), "page")
     workload: Workload = key(record(Workload), Workload())
 
 

@@ -9,6 +9,7 @@ from lab.chores import Chores
 from lab.fleet import credentials
 from lab.fleet.deployment import Deployment
 from lab.run import director
+from lab.run.mappings import HugeMappings
 from lab.run.observer import Observer
 from lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
@@ -103,6 +104,8 @@ class Runner(BaseRunner):
 
     def run(self):
         self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
+        mappings = HugeMappings(self._fleet, self._plan.to_move)
+        self._chores.every(0.5, mappings.step)
         self._begin_job()
         went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
         self._mark("job_end", job_ended=went_well)
@@ -111,6 +114,7 @@ class Runner(BaseRunner):
             self._narrator.say("the job has ended")
             self._wait(self._director.finished, float("inf"))
             self._wait(self._settled, SETTLE_S)
+            self._wait(mappings.step, SETTLE_S)
         self._director.cut_short()
         self._chores.stop()
         self._take_stock()

@@ -23,7 +23,7 @@ Machine::Machine(Shape shape, Memory memory, Record record, Fd eventfd)
       memory_(std::move(memory)),
       record_(std::move(record)),
       gate_(shape.vcpus, std::move(eventfd)),
-      threads_up_(shape.vcpus) {}
+      threads_up_(shape.vcpus + (memory_.has_huge_pages() ? 1 : 0)) {}
 
 Result<Machine*> Machine::create(Shape shape, Memory memory, Record record) {
   Fd eventfd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -36,8 +36,14 @@ Result<Machine*> Machine::create(Shape shape, Memory memory, Record record) {
         run_vcpu(vcpu, machine->state_, machine->gate_, machine->memory_, machine->record_);
       }).detach();
     }
+    if (machine->memory_.has_huge_pages()) {
+      std::thread([machine] {
+        machine->threads_up_.count_down();
+        machine->remapper_.run();
+      }).detach();
+    }
   } catch (const std::system_error& error) {
-    return fail(std::string("starting a vCPU: ") + error.what());
+    return fail(std::string("starting a thread: ") + error.what());
   }
   machine->threads_up_.wait();  // a thread's start-up makes calls that the sandbox forbids
   return machine;
@@ -47,6 +53,7 @@ Result<> Machine::load(State state) {
   FERRY_CHECK(!is_loaded());
   if (state.shape() != shape_) return fail("the state is of a guest of another size");
   state_ = std::move(state);
+  if (memory_.is_incoming()) remapper_.request();
   for (uint32_t vcpu = 0; vcpu < shape_.vcpus; ++vcpu) {
     record_.slot(vcpu).steps = state_.vcpus[vcpu].steps;
   }

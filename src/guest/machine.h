@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "guest/memory.h"
 #include "guest/record.h"
+#include "guest/remapper.h"
 #include "guest/run_gate.h"
 #include "guest/state.h"
 
@@ -48,6 +49,7 @@ class Machine {
 
   Shape shape_;
   Memory memory_;
+  Remapper remapper_{memory_};
   Record record_;
   RunGate gate_;
   std::latch threads_up_;

@@ -11,19 +11,24 @@
 #include <vector>
 
 #include "guest/parallel.h"
+#include "memory/huge_mappings.h"
 
 namespace ferry::guest {
 namespace {
 
 constexpr uint64_t kBitsPerWord = 64;
+constexpr uint64_t kWordsPerHugePage = 8;
 constexpr size_t kBlocksPerFillBatch = 128;  // 32 MiB
 
 uint64_t bitmap_words(uint64_t pages) { return (pages + kBitsPerWord - 1) / kBitsPerWord; }
 
 }  // namespace
 
-Memory::Memory(Mapping image, Mapping page_log, uint64_t pages)
-    : image_(std::move(image)), page_log_(std::move(page_log)), pages_(pages) {}
+Memory::Memory(Mapping image, Mapping page_log, uint64_t pages, bool has_huge_pages)
+    : image_(std::move(image)),
+      page_log_(std::move(page_log)),
+      pages_(pages),
+      has_huge_pages_(has_huge_pages) {}
 
 Result<Memory> Memory::map(int image_fd, int page_log_fd, uint64_t pages) {
   Result<Mapping> image = map_file(image_fd, pages * kPageBytes, "the image");
@@ -31,7 +36,7 @@ Result<Memory> Memory::map(int image_fd, int page_log_fd, uint64_t pages) {
   Result<Mapping> page_log =
       map_file(page_log_fd, 2 * bitmap_words(pages) * sizeof(uint64_t), "the page log");
   if (!page_log) return fail(page_log.error());
-  return Memory(std::move(*image), std::move(*page_log), pages);
+  return Memory(std::move(*image), std::move(*page_log), pages, memory::has_huge_pages(image_fd));
 }
 
 Result<> Memory::fill(const Workload& workload) {
@@ -88,14 +93,24 @@ bool Memory::is_awaiting_pages() const {
   return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
 }
 
-void Memory::log(Access access) const {
-  uint64_t* word = static_cast<uint64_t*>(page_log_.get()) + access.page.value / kBitsPerWord;
+void Memory::log(Access access, Workload::AccessedBits accessed_bits) const {
+  auto* words = static_cast<uint64_t*>(page_log_.get());
+  const auto set_accessed = [words](uint64_t index, uint64_t bits) {
+    const std::atomic_ref accessed(words[index]);
+    if ((accessed.load(std::memory_order_relaxed) & bits) != bits) accessed.fetch_or(bits);
+  };
+  const uint64_t index = access.page.value / kBitsPerWord;
   const uint64_t bit = uint64_t{1} << (access.page.value % kBitsPerWord);
-  const std::atomic_ref accessed(word[0]);
-  if ((accessed.load(std::memory_order_relaxed) & bit) == 0) accessed.fetch_or(bit);
+  if (accessed_bits == Workload::page) set_accessed(index, bit);
+  if (accessed_bits == Workload::huge) {
+    const uint64_t first = index - index % kWordsPerHugePage;
+    const uint64_t end = std::min(first + kWordsPerHugePage, bitmap_words(pages_));
+    for (uint64_t each = first; each < end; ++each) set_accessed(each, ~uint64_t{0});
+  }
   // Even if it is set: an agent that clears the bit and then copies the page must either see this
   // write or find the bit set again.
-  if (access.write != Write::kNone) std::atomic_ref(word[bitmap_words(pages_)]).fetch_or(bit);
+  if (access.write != Write::kNone)
+    std::atomic_ref(words[bitmap_words(pages_) + index]).fetch_or(bit);
 }
 
 }  // namespace ferry::guest

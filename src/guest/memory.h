@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/fd.h"
 #include "base/ids.h"
@@ -25,17 +26,22 @@ class Memory {
   bool is_awaiting_pages() const;
   int userfaultfd() const { return userfaultfd_.get(); }
   uint64_t address() const { return reinterpret_cast<uint64_t>(image_.get()); }
+  std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(image_.get()), pages_ * kPageBytes};
+  }
+  bool has_huge_pages() const { return has_huge_pages_; }
 
   // These two are for any thread.
   Page& page(PageIndex index) const { return static_cast<Page*>(image_.get())[index.value]; }
-  void log(Access access) const;
+  void log(Access access, Workload::AccessedBits accessed_bits) const;
 
  private:
-  Memory(Mapping image, Mapping page_log, uint64_t pages);
+  Memory(Mapping image, Mapping page_log, uint64_t pages, bool has_huge_pages);
 
   Mapping image_;
   Mapping page_log_;
   uint64_t pages_;
+  bool has_huge_pages_;
   Fd userfaultfd_;  // kept for life: if the last copy closed, missing pages would read as zeros
 };
 

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <memory>
 
+#include "memory/huge_mappings.h"
+
 namespace ferry::guest {
 namespace {
 
@@ -47,7 +49,9 @@ Result<> enter_sandbox(std::span<const int> writable_fds) {
     if (fd >= 0) allow_only(SCMP_SYS(write), 0, fd);
   }
   allow_only(SCMP_SYS(ioctl), 1, UFFDIO_COPY);
-  allow_only(SCMP_SYS(madvise), 2, MADV_DONTNEED);
+  for (const int advice : {MADV_DONTNEED, MADV_HUGEPAGE, memory::kMadviseCollapse}) {
+    allow_only(SCMP_SYS(madvise), 2, advice);
+  }
   allow_only(SCMP_SYS(tgkill), 0, ::getpid());
 
   if (error == 0) error = seccomp_load(filter.get());

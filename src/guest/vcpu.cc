@@ -41,6 +41,7 @@ class Vcpu {
       : index_(index),
         seed_(state.workload.seed()),
         clears_pages_(state.workload.zeroing_percent() > 0),
+        accessed_bits_(state.workload.accessed_bits()),
         state_(state.vcpus[index]),
         program_(state.workload, state.shape(), index),
         layout_(state.workload, state.pages),
@@ -68,7 +69,7 @@ class Vcpu {
     const bool waited = touch(access.page);
     const Contents found = read(access.page);
     if (found != kBadContents) write(access, found.after(access.write, state_.steps));
-    memory_.log(access);
+    memory_.log(access, accessed_bits_);
     state_.saw(access.page, found.fingerprint());
     slot_.steps.store(state_.steps, std::memory_order_release);
 
@@ -123,6 +124,7 @@ class Vcpu {
   uint32_t index_;
   uint64_t seed_;
   bool clears_pages_;
+  Workload::AccessedBits accessed_bits_;
   VcpuState& state_;
   Program program_;
   BootLayout layout_;

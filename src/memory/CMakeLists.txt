@@ -1,6 +1,6 @@
 ferry_library(ferry_memory
-  bus_guard.cc control_block.cc guest_memory.cc heat.cc image.cc page_log.cc shared_file.cc
-  userfault.cc write_tracker.cc
+  bus_guard.cc control_block.cc guest_memory.cc heat.cc huge_mappings.cc image.cc page_log.cc
+  shared_file.cc userfault.cc write_tracker.cc
   LINKS ferry_migration)
 
 ferry_test(memory_test control_block_test.cc image_test.cc page_log_test.cc write_tracker_test.cc
