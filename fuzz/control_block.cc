@@ -7,6 +7,7 @@
 
 #include "input.h"
 #include "migration/testing/pair.h"
+#include "wire/guest_state.h"
 
 namespace ferry::fuzz {
 namespace {
@@ -26,7 +27,7 @@ void forge(Input& input, Record& record, uint64_t pages) {
 
 void scribble(Input& input, int read_only_fd) {
   const Fd file = memory::reopen(read_only_fd, O_RDWR).value();
-  const auto size = static_cast<size_t>(::lseek(file.get(), 0, SEEK_END));
+  const auto size = static_cast<size_t>(::lseek(file.get(), 0, SEEK_END)) - wire::kMaxStateBytes;
   while (!input.done()) {
     const size_t offset = input.ConsumeBool() ? input.below(size) : size - 1 - input.below(96);
     const std::string bytes = input.ConsumeRandomLengthString(size - offset);

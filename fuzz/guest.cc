@@ -21,7 +21,7 @@ std::string receive_state(const std::string& packet, bool to_agent) {
   wire::GuestStatus status;
   wire::GuestCommand command;
   if (to_agent) return wire::receive_packet(ends[1], status) ? status.state() : "";
-  return wire::receive_packet(ends[1], command) ? command.start().state() : "";
+  return wire::receive_packet(ends[1], command) ? command.load().state() : "";
 }
 
 std::string read_state(Input& input) {

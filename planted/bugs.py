@@ -189,7 +189,7 @@ BUGS = [
     Bug(
         "left-stopped",
         "a source that aborts doesn't resume its guest",
-        [core("source.cc", "emit(ResumeGuest{}); return leave", "return leave")],
+        [core("source.cc", "emit(AskGuest{GuestRequest::kResume}); return leave", "return leave")],
     ),
     Bug(
         "growing-back-off",

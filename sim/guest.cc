@@ -39,33 +39,103 @@ void Guest::boot() {
     while (page < end) pages[page++] = zeros ? kZeros : referee_.new_contents();
   }
   registered_ = false;
-  run_ = Run::kRunning;
+  run_ = Status::RUNNING;
   referee_.on_boot(*this);
 }
 
-void Guest::start(const std::string& state) {
-  command([this, state] {
-    if (run_ != Run::kEmpty) return;
-    steps_ = std::strtoull(state.c_str(), nullptr, 10);
-    run_ = Run::kRunning;
-    referee_.on_run(*this, steps_);
-    wake();
+void Guest::receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer) {
+  // Connections are read in no order, so a dead agent's command may come after its successor's.
+  const Duration delay = reaction_time_ * (stage_.random.percent(5) ? 20 : 1);
+  process.after(delay, [=, this] {
+    std::string refusal;
+    if (!command.has_attach() && !command.has_query()) {
+      if (connection < agent_) stage_.reach("dead agent's command refused");
+      refusal = connection < agent_ ? "a newer connection has taken over" : obey(command);
+      agent_ = std::max(agent_, connection);
+    }
+    const auto send_status = [=, this] {
+      Status status;
+      status.set_run(run_);
+      status.set_refusal(refusal);
+      status.set_tracking(tracking_);
+      if (command.has_stop() && run_ == Status::STOPPED) status.set_state(state());
+      if (process.alive()) answer(std::move(status));
+    };
+    command.has_load() && run_ == Status::LOADING ? after_loading_.push_back(send_status)
+                                                  : send_status();
   });
 }
 
-void Guest::stop() {
-  command([this] {
-    if (run_ == Run::kRunning) run_ = Run::kStopped;
-  });
+// Gives the reason if it refuses.
+std::string Guest::obey(const wire::GuestCommand& command) {
+  Random& random = stage_.random;
+  const bool disobeys = stage_.disobedience > 0 && random.percent(50);
+  if (command.has_load()) {
+    if (run_ != Status::EMPTY) return "";
+    if (!disobeys) {
+      load(command.load().state());
+      return "";
+    }
+    stage_.reach("state would not load");
+    run_ = Status::UNLOADABLE;
+    return "a device is missing";
+  }
+  if (disobeys) {
+    if (command.has_stop()) stage_.reach("stop refused");
+    if (command.has_run()) stage_.reach("run refused");
+    // A hypervisor that fails to save may be left stopped, and may not say why.
+    if (command.has_stop() && running() && random.percent(30)) {
+      run_ = Status::STOPPED;
+    } else if (random.percent(30)) {
+      return "";
+    }
+    return "it would rather not";
+  }
+  if (command.has_stop() && running()) run_ = Status::STOPPED;
+  if (command.has_run() && (run_ == Status::STOPPED || run_ == Status::LOADED)) run();
+  if (command.has_track()) {
+    if (!tracking_) dirty_.set().insert({0, pages.size()});
+    tracking_ = command.track().on();
+  }
+  return "";
 }
 
-void Guest::resume() {
-  command([this] {
-    if (run_ != Run::kStopped) return;
-    run_ = Run::kRunning;
-    referee_.on_run(*this, steps_);
-    wake();
-  });
+// Long enough to travel in several parts.
+std::string Guest::state() const { return fmt::format("{:<{}}.", steps_, steps_ % 100); }
+
+void Guest::load(const std::string& saved) {
+  steps_ = std::strtoull(saved.c_str(), nullptr, 10);
+  demand(saved == state(), "promise 2: right memory", "{} was given a damaged state", name());
+  run_ = Status::LOADING;
+  for (uint64_t count = stage_.random.one_of({0, 0, 1, 4}); count > 0; --count) {
+    pages_to_load_.push_back(stage_.random.below(pages.size()));
+  }
+  continue_loading();
+}
+
+void Guest::continue_loading() {
+  if (run_ != Status::LOADING) return;
+  for (; !pages_to_load_.empty(); pages_to_load_.pop_back()) {
+    if (!registered_ || mapped_.has(pages_to_load_.back())) continue;
+    stage_.reach("load waited for a page");
+    if (on_fault) on_fault(PageIndex(pages_to_load_.back()));
+    return;
+  }
+  run_ = Status::LOADED;
+  for (Task& task : std::exchange(after_loading_, {})) process.after(0ns, std::move(task));
+}
+
+void Guest::run() {
+  if (block.outbound.phase == migration::SourcePhase::kOffered) {
+    stage_.reach("guest stopped, then resumed uncommitted");
+  }
+  run_ = Status::RUNNING;
+  referee_.on_run(*this, steps_);
+  repeat_faults();
+}
+
+void Guest::stop_by_itself() {
+  if (running()) run_ = Status::STOPPED;
 }
 
 void Guest::wake() {
@@ -102,7 +172,7 @@ void Guest::access(Vcpu& vcpu) {
 void Guest::write(uint64_t page) {
   pages[page] =
       stage_.random.percent(stage_.mix.zeroing_percent) ? kZeros : referee_.new_contents();
-  dirty_.set().insert({page, page + 1});
+  if (tracking_) dirty_.set().insert({page, page + 1});
   referee_.on_write(*this, page);
 }
 
@@ -110,6 +180,7 @@ void Guest::map(PageRange range) {
   if (!registered_) return;
   referee_.on_map(*this, range);
   mapped_.set().insert(range);
+  if (!pages_to_load_.empty() && mapped_.has(pages_to_load_.back())) continue_loading();
   for (Vcpu& vcpu : vcpus_) {
     if (!vcpu.blocked || !mapped_.has(vcpu.page) || !running()) continue;
     access(vcpu);
@@ -118,6 +189,7 @@ void Guest::map(PageRange range) {
 }
 
 void Guest::repeat_faults() {
+  continue_loading();
   for (Vcpu& vcpu : vcpus_) {
     if (vcpu.blocked && running()) access(vcpu);
   }

@@ -4,6 +4,7 @@
 #include "migration/record.h"
 #include "migration/source_memory.h"
 #include "sim/network.h"
+#include "wire/guest.pb.h"
 
 namespace ferry::sim {
 
@@ -33,22 +34,26 @@ struct ControlBlock {
   Bitmap held;
   Bitmap provisional;
   Bitmap copied;
+  std::string state;
 };
 
 // A guest's process on one host, with all that outlives an agent: image, dirty bits, control block.
 class Guest final : public migration::SourceMemory {
  public:
+  using Status = wire::GuestStatus;
+  using OnStatus = std::function<void(Status)>;
+
   // It starts empty, and faults on every page.
   Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec spec, uint64_t generation);
 
   // Runs as a new VM, from memory of its own making.
   void boot();
 
-  // Commands, which take effect later and in order.
-  void command(Task task) { process.after(reaction_time_, std::move(task)); }
-  void start(const std::string& state);
-  void stop();
-  void resume();
+  // Its socket, as in guest.proto. A command takes effect later, even if nobody awaits the answer.
+  uint64_t connect() { return ++connections_; }
+  void receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer);
+  // It stops unasked, as a hypervisor does at a disk error.
+  void stop_by_itself();
 
   // The userfaultfd.
   void map(migration::PageRange range);
@@ -62,11 +67,12 @@ class Guest final : public migration::SourceMemory {
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override { return dirty_.words[index]; }
   void clear_dirty(migration::PageRange range) override;
+  void save_state(std::string_view state) override { block.state = state; }
+  std::string_view saved_state() const override { return block.state; }
   uint64_t data_pages() const override;
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
-  bool running() const { return run_ == Run::kRunning && process.alive(); }
-  std::string state() const { return std::to_string(steps_); }
+  bool running() const { return run_ == Status::RUNNING && process.alive(); }
   bool awaits_pages() const { return registered_; }
   std::string name() const { return fmt::format("{}.{}@h{}", spec.vm(), generation, node); }
 
@@ -77,14 +83,20 @@ class Guest final : public migration::SourceMemory {
   ControlBlock block;
   std::vector<Contents> pages;
   wire::Outcome epitaph;
+  // Breaks the present agent's connection.
+  Task hang_up;
 
  private:
-  enum class Run { kEmpty, kRunning, kStopped };
   struct Vcpu {
     uint64_t page = 0;
     bool blocked = false;
   };
 
+  std::string obey(const wire::GuestCommand& command);
+  void load(const std::string& state);
+  void continue_loading();
+  void run();
+  std::string state() const;
   void tick();
   void access(Vcpu& vcpu);
   void write(uint64_t page);
@@ -93,7 +105,12 @@ class Guest final : public migration::SourceMemory {
   Stage& stage_;
   Referee& referee_;
   const Duration reaction_time_;
-  Run run_ = Run::kEmpty;
+  Status::Run run_ = Status::EMPTY;
+  uint64_t connections_ = 0;
+  uint64_t agent_ = 0;  // the newest connection that has tried to change anything
+  bool tracking_ = false;
+  std::vector<uint64_t> pages_to_load_;  // those that its Load has yet to read
+  std::vector<Task> after_loading_;
   bool awake_ = false;
   bool registered_ = true;
   Bitmap mapped_;

@@ -38,10 +38,7 @@ void Inbound::on_attached() {
 void Inbound::carry_out(migration::Effect& effect) {
   if (const auto* wanted = std::get_if<migration::Dial>(&effect)) return dial(wanted->lane);
   if (!attached_) return;
-  if (const auto* start = std::get_if<migration::StartGuest>(&effect)) {
-    guest_.start(start->state);
-    machine_.await_answer(guest_, [this] { step([&](Time) { core_.on_guest_started(); }); });
-  } else if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
+  if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
     for (const PageRange& range : map->pages) {
       machine_.may_crash(CrashPoint::kMapping);
       guest_.map(range);

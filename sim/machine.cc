@@ -69,10 +69,13 @@ void Machine::kill_guest(Guest& guest) {
   if (agent) process.after(world_.random.up_to(2ms), [this, &guest] { agent->on_exit(guest); });
 }
 
-void Machine::await_answer(Guest& guest, Task then) {
-  guest.command([this, life = process.life(), then = std::move(then)] {
-    if (process.life() == life) process.after(50us, then);
-  });
+void Machine::ask(Guest& guest, uint64_t connection, const wire::GuestCommand& command,
+                  Guest::OnStatus then) {
+  guest.receive(connection, command,
+                [this, life = process.life(), then = std::move(then)](wire::GuestStatus status) {
+                  if (process.life() != life) return;
+                  process.after(50us, [then, status = std::move(status)] { then(status); });
+                });
 }
 
 void Machine::save(const wire::Outcome& outcome) {

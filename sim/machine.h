@@ -39,8 +39,9 @@ class Machine {
   // It is on the machine only once it has been put among `guests`.
   Guest& make_guest(const wire::VmSpec& spec, uint64_t generation);
   void kill_guest(Guest& guest);
-  // Runs in the present agent, once the guest has carried out its commands so far.
-  void await_answer(Guest& guest, Task then);
+  // The answer is taken in the present agent, if that still lives.
+  void ask(Guest& guest, uint64_t connection, const wire::GuestCommand& command,
+           Guest::OnStatus then);
   void save(const wire::Outcome& outcome);
   std::vector<wire::Outcome> saved_outcomes() const;
   // Makes a change that outlives the agent, which may die just before it or just after.

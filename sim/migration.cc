@@ -62,6 +62,8 @@ void Migration::perform(migration::Effect& effect) {
   const wire::MigrationSpec& spec = side().spec();
   if (auto* send = std::get_if<migration::Send>(&effect)) {
     transmit(*send);
+  } else if (auto* request = std::get_if<migration::AskGuest>(&effect)) {
+    ask_guest(*request);
   } else if (const auto* fence = std::get_if<migration::Fence>(&effect)) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fence->epoch) {
       lanes_.extract(lanes_.begin()).mapped()->stop_sending();
@@ -81,6 +83,15 @@ void Migration::perform(migration::Effect& effect) {
   } else {
     carry_out(effect);
   }
+}
+
+void Migration::ask_guest(migration::AskGuest& request) {
+  if (!link) return;
+  world_.nemesis.on_milestone(spec());
+  link->ask(std::move(request), [this](const migration::GuestAnswer& answer) {
+    if (answer.kind == migration::GuestAnswer::Kind::kOverdue) world_.reach("guest overdue");
+    step([&](Time) { side().on_guest_answer(answer); });
+  });
 }
 
 void Migration::transmit(migration::Send& send) {

@@ -4,7 +4,7 @@
 #include "host/migration.h"
 #include "migration/destination.h"
 #include "migration/source.h"
-#include "sim/machine.h"
+#include "sim/guest_link.h"
 
 namespace ferry::sim {
 
@@ -18,6 +18,8 @@ class Migration : public host::Migration {
   wire::MigrationReport report() override;
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override;
+
+  std::shared_ptr<GuestLink> link;  // a destination has none until its guest has attached
 
  protected:
   Migration(World& world, Machine& machine, migration::Record& record, wire::Role role);
@@ -38,6 +40,7 @@ class Migration : public host::Migration {
 
  private:
   void perform(migration::Effect& effect);
+  void ask_guest(migration::AskGuest& request);
   void transmit(migration::Send& send);
   void finish(const wire::Outcome& outcome);
   void set_alarm(Time now);
@@ -60,7 +63,7 @@ class Outbound final : public Migration {
 
  private:
   void check() override;
-  void carry_out(migration::Effect& effect) override;
+  void carry_out(migration::Effect& /*effect*/) override {}
   void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) override;
   void fill(Parcel& parcel, const migration::Send& send) override;
 

@@ -30,6 +30,8 @@ Nemesis::Nemesis(World& world)
       {"exhaust memory", &Nemesis::exhaust_memory},
       {"fill disk", &Nemesis::fill_disk},
       {"kill guest", &Nemesis::kill_guest},
+      {"disobey", &Nemesis::disobey},
+      {"upset guest", &Nemesis::upset_guest},
       {"lose prepared", &Nemesis::lose_prepared},
       {"power off", &Nemesis::power_off},
       {"crash controller", &Nemesis::crash_controller},
@@ -209,6 +211,18 @@ void Nemesis::fill_disk(Machine& host, Machine& /*other*/) {
 
 void Nemesis::kill_guest(Machine& host, Machine& /*other*/) {
   if (!host.guests.empty()) host.kill_guest(*world_.random.pick(host.guests).second);
+}
+
+void Nemesis::disobey(Machine& /*host*/, Machine& /*other*/) {
+  ++world_.disobedience;
+  undo_after(a_while(), [this] { --world_.disobedience; });
+}
+
+void Nemesis::upset_guest(Machine& host, Machine& /*other*/) {
+  for (const auto& [key, guest] : host.guests) {
+    if (world_.random.percent(30)) guest->stop_by_itself();
+    if (guest->hang_up && world_.random.percent(60)) guest->hang_up();
+  }
 }
 
 // Before the leader has heard of them, so that it gives the same order again.

@@ -56,6 +56,8 @@ class Nemesis {
   void exhaust_memory(Machine& host, Machine& other);
   void fill_disk(Machine& host, Machine& other);
   void kill_guest(Machine& host, Machine& other);
+  void disobey(Machine& host, Machine& other);
+  void upset_guest(Machine& host, Machine& other);
   void lose_prepared(Machine& host, Machine& other);
   void power_off(Machine& host, Machine& other);
   void crash_controller(Machine& host, Machine& other);

@@ -10,7 +10,8 @@ void say_farewell(Socket& socket, Epoch epoch) {
 Outbound::Outbound(World& world, Machine& machine, Guest& guest)
     : Migration(world, machine, guest.block.outbound, wire::SOURCE),
       guest_(guest),
-      core_(guest.block.outbound, guest.block.copied.set(), guest, {}, machine.process.now()),
+      core_(guest.block.outbound, guest.block.copied.set(), guest, {.state_part_bytes = 32},
+            machine.process.now()),
       last_phase_(guest.block.outbound.phase) {}
 
 void Outbound::begin(size_t others) {
@@ -67,20 +68,6 @@ void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel)
                                     .quickest_ever = world_.mix.latency};
   if (admit(lane, socket, [&](Time now) { core_.on_frame(lane, parcel.frame, now, path); })) {
     world_.reach("stale frame at the source");
-  }
-}
-
-void Outbound::carry_out(migration::Effect& effect) {
-  if (std::holds_alternative<migration::ResumeGuest>(effect)) {
-    if (!guest_.running() && guest_.block.outbound.phase == migration::SourcePhase::kOffered) {
-      world_.reach("guest stopped, then resumed uncommitted");
-    }
-    guest_.resume();
-  } else if (std::holds_alternative<migration::StopGuest>(effect)) {
-    world_.nemesis.on_milestone(core_.spec());
-    guest_.stop();
-    machine_.await_answer(guest_,
-                          [this] { step([&](Time) { core_.on_guest_stopped(guest_.state()); }); });
   }
 }
 

@@ -59,6 +59,7 @@ struct Stage {
   const bool tracing;
   Scheduler scheduler;
   PathCounts paths{};
+  uint32_t disobedience = 0;  // while it is not zero, guests refuse half of their commands
 };
 
 template <typename... Args>

@@ -26,12 +26,27 @@ Result<> Tenant::launch(const std::string& workload) {
 }
 
 void Tenant::attach() {
-  machine_.await_answer(guest_, [weak = weak_from_this()] {
-    const std::shared_ptr<Tenant> self = weak.lock();
-    if (!self || !self->is_ours()) return;
-    if (self->found_) self->note_what_was_found();
-    self->machine_.agent->host().on_attached(self);
-  });
+  wire::GuestCommand command;
+  command.mutable_attach();
+  const uint64_t connection = guest_.connect();
+  machine_.ask(guest_, connection, command,
+               [connection, weak = weak_from_this()](wire::GuestStatus status) {
+                 const std::shared_ptr<Tenant> self = weak.lock();
+                 if (!self || !self->is_ours()) return;
+                 if (self->found_) self->note_what_was_found();
+                 self->link_ = std::make_shared<GuestLink>(
+                     self->world_, self->machine_, self->guest_, connection, std::move(status));
+                 self->link_->open();
+                 self->machine_.agent->host().on_attached(self);
+               });
+}
+
+void Tenant::supervise() {
+  if (link_) link_->tick();
+}
+
+wire::GuestCondition Tenant::condition() const {
+  return link_ ? link_->condition() : wire::GuestCondition();
 }
 
 void Tenant::note_what_was_found() {
@@ -74,12 +89,15 @@ host::MigrationPtr Tenant::make_outbound() {
   if (outbound_record().phase == SourcePhase::kCommitted) {
     world_.referee.on_ledger_broken(spec().vm());
   }
-  return machine_.agent->make_outbound(guest_);
+  const std::shared_ptr<Outbound> outbound = machine_.agent->make_outbound(guest_);
+  outbound->link = link_;
+  return outbound;
 }
 
 host::MigrationPtr Tenant::make_inbound() { return machine_.agent->make_inbound(guest_); }
 
 void Tenant::introduce_to(host::Migration& inbound) {
+  static_cast<Inbound&>(inbound).link = link_;
   static_cast<Inbound&>(inbound).on_attached();
 }
 

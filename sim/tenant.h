@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/guest.h"
-#include "sim/machine.h"
+#include "sim/guest_link.h"
 
 namespace ferry::sim {
 
@@ -18,6 +18,8 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   void clear_copied() override;
   Result<> launch(const std::string& workload) override;
   void attach() override;
+  void supervise() override;
+  wire::GuestCondition condition() const override;
   Result<> verify(OnVerified) override { return fail("the referee checks every access"); }
   void kill() override;
   bool save_epitaph(const wire::Outcome& epitaph) override;
@@ -33,6 +35,7 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   Machine& machine_;
   sim::Guest& guest_;
   const bool found_;
+  std::shared_ptr<GuestLink> link_;  // once it has attached
 };
 
 }  // namespace ferry::sim

@@ -12,11 +12,6 @@ constexpr size_t kPageMapParts = 128;
 
 }  // namespace
 
-LightBlock::LightBlock() {
-  inbound.stored_spec.assign("");
-  outbound.stored_spec.assign("");
-}
-
 void LightGuest::attach() {
   machine_.after(0s, [self = shared_from_this()] { self->machine_.host()->on_attached(self); });
 }

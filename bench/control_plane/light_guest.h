@@ -6,11 +6,8 @@ namespace ferry::bench {
 
 // A control block, less its page maps.
 struct LightBlock {
-  // Leaves the room for a guest's state untouched, so that it takes no memory.
-  LightBlock();
-
-  migration::DestinationRecord inbound;
-  migration::SourceRecord outbound;
+  migration::DestinationRecord inbound{};
+  migration::SourceRecord outbound{};
 };
 
 // A guest that is only a name and a control block. It answers at once, and never dies.
@@ -25,6 +22,8 @@ class LightGuest final : public host::Guest, public std::enable_shared_from_this
   void clear_copied() override {}
   Result<> launch(const std::string&) override { return {}; }
   void attach() override;
+  void supervise() override {}
+  wire::GuestCondition condition() const override { return {}; }
   Result<> verify(OnVerified) override { return fail("it has no memory"); }
   void kill() override {}
   bool save_epitaph(const wire::Outcome&) override { return true; }

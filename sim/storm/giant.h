@@ -40,6 +40,8 @@ class Giant final : migration::SourceMemory {
   uint64_t zeros_end(PageIndex page) const override { return page.value; }
   uint64_t dirty_word(uint64_t /*index*/) const override { return 0; }
   void clear_dirty(migration::PageRange /*range*/) override {}
+  void save_state(std::string_view /*state*/) override {}
+  std::string_view saved_state() const override { return {}; }
   uint64_t data_pages() const override { return pages_; }
   migration::PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
 

@@ -160,6 +160,7 @@ Fd Guest::create_file(const char* name) const {
 }
 
 void Guest::erase() {
+  if (link_) link_->close();
   std::error_code ignored;
   std::filesystem::remove_all(folder_, ignored);
 }

@@ -42,11 +42,13 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
   void clear_copied() override;
   void attach() override;
+  void supervise() override;
+  wire::GuestCondition condition() const override;
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
   void reserve_holes();
-  void on_answer(const wire::GuestStatus& status, std::vector<Fd>& fds);
+  void on_attach_answer(Fd& socket);
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
   Machine& machine_;
@@ -57,8 +59,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   std::shared_ptr<memory::GuestMemory> memory_;
   std::shared_ptr<const memory::ControlBlock> block_;
   std::optional<memory::Userfault> faults_;  // until the destination takes it
-  std::shared_ptr<GuestLink> link_;
-  bool hung_up_ = false;
+  std::shared_ptr<GuestLink> link_;          // once it has attached
   bool reserved_ = false;  // its image has all of its memory, or is being given it
   bool vandal_ = false;    // it truncated its image, and has been killed
 };

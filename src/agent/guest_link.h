@@ -1,37 +1,51 @@
 #pragma once
 
-#include <deque>
+#include <mutex>
 
 #include "agent/runtime.h"
-#include "wire/guest.pb.h"
+#include "host/supervisor.h"
+#include "memory/control_block.h"
 
 namespace ferry::agent {
 
-// Commands to one guest. Answers come on the urgent thread, as a handover waits on them.
-// Thread-safe.
+// A guest's Supervisor at work on a real socket, which it replaces whenever that breaks. Answers
+// come on the urgent thread, as a handover waits on them. Thread-safe.
 class GuestLink : public std::enable_shared_from_this<GuestLink> {
  public:
-  using OnAnswer = std::function<void(const wire::GuestStatus&, std::vector<Fd>)>;
+  // `status` is the guest's answer to Attach.
+  GuestLink(Runtime& runtime, std::filesystem::path socket_path,
+            std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status);
 
-  // `on_trouble` is called if the guest hangs up or talks nonsense, after which the link is dead.
-  static std::shared_ptr<GuestLink> open(Runtime& runtime, Fd socket,
-                                         std::function<void(std::string)> on_trouble);
-  GuestLink(Runtime& runtime, Fd socket, std::function<void(std::string)> on_trouble);
+  // With the connection that attached.
+  void open(Fd socket);
+  // For good. It lets go of the control block once nobody else holds the link.
+  void close();
 
-  void attach(OnAnswer on_answer);
-  void stop(OnAnswer on_answer);
-  void resume();
-  void start(const std::string& state, OnAnswer on_answer);
+  // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
+  void ask(migration::AskGuest request, host::Supervisor::Reply reply);
+  void tick();
+  wire::GuestCondition condition();
 
  private:
-  void send(const wire::GuestCommand& command, OnAnswer on_answer);
-  void receive();
+  using Socket = std::shared_ptr<Fd>;
+  using Replies = std::vector<std::function<void()>>;
+
+  // These four need the lock.
+  Replies work();
+  void use(Fd socket);
+  void hang_up();
+  Result<> send(wire::GuestCommand& command);
+
+  void receive(const Socket& socket);
+  void reply_later(Replies replies);
 
   Runtime& runtime_;
-  const Fd socket_;
-  const std::function<void(std::string)> on_trouble_;
+  const std::filesystem::path socket_path_;
+  const std::shared_ptr<const memory::ControlBlock> block_;
   std::mutex mutex_;
-  std::deque<OnAnswer> awaited_;
+  host::Supervisor supervisor_;
+  Socket socket_;
+  bool closed_ = false;
 };
 
 }  // namespace ferry::agent

@@ -2,6 +2,7 @@
 #include "agent/guest.h"
 #include "agent/inbound.h"
 #include "agent/outbound.h"
+#include "wire/packet.h"
 
 namespace ferry::agent {
 namespace {
@@ -19,32 +20,43 @@ void Guest::set_memory(std::shared_ptr<memory::GuestMemory> memory) {
 }
 
 void Guest::attach() {
-  const std::weak_ptr<Guest> weak = weak_from_this();
-  if (std::exchange(hung_up_, false)) link_.reset();
-  if (!link_) {
-    Result<Fd> socket = connect(folder_);
-    if (!socket) return machine_.host().on_unreachable(weak, socket.error());
-    const auto on_trouble = [&machine = machine_, weak](std::string reason) {
-      machine.runtime().host.post([&machine, weak, reason = std::move(reason)] {
-        if (const auto self = weak.lock()) self->hung_up_ = true;
-        machine.host().on_unreachable(weak, reason);
-      });
-    };
-    link_ = GuestLink::open(runtime_, std::move(*socket), on_trouble);
+  Result<Fd> connected = connect(folder_);
+  if (!connected) return machine_.host().on_unreachable(weak_from_this(), connected.error());
+  wire::GuestCommand command;
+  command.mutable_attach();
+  if (wire::send_packet(connected->get(), command) != wire::Transfer::kDone) {
+    return machine_.host().on_unreachable(weak_from_this(), "the guest's socket closed");
   }
-  link_->attach([&runtime = runtime_, weak](const wire::GuestStatus& status, std::vector<Fd> fds) {
-    runtime.host.post([weak, status, fds = std::make_shared<std::vector<Fd>>(std::move(fds))] {
-      if (const auto self = weak.lock()) self->on_answer(status, *fds);
-    });
-  });
+  const auto socket = std::make_shared<Fd>(std::move(*connected));
+  runtime_.host.watch(socket->get(), EPOLLIN,
+                      [&host = runtime_.host, weak = weak_from_this(), socket] {
+                        host.forget(socket->get());
+                        if (const auto self = weak.lock(); self && self->is_ours())
+                          self->on_attach_answer(*socket);
+                      });
 }
 
-void Guest::on_answer(const wire::GuestStatus& status, std::vector<Fd>& fds) {
-  if (!is_ours()) return;
-  const Result<> taken = take_descriptors(status, fds);
-  if (taken) return machine_.host().on_attached(shared_from_this());
-  runtime_.counters.add(Counter::kBadGuestMessages);
-  machine_.host().on_unreachable(weak_from_this(), taken.error());
+void Guest::on_attach_answer(Fd& socket) {
+  wire::GuestStatus status;
+  std::vector<Fd> fds;
+  const Result<wire::Transfer> received = wire::receive_packet(socket.get(), status, &fds);
+  Result<> taken = fail(received ? "the guest's socket closed" : received.error());
+  if (received == wire::Transfer::kDone) taken = take_descriptors(status, fds);
+  if (!taken) {
+    if (received != wire::Transfer::kClosed) runtime_.counters.add(Counter::kBadGuestMessages);
+    return machine_.host().on_unreachable(weak_from_this(), taken.error());
+  }
+  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(status));
+  link_->open(std::move(socket));
+  machine_.host().on_attached(shared_from_this());
+}
+
+void Guest::supervise() {
+  if (link_) link_->tick();
+}
+
+wire::GuestCondition Guest::condition() const {
+  return link_ ? link_->condition() : wire::GuestCondition();
 }
 
 Result<> Guest::take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds) {

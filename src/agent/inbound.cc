@@ -86,21 +86,6 @@ void Inbound::on_frame(LaneId lane, net::Lane& /*connection*/, const wire::Frame
   });
 }
 
-bool Inbound::command_guest(const migration::Effect& effect) {
-  const auto* start = std::get_if<migration::StartGuest>(&effect);
-  if (start == nullptr || !link_) return start != nullptr;
-  link_->start(start->state, [self = self()](const wire::GuestStatus& status, const auto&) {
-    if (!status.refusal().empty()) {
-      log_error("start_refused",
-                {{"vm", wire::name_of(self->spec().vm())}, {"reason", status.refusal()}});
-    }
-    self->step([&](Time) {
-      status.refusal().empty() ? self->core_.on_guest_started() : self->core_.on_guest_died();
-    });
-  });
-  return true;
-}
-
 void Inbound::carry_out(const migration::Effect& effect) {
   if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
     for (const migration::PageRange& range : map->pages) faults_->map(range);

@@ -22,7 +22,6 @@ class Inbound final : public Migration {
  private:
   migration::Side& side() override { return core_; }
   void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
-  bool command_guest(const migration::Effect& effect) override;
   void carry_out(const migration::Effect& effect) override;
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
@@ -34,7 +33,6 @@ class Inbound final : public Migration {
 
   const std::shared_ptr<const memory::ControlBlock> block_;
   const std::shared_ptr<memory::GuestMemory> memory_;
-  std::shared_ptr<GuestLink> link_;
   std::optional<memory::Userfault> faults_;
   migration::Destination core_;
 };

@@ -78,7 +78,7 @@ void Migration::set_alarm(Time now) {
 }
 
 void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
-  if (command_guest(effect)) return;
+  if (auto* request = std::get_if<migration::AskGuest>(&effect)) return ask_guest(*request);
   const auto fence = [&](const migration::Fence& fenced) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
       auto entry = lanes_.extract(lanes_.begin());
@@ -100,6 +100,16 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
                           deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
                         }},
              effect);
+}
+
+// Under the lock, as the order of requests matters.
+void Migration::ask_guest(migration::AskGuest& request) {
+  if (!link_) return;
+  link_->ask(std::move(request), [weak = weak_from_this()](const migration::GuestAnswer& answer) {
+    if (const auto self = weak.lock()) {
+      self->step([&](Time) { self->side().on_guest_answer(answer); });
+    }
+  });
 }
 
 net::Lane::Outgoing Migration::encode(const migration::Send& send) {

@@ -35,8 +35,6 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   virtual migration::Side& side() = 0;
   virtual void on_frame(migration::LaneId lane, net::Lane& connection,
                         const wire::Frame& frame) = 0;
-  // Under the lock, as their order matters: effects on the guest. True if it was one of them.
-  virtual bool command_guest(const migration::Effect& effect) = 0;
   // Outside the lock: the other effects that only this side has.
   virtual void carry_out(const migration::Effect& effect) = 0;
   virtual net::Lane::Outgoing encode(const migration::Send& send);
@@ -51,6 +49,8 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   bool is_current(Epoch epoch);
 
   Runtime& runtime_;
+  // Under the lock. A destination has none until its guest has attached.
+  std::shared_ptr<GuestLink> link_;
 
  private:
   using Deed = std::function<void()>;
@@ -58,6 +58,7 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   std::unique_lock<std::mutex> lock();
   // Under the lock: turns an effect into what is to be done once it is released.
   void plan(migration::Effect& effect, std::vector<Deed>& deeds);
+  void ask_guest(migration::AskGuest& request);
   void plan_send(migration::Send& send, std::vector<Deed>& deeds);
   void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
   void write_note(const migration::Note& note);

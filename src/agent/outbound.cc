@@ -11,9 +11,10 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
     : Migration(runtime, memory->control_block().outbound().spec(), wire::SOURCE,
                 std::move(listener)),
       memory_(std::move(memory)),
-      link_(std::move(link)),
       core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
-            runtime.options.protocol, net::now()) {}
+            runtime.options.protocol, net::now()) {
+  link_ = std::move(link);
+}
 
 void Outbound::begin(size_t others) {
   step([&](Time) { core_.expect_company(others); });
@@ -90,18 +91,6 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
             .lost_packets = tcp.retransmitted};
   }
   step([&](Time now) { core_.on_frame(lane, frame, now, path); });
-}
-
-bool Outbound::command_guest(const migration::Effect& effect) {
-  if (std::holds_alternative<migration::ResumeGuest>(effect)) {
-    link_->resume();
-    return true;
-  }
-  if (!std::holds_alternative<migration::StopGuest>(effect)) return false;
-  link_->stop([self = self()](const wire::GuestStatus& status, const std::vector<Fd>&) {
-    self->step([&](Time) { self->core_.on_guest_stopped(status.state()); });
-  });
-  return true;
 }
 
 net::Lane::Outgoing Outbound::encode(const migration::Send& send) {

@@ -24,7 +24,6 @@ class Outbound final : public Migration {
  private:
   migration::Side& side() override { return core_; }
   void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
-  bool command_guest(const migration::Effect& effect) override;
   void carry_out(const migration::Effect& /*effect*/) override {}
   net::Lane::Outgoing encode(const migration::Send& send) override;
 
@@ -35,7 +34,6 @@ class Outbound final : public Migration {
   void meet_condition(bool& condition);
 
   const std::shared_ptr<memory::GuestMemory> memory_;
-  const std::shared_ptr<GuestLink> link_;
   migration::Source core_;
   bool surveyed_ = false;
   bool allowed_ = false;

@@ -17,6 +17,8 @@ class Image final : public migration::SourceMemory {
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override;
   void clear_dirty(migration::PageRange /*range*/) override {}
+  void save_state(std::string_view /*state*/) override {}
+  std::string_view saved_state() const override { return {}; }
   uint64_t data_pages() const override { return pages_; }
   migration::PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
 

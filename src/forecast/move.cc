@@ -133,19 +133,24 @@ void Move::deliver_to_destination(migration::Send sent) {
 }
 
 void Move::poll_source(Time now) {
-  bool stop = false;
+  std::optional<migration::GuestRequest> request;
   for (migration::Effect& effect : source_.poll(cores_now_)) {
     if (auto* sent = std::get_if<migration::Send>(&effect)) {
       path_.send(wire::SOURCE, std::move(*sent), now);
     } else if (std::holds_alternative<migration::Fence>(effect)) {
       path_.drop_from(wire::SOURCE, now);
+    } else if (const auto* asked = std::get_if<migration::AskGuest>(&effect)) {
+      if (asked->request != migration::GuestRequest::kResume) request = asked->request;
     }
-    stop |= std::holds_alternative<migration::StopGuest>(effect);
   }
-  if (stop) stop_guest(now);
+  if (!request) return;
+  if (request == migration::GuestRequest::kStop) stop_guest(now);
+  source_.on_guest_answer({*request});
+  poll_source(now);
 }
 
 void Move::poll_destination(Time now) {
+  std::optional<migration::GuestRequest> request;
   for (migration::Effect& effect : destination_.poll(cores_now_)) {
     if (auto* sent = std::get_if<migration::Send>(&effect)) {
       path_.send(wire::DESTINATION, std::move(*sent), now);
@@ -153,9 +158,9 @@ void Move::poll_destination(Time now) {
       dials_.emplace(now + kHandshakeTime, dial->lane);
     } else if (std::holds_alternative<migration::Fence>(effect)) {
       path_.drop_from(wire::DESTINATION, now);
-    } else if (std::holds_alternative<migration::StartGuest>(effect)) {
+    } else if (const auto* asked = std::get_if<migration::AskGuest>(&effect)) {
       started_at_ = now;
-      destination_.on_guest_started();
+      request = asked->request;
     } else if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
       blocked_ &= std::ranges::none_of(map->pages, [&](const migration::PageRange& range) {
         return range.begin <= awaited_page_ && awaited_page_ < range.end;
@@ -168,6 +173,9 @@ void Move::poll_destination(Time now) {
       FERRY_CHECK(end->outcome.result() == wire::Outcome::COMPLETED);
     }
   }
+  if (!request) return;
+  destination_.on_guest_answer({*request});
+  poll_destination(now);
 }
 
 void Move::stop_guest(Time now) {
@@ -179,8 +187,6 @@ void Move::stop_guest(Time now) {
     image_.spoil_from(static_cast<uint64_t>(stale_from));
     path_.begin_sweep(stale_from);
   }
-  source_.on_guest_stopped("state");
-  poll_source(now);
 }
 
 // A guest that runs at all soon touches a missing page: here, the last that bulk would bring. The

@@ -35,7 +35,8 @@ void expect_a_fault_for_every_page(const std::filesystem::path& image_folder) {
   const TestGuest destination(kShape, "", image_folder);
   const std::string state = source.ask(Command::kStop).state();
   copy_image(source, destination, kShape);
-  ASSERT_EQ(destination.ask(Command::kStart, state).run(), Status::RUNNING);
+  destination.ask(Command::kLoad, state);
+  ASSERT_EQ(destination.ask(Command::kRun).run(), Status::RUNNING);
 
   std::set<uint64_t> served;
   while (served.size() < kShape.pages) {
@@ -63,7 +64,8 @@ void expect_to_run_move_and_verify(std::string_view keys) {
   const TestGuest destination(kSmall);
   copy_image(source, destination, kSmall);
   destination.unregister();
-  destination.ask(Command::kStart, state);
+  destination.ask(Command::kLoad, state);
+  destination.ask(Command::kRun);
   destination.await_steps(2000);
   EXPECT_EQ(destination.verify("--workload '" + workload + "'").exit_code, 0);
   EXPECT_EQ(destination.slot(0).bad_pages, 0U);
@@ -100,7 +102,8 @@ TEST(Guest, AnswersWhileBlockedAndShowsOnWhichPage) {
   const TestGuest source(kShape, kBusy);
   const std::string state = source.ask(Command::kStop).state();
   TestGuest destination(kShape);
-  destination.ask(Command::kStart, state);
+  destination.ask(Command::kLoad, state);
+  destination.ask(Command::kRun);
   const uint64_t first = destination.next_fault(10s).value();
 
   const Fd stopper = destination.connect();
@@ -116,7 +119,8 @@ TEST(Guest, AnswersWhileBlockedAndShowsOnWhichPage) {
   EXPECT_GE(Duration(wait.a), 50ms);
   EXPECT_EQ(wait.b, first);
 
-  destination.ask(Command::kResume);
+  const Fd runner = destination.connect();
+  TestGuest::send(runner, Command::kRun);
   const uint64_t second = destination.next_fault(10s).value();
   const uint64_t steps = destination.slot(0).steps;
   destination.kill();
@@ -125,21 +129,39 @@ TEST(Guest, AnswersWhileBlockedAndShowsOnWhichPage) {
   EXPECT_EQ(destination.slot(0).steps, steps);
 }
 
-TEST(Guest, StartsOnceAndOnlyFromAGoodState) {
+TEST(Guest, LoadsOnceAndRunsOnlyWhenTold) {
   const TestGuest source(kSmall, R"({"pattern": "idle"})");
-  const TestGuest other({.pages = 64, .vcpus = 3}, kBusy);
   const TestGuest destination(kSmall);
   EXPECT_EQ(destination.ask(Command::kStop).run(), Status::EMPTY);
-  for (const std::string& bad : {std::string("junk"), other.ask(Command::kStop).state()}) {
-    const Status status = destination.ask(Command::kStart, bad);
-    EXPECT_EQ(status.run(), Status::EMPTY);
-    EXPECT_NE(status.refusal(), "");
-  }
+  EXPECT_EQ(destination.ask(Command::kRun).run(), Status::EMPTY);
   const std::string state = source.ask(Command::kStop).state();
-  EXPECT_EQ(destination.ask(Command::kStart, state).run(), Status::RUNNING);
+  EXPECT_EQ(destination.ask(Command::kLoad, state).run(), Status::LOADED);
+  EXPECT_THAT(destination.events(Kind::kRunStarts), testing::IsEmpty());
+  EXPECT_EQ(destination.ask(Command::kRun).run(), Status::RUNNING);
   destination.ask(Command::kStop);
-  EXPECT_EQ(destination.ask(Command::kStart, state).run(), Status::STOPPED);
-  EXPECT_EQ(source.ask(Command::kStart, state).run(), Status::STOPPED);
+  EXPECT_EQ(destination.ask(Command::kLoad, state).run(), Status::STOPPED);
+  EXPECT_EQ(source.ask(Command::kLoad, state).run(), Status::STOPPED);
+}
+
+TEST(Guest, NeverRunsAfterABadState) {
+  const TestGuest source(kSmall, kBusy);
+  const TestGuest other({.pages = 64, .vcpus = 3}, kBusy);
+  for (const std::string& bad : {std::string("junk"), other.ask(Command::kStop).state()}) {
+    const TestGuest destination(kSmall);
+    EXPECT_NE(destination.ask(Command::kLoad, bad).refusal(), "");
+    destination.ask(Command::kLoad, source.ask(Command::kStop).state());
+    EXPECT_EQ(destination.ask(Command::kRun).run(), Status::UNLOADABLE);
+  }
+}
+
+TEST(Guest, RefusesACommandThatADeadAgentLeftBehind) {
+  const TestGuest guest(kSmall, kBusy);
+  const Fd newer = guest.connect();
+  TestGuest::send(newer, Command::kStop);
+  TestGuest::receive(newer);
+  const Status status = guest.ask(Command::kRun);
+  EXPECT_NE(status.refusal(), "");
+  EXPECT_EQ(status.run(), Status::STOPPED);
 }
 
 TEST(Guest, AStopOutlivesItsConnectionAndAnInspectionDoesNot) {
@@ -156,8 +178,12 @@ TEST(Guest, AStopOutlivesItsConnectionAndAnInspectionDoesNot) {
   const std::string state = TestGuest::receive(agent).state();
   agent = Fd();
   EXPECT_EQ(guest.verify().exit_code, 0);
-  EXPECT_EQ(guest.ask(Command::kAttach).state(), state);
-  EXPECT_EQ(guest.ask(Command::kResume).run(), Status::RUNNING);
+  EXPECT_EQ(guest.ask(Command::kQuery).run(), Status::STOPPED);
+  agent = guest.connect();
+  TestGuest::send(agent, Command::kStop);
+  EXPECT_EQ(TestGuest::receive(agent).state(), state);
+  TestGuest::send(agent, Command::kRun);
+  EXPECT_EQ(TestGuest::receive(agent).run(), Status::RUNNING);
   guest.await_steps(1);
 }
 

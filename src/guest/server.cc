@@ -51,7 +51,7 @@ void Server::wait_and_receive() {
 void Server::accept_connection() {
   Fd socket(::accept4(kListenerFd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket && connections_.size() < kMaxConnections) {
-    connections_.push_back({.socket = std::move(socket)});
+    connections_.push_back({.socket = std::move(socket), .number = ++accepted_});
   }
 }
 
@@ -70,23 +70,27 @@ void Server::receive(Connection& connection) {
 }
 
 Result<> Server::obey(const Command& command, Connection& connection) {
+  if (command.has_stop() || command.has_run() || command.has_load() || command.has_track()) {
+    if (connection.number < agent_) return fail("a newer connection has taken over");
+    agent_ = connection.number;
+  }
   switch (command.command_case()) {
     case Command::kAttach:
+    case Command::kQuery:
       return {};
     case Command::kStop:
-      stopped_ = machine_.is_loaded();
+      stopped_ = machine_.is_loaded() && !awaits_run_;
       return {};
-    case Command::kResume:
-      stopped_ = false;
+    case Command::kRun:
+      stopped_ = awaits_run_ = false;
       return {};
-    case Command::kStart: {
-      if (machine_.is_loaded()) return {};
-      Result<State> state = decode_state(command.start().state());
-      if (!state) return fail(state.error());
-      return machine_.load(std::move(*state));
-    }
+    case Command::kLoad:
+      return load(command.load().state());
+    case Command::kTrack:  // the model keeps its dirty bits all the time
+      tracking_ = command.track().on();
+      return {};
     case Command::kInspect:
-      if (!machine_.is_loaded()) return fail("the guest has not started");
+      if (!machine_.is_loaded() || awaits_run_) return fail("the guest has not started");
       if (machine_.memory().is_awaiting_pages()) return fail("the guest is still missing pages");
       connection.inspecting = true;
       return {};
@@ -96,8 +100,27 @@ Result<> Server::obey(const Command& command, Connection& connection) {
   return fail("unknown command");
 }
 
+Result<> Server::load(const std::string& bytes) {
+  if (machine_.is_loaded()) return {};
+  if (load_failure_.empty()) {
+    Result<State> state = decode_state(bytes);
+    const Result<> loaded = state ? machine_.load(std::move(*state)) : fail(state.error());
+    awaits_run_ = loaded.has_value();
+    if (loaded) return {};
+    load_failure_ = loaded.error();
+  }
+  return fail(load_failure_);
+}
+
+// A verifier's hold is hidden from others: an agent must not take it for a Stop of its own.
+Status::Run Server::run_state(const Connection& connection) const {
+  if (!machine_.is_loaded()) return load_failure_.empty() ? Status::EMPTY : Status::UNLOADABLE;
+  if (awaits_run_) return Status::LOADED;
+  return stopped_ || connection.inspecting ? Status::STOPPED : Status::RUNNING;
+}
+
 Machine::Hold Server::hold() const {
-  if (stopped_) return Machine::Hold::kForAgent;
+  if (stopped_ || awaits_run_) return Machine::Hold::kForAgent;
   return std::ranges::any_of(connections_, &Connection::inspecting) ? Machine::Hold::kForVerifier
                                                                     : Machine::Hold::kNone;
 }
@@ -113,12 +136,11 @@ void Server::answer(Connection& connection) const {
   Status status;
   status.set_image_address(machine_.memory().address());
   status.set_refusal(connection.refusal);
-  // A verifier's hold is hidden from others: an agent must not take it for a Stop of its own.
-  if (stopped_ || connection.inspecting) {
-    status.set_run(Status::STOPPED);
-    if (machine_.is_still()) status.set_state(machine_.save());
-  } else {
-    status.set_run(machine_.is_loaded() ? Status::RUNNING : Status::EMPTY);
+  status.set_run(run_state(connection));
+  status.set_tracking(tracking_);
+  const bool wants_state = connection.inspecting || connection.unanswered == Command::kStop;
+  if (wants_state && status.run() == Status::STOPPED && machine_.is_still()) {
+    status.set_state(machine_.save());
   }
 
   std::vector<int> fds;

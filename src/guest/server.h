@@ -26,7 +26,8 @@ class Server {
 
  private:
   struct Connection {
-    Fd socket;  // closed when the connection is to be forgotten
+    Fd socket;            // closed when the connection is to be forgotten
+    uint64_t number = 0;  // in the order of accepting
     bool inspecting = false;
     std::optional<wire::GuestCommand::CommandCase> unanswered;
     std::string refusal;  // of that command
@@ -36,13 +37,20 @@ class Server {
   void accept_connection();
   void receive(Connection& connection);
   Result<> obey(const wire::GuestCommand& command, Connection& connection);
+  Result<> load(const std::string& bytes);
+  wire::GuestStatus::Run run_state(const Connection& connection) const;
   Machine::Hold hold() const;
   bool can_answer(const Connection& connection) const;
   void answer(Connection& connection) const;
 
   Machine& machine_;
   std::vector<Connection> connections_;
-  bool stopped_ = false;  // by an agent; it outlasts that agent's connection
+  uint64_t accepted_ = 0;
+  uint64_t agent_ = 0;       // the newest connection that has tried to change anything
+  bool stopped_ = false;     // by an agent; it outlasts that agent's connection
+  bool awaits_run_ = false;  // it has loaded a state, and has not run since
+  bool tracking_ = false;
+  std::string load_failure_;
 };
 
 }  // namespace ferry::guest

@@ -119,7 +119,7 @@ void TestGuest::send(const Fd& connection, Command command, const std::string& s
   wire::GuestCommand message;
   message.GetReflection()->MutableMessage(&message,
                                           message.GetDescriptor()->FindFieldByNumber(command));
-  if (command == Command::kStart) message.mutable_start()->set_state(state);
+  if (command == Command::kLoad) message.mutable_load()->set_state(state);
   FERRY_CHECK(wire::send_packet(connection.get(), message).value() == wire::Transfer::kDone);
 }
 

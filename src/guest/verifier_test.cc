@@ -13,7 +13,7 @@ class Verifier : public testing::Test {
  protected:
   // Stops the guest once it has rewritten every page.
   void sweep() {
-    guest_.ask(Command::kResume);
+    guest_.ask(Command::kRun);
     guest_.await_steps(kShape.pages);
     guest_.ask(Command::kStop);
   }

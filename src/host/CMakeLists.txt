@@ -1,5 +1,7 @@
 ferry_library(ferry_host
-  guest.cc host.cc host_guests.cc host_migrations.cc outcomes.cc state.cc switchboard.cc
+  guest.cc host.cc host_guests.cc host_migrations.cc outcomes.cc state.cc supervisor.cc
+  switchboard.cc
   LINKS ferry_migration)
 
-ferry_test(host_test host_guests_test.cc host_migrations_test.cc host_test.cc LINKS ferry_host)
+ferry_test(host_test host_guests_test.cc host_migrations_test.cc host_test.cc supervisor_test.cc
+  LINKS ferry_host)

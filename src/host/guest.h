@@ -36,8 +36,12 @@ class Guest {
 
   // Starts its process, whose end brings Host::on_exit(). An empty workload makes it incoming.
   virtual Result<> launch(const std::string& workload) = 0;
-  // Brings Host::on_attached() or Host::on_unreachable().
+  // Brings Host::on_attached() or Host::on_unreachable(). From the former on, a Supervisor keeps
+  // the process doing what the control block says.
   virtual void attach() = 0;
+  // Gives the Supervisor its tick.
+  virtual void supervise() = 0;
+  virtual wire::GuestCondition condition() const = 0;
   // Checks its memory, and answers later.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
@@ -62,6 +66,7 @@ class Guest {
   const Generation generation_;
   std::string arrived_by_;  // the migration that made this copy, if one did
   wire::Outcome epitaph_;
+  wire::GuestCondition noted_condition_;
   bool ours_ = false;
   bool unheard_ = false;  // found, and yet to hand back its control block
   bool attached_ = false;

@@ -60,6 +60,8 @@ wire::Report Host::report() {
     entry.set_generation(guest->generation().value);
     entry.set_state(guest->state());
     entry.set_arrived_by(guest->arrived_by_);
+    const wire::GuestCondition condition = guest->condition();
+    if (condition.ByteSizeLong() > 0) *entry.mutable_condition() = condition;
   }
   for (const auto& [id, migration] : migrations_) *report.add_migrations() = migration->report();
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
@@ -76,6 +78,7 @@ void Host::report_soon() {
 }
 
 void Host::tick() {
+  for (const auto& [key, guest] : guests_) supervise(guest);
   if (has_migrations() || machine_.now() - reported_at_ >= kIdleReportInterval - kTickInterval) {
     report_soon();
   }

@@ -55,6 +55,7 @@ class Host {
   void create(const wire::Orders::Create& order);
   void remove(const wire::Orders::Delete& order);
   void verify(const wire::Orders::Verify& order);
+  void supervise(const GuestPtr& guest);
   void take_in(const GuestPtr& guest);
   wire::Outcome death_of(const std::string& vm, Generation generation, std::string reason);
   void set_epitaph(Guest& guest, const MigrationPtr& migration);

@@ -85,19 +85,31 @@ void Host::on_attached(const GuestPtr& guest) {
   report_soon();
 }
 
-// A guest that can't be talked to can't be moved or stopped; but its memory is its owner's, so it
-// is left running.
+// A guest that won't attach can't be moved or stopped; but its memory is its owner's, so it is left
+// running.
 void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
   machine_.after(kReattachDelay, [this, weak = std::move(weak), reason = std::move(reason)] {
     const GuestPtr guest = weak.lock();
     if (!guest || !guest->ours_) return;
     machine_.note(Level::kError, "guest_unreachable",
                   {{"vm", wire::name_of(guest->spec())}, {"reason", reason}});
-    guest->attached_ = false;
     if (guest->inbound_) return guest->inbound_->refuse(reason);
-    if (guest->outbound_ || guest->kept_) return;
     guest->attach();  // we may only have been short of descriptors
   });
+}
+
+void Host::supervise(const GuestPtr& guest) {
+  guest->supervise();
+  const wire::GuestCondition now = guest->condition();
+  const wire::GuestCondition before = std::exchange(guest->noted_condition_, now);
+  if (now.trouble() == before.trouble()) return;
+  if (now.trouble() == wire::GuestCondition::NONE) {
+    machine_.note(Level::kInfo, "guest_recovered", {{"vm", wire::name_of(guest->spec())}});
+  } else {
+    machine_.note(Level::kError, "guest_trouble",
+                  {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
+  }
+  report_soon();
 }
 
 wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::string reason) {
@@ -192,6 +204,9 @@ void Host::verify(const wire::Orders::Verify& order) {
     return answer(0, wire::Outcome::UNVERIFIED, "it is not at rest on this host");
   }
   const GuestPtr guest = found->second;
+  if (const wire::GuestCondition now = guest->condition(); now.trouble() != now.NONE) {
+    return answer(0, wire::Outcome::UNVERIFIED, now.reason());
+  }
   const Result<> begun = guest->verify(
       [this, guest, answer, id = order.id()](wire::Outcome::Result result, std::string reason) {
         guest->verifying_ = false;

@@ -51,7 +51,9 @@ TEST_F(HostGuests, OneThatHasYetToAnswerIsNotDeleted) {
 }
 
 TEST_F(HostGuests, OneThatCannotBeReachedIsLeftRunningAndTriedAgain) {
-  const auto guest = create("vm");
+  const GuestPtr guest = *reserve(spec_of("vm"), Generation(1));
+  host->adopt(guest, {});
+  deeds.clear();
   host->on_unreachable(guest, "its socket closed");
   run_for(2s);
   EXPECT_THAT(deeds, testing::ElementsAre("attach"));

@@ -31,6 +31,9 @@ Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& s
   if (guest->state() != wire::GuestReport::RUNNING || guest->outbound_ || guest->verifying_) {
     return fail("the guest is not at rest");
   }
+  if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
+    return fail("the guest can't be moved: " + obstacle);
+  }
   // Its destination may have warm copies from before, of which the new record would know nothing.
   if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
   if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "migration/orders.h"
+#include "wire/guest_state.h"
 
 namespace ferry::memory {
 namespace {
@@ -29,7 +30,8 @@ uint64_t ControlBlock::offset_of_set(uint64_t index, uint64_t pages) {
 }
 
 Result<ControlBlock> ControlBlock::create(uint64_t pages) {
-  Result<SharedFile> file = SharedFile::create("ferry-control", offset_of_set(kPageSets, pages));
+  Result<SharedFile> file =
+      SharedFile::create("ferry-control", offset_of_set(kPageSets, pages) + wire::kMaxStateBytes);
   if (!file) return fail(file.error());
   ControlBlock block(std::move(*file), pages);
   block.header().format = kFormat;
@@ -42,7 +44,8 @@ Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
   }
   Result<Fd> fd = reopen(read_only_fd, O_RDWR);
   if (!fd) return fail(fd.error());
-  Result<SharedFile> file = SharedFile::map(std::move(*fd), offset_of_set(kPageSets, pages));
+  Result<SharedFile> file =
+      SharedFile::map(std::move(*fd), offset_of_set(kPageSets, pages) + wire::kMaxStateBytes);
   if (!file) return fail(file.error());
   ControlBlock block(std::move(*file), pages);
   if (block.header().format != kFormat) return fail("the control block's format is unknown");
@@ -61,6 +64,20 @@ Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
 }
 
 Result<Fd> ControlBlock::open_read_only() const { return reopen(file_.fd(), O_RDONLY); }
+
+// Safe: the file ends with kMaxStateBytes after its page sets.
+char* ControlBlock::state() const {
+  return reinterpret_cast<char*>(file_.data() + offset_of_set(kPageSets, pages_));
+}
+
+void ControlBlock::save_state(std::string_view bytes) const {
+  FERRY_CHECK(bytes.size() <= wire::kMaxStateBytes);
+  header().state_bytes = bytes.copy(state(), bytes.size());
+}
+
+std::string_view ControlBlock::saved_state() const {
+  return {state(), std::min<size_t>(header().state_bytes, wire::kMaxStateBytes)};
+}
 
 migration::PageSet ControlBlock::page_set(uint64_t index) const {
   return {file_.words(offset_of_set(index, pages_), migration::words_for(pages_)), pages_};

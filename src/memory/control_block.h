@@ -24,18 +24,24 @@ class ControlBlock {
   migration::PageSet provisional() const { return page_set(1); }
   migration::PageSet copied() const { return page_set(2); }
 
+  // The guest's state at its latest commit. Room for it costs nothing until it is used.
+  void save_state(std::string_view state) const;
+  std::string_view saved_state() const;
+
  private:
   // A newer agent adopts older blocks, so this may only change with its format number.
   struct Header {
     uint64_t format;
     migration::DestinationRecord inbound;
     migration::SourceRecord outbound;
+    uint64_t state_bytes;
   };
 
   ControlBlock(SharedFile file, uint64_t pages) : file_(std::move(file)), pages_(pages) {}
   static uint64_t offset_of_set(uint64_t index, uint64_t pages);
   // Safe: the file is at least this long, all zeros is a valid header, and only agents write it.
   Header& header() const { return *reinterpret_cast<Header*>(file_.data()); }
+  char* state() const;
   migration::PageSet page_set(uint64_t index) const;
 
   SharedFile file_;

@@ -31,6 +31,8 @@ class GuestMemory final : public migration::SourceMemory {
   uint64_t zeros_end(PageIndex page) const override { return image_.zeros_end(page); }
   uint64_t dirty_word(uint64_t index) const override { return page_log_.dirty_word(index); }
   void clear_dirty(PageRange range) override { page_log_.clear_dirty(range); }
+  void save_state(std::string_view state) override { control_block_.save_state(state); }
+  std::string_view saved_state() const override { return control_block_.saved_state(); }
   uint64_t data_pages() const override { return data_pages_; }
   migration::PageRanges busy_pages(size_t most_ranges) const override {
     return heat_.busiest(page_log_, most_ranges);

@@ -1,6 +1,8 @@
 // The guest's fate on the destination: every change of phase is in this file.
 #include "migration/destination.h"
 
+#include "wire/guest_state.h"
+
 namespace ferry::migration {
 namespace {
 
@@ -52,9 +54,7 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
       jitter_(record.receiver + record.epoch) {
   FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
   // The last agent may have died between recording a step and taking it.
-  if (committed() && phase() != Phase::kLost) {
-    emit(StartGuest{std::string(record_.guest_state.view())});
-  }
+  if (committed() && phase() != Phase::kLost) emit(AskGuest{GuestRequest::kStart});
   if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(ReleaseMemory{});
 }
 
@@ -88,7 +88,7 @@ Result<> Destination::on_message(const Message& message, Time now) {
     case Message::kProceed:
       return on_proceed(message.proceed());
     case Message::kStart:
-      return on_start(message.start().state());
+      return on_start(message.start());
     case Message::kFarewell:
       source_gone_ = message.farewell().reason();
       return {};
@@ -97,15 +97,44 @@ Result<> Destination::on_message(const Message& message, Time now) {
   }
 }
 
-// Promise 1: starting and refusing both leave kPrepared, and nothing returns to it.
-Result<> Destination::on_start(const std::string& state) {
-  if (state.size() > kMaxStateBytes) return fail("oversized guest state");
-  if (phase() != Phase::kPrepared || source_gone_) return {};
-  record_.guest_state.assign(state);
-  record_.phase = Phase::kStarted;
-  emit(StartGuest{state});
-  note("started");
+Result<> Destination::on_start(const Message::Start& start) {
+  auto* arriving = std::get_if<Arriving>(&state_);
+  if (arriving == nullptr || phase() != Phase::kPrepared || source_gone_) return {};
+  std::string& state = arriving->bytes;
+  if (start.offset() < state.size()) return {};
+  if (start.offset() > state.size()) return fail("a gap in the guest's state");
+  const size_t size = state.size() + start.state().size();
+  if (size > wire::kMaxStateBytes || start.remaining() > wire::kMaxStateBytes - size) {
+    return fail("oversized guest state");
+  }
+  if (state.empty()) state.reserve(size + start.remaining());
+  state += start.state();
+  if (start.remaining() > 0) return {};
+  emit(AskGuest{GuestRequest::kLoad, std::move(state)});
+  state_ = Loading{size};
   return {};
+}
+
+void Destination::on_guest_answer(const GuestAnswer& answer) {
+  if (answer.request == GuestRequest::kLoad) return on_load_answer(answer);
+  guest_started_ = guest_started_ || answer.kind == GuestAnswer::Kind::kDone;
+}
+
+// Promise 1: starting and refusing both leave kPrepared, and nothing returns to it. The guest runs
+// only once the start is recorded, so until then any failure can give it back to the source.
+void Destination::on_load_answer(const GuestAnswer& answer) {
+  if (!loading()) return;
+  if (answer.kind == GuestAnswer::Kind::kDone) {
+    record_.phase = Phase::kStarted;
+    emit(AskGuest{GuestRequest::kStart});
+    return note("started");
+  }
+  if (answer.kind == GuestAnswer::Kind::kOverdue) {
+    // Waiting for pages is not the guest's fault, and with no source nobody could take it back.
+    const bool faulted = std::exchange(std::get<Loading>(state_).faulted, false);
+    if (faulted || puller_.blocked_vcpus() > 0 || source_gone_) return;
+  }
+  refuse("the guest's state did not load: " + answer.text);
 }
 
 void Destination::refuse(std::string_view reason) {
@@ -145,7 +174,8 @@ void Destination::conclude(Time now) {
   if (guest_died_ && phase() == Phase::kStarted) {
     return end({}, wire::Outcome::DIED, "the guest died before it had all arrived", now);
   }
-  if (source_gone_) refuse(*source_gone_);
+  // A guest that has every page needs only to finish loading.
+  if (source_gone_ && !(loading() && gate_.held().missing() == 0)) refuse(*source_gone_);
   if (phase() == Phase::kRefused && source_gone_) record_.phase = Phase::kAborted;
   if (phase() == Phase::kFinished && (source_gone_ || guest_died_)) {
     record_.phase = Phase::kCompleted;
@@ -193,7 +223,8 @@ wire::MigrationReport Destination::report(Time now) const {
   report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
   const uint64_t stall_ns = record_.stall_ns + puller_.waiting(now).count();
   report.set_stall_us(stall_ns / 1000 / spec().vm().vcpus());
-  report.set_page_map(sketch(committed() ? gate_.held().pages() : gate_.provisional()));
+  report.set_page_map(
+      sketch(committed() || loading() ? gate_.held().pages() : gate_.provisional()));
   return report;
 }
 

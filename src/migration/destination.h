@@ -26,8 +26,7 @@ class Destination final : public Side {
   [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
   void on_installed(const Install& install, Time now);
   void on_install_failed(const Install& install, std::string_view reason, Time now);
-  // The answer to StartGuest. Until then the source is not told that it may free its image.
-  void on_guest_started() { guest_started_ = true; }
+  void on_guest_answer(const GuestAnswer& answer) override;
   void on_fault(PageIndex page, Time now);
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override;
@@ -57,14 +56,29 @@ class Destination final : public Side {
     bool said_ready = false;
   };
 
+  // The guest's state, which is not recorded: a new agent is sent it again.
+  struct Arriving {
+    std::string bytes;
+  };
+  struct Loading {
+    uint64_t size;
+    bool faulted = false;  // since the guest was last overdue
+  };
+
   void advance(Time now) override;
   void on_channel_closed(Time now) override;
   bool committed() const override;
   DestinationPhase phase() const { return record_.phase; }
+  bool loading() const {
+    return phase() == DestinationPhase::kPrepared && std::holds_alternative<Loading>(state_);
+  }
+  // The source is known to have committed, so its pages are final.
+  bool pulls_final_pages() const { return phase() == DestinationPhase::kStarted || loading(); }
 
   // destination.cc: the guest's fate.
   Result<> on_message(const wire::LaneMessage& message, Time now);
-  Result<> on_start(const std::string& state);
+  Result<> on_start(const wire::LaneMessage::Start& start);
+  void on_load_answer(const GuestAnswer& answer);
   void conclude(Time now);
   wire::Word word() const;
 
@@ -87,11 +101,12 @@ class Destination final : public Side {
   Gate gate_;
   Puller puller_;
   std::variant<Down, Dialing, SendingMap, Agreed> channel_;
+  std::variant<Arriving, Loading> state_;
   wire::Stance hello_stance_ = wire::STANCE_PREPARED;
   bool prepared_ = false;
   bool resuming_;
   std::optional<std::string> source_gone_;  // the evidence
-  bool guest_started_ = false;
+  bool guest_started_ = false;  // until then the source is not told that it may free its image
   bool guest_died_ = false;
   std::minstd_rand jitter_;
   Time advanced_at_;

@@ -76,7 +76,11 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   *hello.mutable_word() = word();
   hello_stance_ = hello.word().stance();
   *hello.mutable_ledger() = puller_.ledger();
-  if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
+  const auto* arriving = std::get_if<Arriving>(&state_);
+  hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
+  if (pulls_final_pages()) {
+    if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
+  }
   channel_ = Dialing{.give_up_at = now + settings().silence_limit, .bytes = wire_bytes(message)};
 }
 

@@ -23,7 +23,9 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
 }
 
 void Destination::on_fault(PageIndex page, Time now) {
-  if (ended() || !committed() || page.value >= image_pages()) return;
+  if (ended() || page.value >= image_pages()) return;
+  // Loading a state may touch memory. A fault that comes before the state waits for it.
+  if (auto* load = std::get_if<Loading>(&state_)) load->faulted = true;
   if (gate_.held().pages().contains(page)) {
     emit(MapPages{{PageRange::of(page)}});
   } else {
@@ -33,20 +35,21 @@ void Destination::on_fault(PageIndex page, Time now) {
 
 void Destination::pull(Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
-  const bool started = phase() == DestinationPhase::kStarted;
-  if (started && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
+  const bool final = pulls_final_pages();
+  if (final && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
     while (auto fetch = puller_.next_urgent()) {
       *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
     }
   }
-  if (started && !passes(HoldPoint::kPostcopy)) return;
+  if (loading() && settings().hold_points[static_cast<size_t>(HoldPoint::kPostcopy)]) return;
+  if (final && !passes(HoldPoint::kPostcopy)) return;
   if (agreed == nullptr) return;
-  const bool proceeding = phase() == DestinationPhase::kPrepared && agreed->proceeding;
-  if (!started && !proceeding) return;
+  const bool proceeding = !final && phase() == DestinationPhase::kPrepared && agreed->proceeding;
+  if (!final && !proceeding) return;
 
   while (const std::optional<uint32_t> lane = choose_bulk_lane()) {
     if (!may_pull_bulk()) break;
-    auto fetch = started ? puller_.next_final(*lane, now) : puller_.next_warm(*lane, now);
+    auto fetch = final ? puller_.next_final(*lane, now) : puller_.next_warm(*lane, now);
     if (!fetch) break;
     *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
   }

@@ -44,11 +44,28 @@ struct Dial {
 struct Fence {
   Epoch epoch;
 };
-struct StopGuest {};  // answered by on_guest_stopped
-struct ResumeGuest {};
-// Answered by on_guest_started, or by on_guest_died if it refuses the state.
-struct StartGuest {
-  std::string state;
+// What a side wants of its guest. The agent keeps at it through broken sockets, and reports back
+// with Side::on_guest_answer().
+enum class GuestRequest {
+  kTrack,   // source: keep the dirty bits until the migration ends
+  kStop,    // source: stop and give the state, and stay stopped until kResume
+  kResume,  // source: withdraws kStop. It has no answer
+  kLoad,    // destination: take the state, but don't run
+  kStart,   // destination: answered once the guest has been seen to run
+};
+struct AskGuest {
+  GuestRequest request;
+  std::string state;  // for kLoad
+};
+struct GuestAnswer {
+  enum class Kind {
+    kDone,
+    kRefused,
+    kOverdue,  // nothing yet. This is repeated every few seconds, and a real answer may follow
+  };
+  GuestRequest request;
+  Kind kind = Kind::kDone;
+  std::string text;  // the state if kStop is done; otherwise a reason, if any
 };
 // Let the guest see these pages, all of which are held.
 struct MapPages {
@@ -71,8 +88,7 @@ struct End {
   wire::Outcome outcome;
 };
 
-using Effect = std::variant<Send, Dial, Fence, StopGuest, ResumeGuest, StartGuest, MapPages,
-                            ReleaseMemory, Hold, Note, End>;
+using Effect = std::variant<Send, Dial, Fence, AskGuest, MapPages, ReleaseMemory, Hold, Note, End>;
 using Effects = std::vector<Effect>;
 
 }  // namespace ferry::migration

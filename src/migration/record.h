@@ -16,7 +16,6 @@
 
 namespace ferry::migration {
 
-constexpr size_t kMaxStateBytes = 16 * kKiB;
 constexpr size_t kMinTicketBytes = 16;
 constexpr size_t kMaxTicketBytes = 64;
 constexpr size_t kMaxSpecBytes = 5 * kKiB;
@@ -48,7 +47,6 @@ struct Record {
   uint64_t stale_frames;
   uint32_t pauses : 31;
   uint32_t established : 1;  // there is a channel whose loss would be a pause
-  StoredBytes<kMaxStateBytes> guest_state;
 
   // Starts afresh. The order must have passed check_order().
   void begin(const wire::Orders::Migrate& order);

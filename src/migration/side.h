@@ -16,6 +16,7 @@ using HoldPoints = std::bitset<kHoldPointNames.size()>;
 struct Settings {
   Duration silence_limit = 1500ms;
   HoldPoints hold_points;
+  size_t state_part_bytes = 256 * kKiB;
 };
 
 // A reason that came from outside, made short and safe to pass on.
@@ -38,6 +39,7 @@ class Side {
   void count_stale_frame(Epoch frame_epoch);
   void release(HoldPoint point);
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
+  virtual void on_guest_answer(const GuestAnswer& answer) = 0;
   virtual void on_guest_died() = 0;
 
   Effects poll(Time now);

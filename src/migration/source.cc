@@ -1,6 +1,8 @@
 // The guest's fate on the source: every change of phase is in this file.
 #include "migration/source.h"
 
+#include "wire/guest_state.h"
+
 namespace ferry::migration {
 namespace {
 
@@ -35,7 +37,7 @@ Source::Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const
       server_(memory, std::move(copied)) {
   FERRY_CHECK(phase() != Phase::kNone);
   // The last agent may have died between stopping the guest and committing.
-  if (phase() == Phase::kOffered) emit(ResumeGuest{});
+  if (phase() == Phase::kOffered) emit(AskGuest{GuestRequest::kResume});
 }
 
 bool Source::committed() const { return phase() != Phase::kOffered && phase() != Phase::kAborted; }
@@ -79,12 +81,26 @@ void Source::on_verdict(const wire::Orders::Verdict& verdict) {
   }
 }
 
-void Source::on_guest_stopped(const std::string& state) {
-  if (!std::exchange(stopping_, false) || phase() != Phase::kOffered) return;
-  if (state.size() > kMaxStateBytes) return abort("the guest's state is too large");
+void Source::on_guest_answer(const GuestAnswer& answer) {
+  const bool is_stop = answer.request == GuestRequest::kStop;
+  const bool awaited = is_stop ? std::exchange(stopping_, false) : tracking_ == Tracking::kAsked;
+  if (!awaited || phase() != Phase::kOffered) return;
+  if (answer.kind != GuestAnswer::Kind::kDone) {
+    abort((is_stop ? "the guest did not stop: " : "the guest can't track its writes: ") +
+          printable(answer.text));
+  } else if (is_stop) {
+    commit(answer.text);
+  } else {
+    tracking_ = Tracking::kOn;
+  }
+}
+
+// Promise 1: only a guest that has said that it is stopped gets here.
+void Source::commit(const std::string& state) {
+  if (state.size() > wire::kMaxStateBytes) return abort("the guest's state is too large");
   const auto* agreed = std::get_if<Agreed>(&channel_);
-  if (agreed == nullptr || !agreed->proceeding) return emit(ResumeGuest{});
-  record_.guest_state.assign(state);
+  if (agreed == nullptr || !agreed->proceeding) return emit(AskGuest{GuestRequest::kResume});
+  memory_.save_state(state);
   record_.phase = Phase::kCommitted;
   note("committed");
 }
@@ -96,8 +112,19 @@ bool Source::lanes_are_up() const {
   return std::holds_alternative<Agreed>(channel_);
 }
 
+// Pre-copy is right only if no write is missed, so it begins once the guest has promised that.
+bool Source::sees_every_write() {
+  if (spec().mode() != wire::WARM) return true;
+  if (tracking_ == Tracking::kUnasked) {
+    tracking_ = Tracking::kAsked;
+    emit(AskGuest{GuestRequest::kTrack});
+  }
+  return tracking_ == Tracking::kOn;
+}
+
 void Source::hand_over(Time now) {
-  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && !stopping_) {
+  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && !stopping_ &&
+      sees_every_write()) {
     auto& agreed = std::get<Agreed>(channel_);
     if (!std::exchange(agreed.proceeding, true)) {
       record_.data_pages = memory_.data_pages();
@@ -106,15 +133,28 @@ void Source::hand_over(Time now) {
       encode_ranges(memory_.busy_pages(kMaxBusyRanges), *proceed.mutable_busy());
     } else if (agreed.ready || (spec().mode() == wire::WARM && !server_.warm_pass_pays(now))) {
       stopping_ = true;
-      emit(StopGuest{});
+      emit(AskGuest{GuestRequest::kStop});
     }
   }
   if (phase() == Phase::kCommitted && !heard_started_ && passes(HoldPoint::kHandover) &&
       std::holds_alternative<Agreed>(channel_) && !std::exchange(start_sent_, true)) {
-    send(kUrgentLane, now)
-        .message.mutable_start()
-        ->set_state(std::string(record_.guest_state.view()));
+    send_state(now);
   }
+}
+
+// Only what the destination lacks, so that a large state gets across a path that keeps breaking.
+void Source::send_state(Time now) {
+  const std::string_view state = memory_.saved_state();
+  if (!state.empty() && state_bytes_held_ >= state.size()) return;
+  size_t offset = state.empty() ? 0 : state_bytes_held_;
+  do {
+    const std::string_view part = state.substr(offset, settings().state_part_bytes);
+    auto& start = *send(kUrgentLane, now).message.mutable_start();
+    start.set_state(part.data(), part.size());
+    start.set_offset(offset);
+    offset += part.size();
+    start.set_remaining(state.size() - offset);
+  } while (offset < state.size());
 }
 
 void Source::advance(Time now) {
@@ -128,7 +168,7 @@ void Source::advance(Time now) {
   if (phase() == Phase::kCompleted) return leave(wire::Outcome::COMPLETED, "");
   if (guest_died_) return leave(wire::Outcome::DIED, "the source's guest died");
   if (phase() == Phase::kAborted) {
-    emit(ResumeGuest{});
+    emit(AskGuest{GuestRequest::kResume});
     return leave(wire::Outcome::ABORTED, reason_);
   }
   // No farewell: should that destination be alive after all, it must destroy nothing.

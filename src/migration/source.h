@@ -32,7 +32,7 @@ class Source final : public Side {
   // The order no longer says to wait.
   void allow_handover() { allowed_ = true; }
   void expect_company(size_t others) { pacer_.expect_company(others); }
-  void on_guest_stopped(const std::string& state);
+  void on_guest_answer(const GuestAnswer& answer) override;
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override { guest_died_ = true; }
 
@@ -50,6 +50,8 @@ class Source final : public Side {
     bool ready = false;  // the destination has answered that, so it was alive just now
   };
 
+  enum class Tracking { kUnasked, kAsked, kOn };
+
   void advance(Time now) override;
   void on_channel_closed(Time now) override;
   bool committed() const override;
@@ -58,7 +60,10 @@ class Source final : public Side {
   // source.cc: the guest's fate.
   Result<> on_word(const wire::Word& word);
   void abort(std::string_view reason);
+  void commit(const std::string& state);
+  bool sees_every_write();
   void hand_over(Time now);
+  void send_state(Time now);
   bool lanes_are_up() const;
 
   // source_channel.cc: hellos, reconciling and serving.
@@ -76,7 +81,9 @@ class Source final : public Side {
   bool resuming_ = false;
   bool allowed_ = false;
   bool stopping_ = false;
-  bool start_sent_ = false;  // on this channel
+  Tracking tracking_ = Tracking::kUnasked;
+  bool start_sent_ = false;        // on this channel
+  uint64_t state_bytes_held_ = 0;  // by the destination, when this channel began
   bool heard_started_ = false;
   bool guest_died_ = false;
   std::string reason_;

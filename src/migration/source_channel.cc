@@ -79,6 +79,7 @@ Result<> Source::welcome(Time now) {
   if (const Result<> heard = on_word(hello.word()); !heard) return heard;
   if (phase() != SourcePhase::kOffered && phase() != SourcePhase::kCommitted) return {};
 
+  state_bytes_held_ = hello.state_bytes_held();
   const bool agreed = server_.reconcile(hello.ledger());
   if (agreed) {
     channel_ = Agreed{};

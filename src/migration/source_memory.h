@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "migration/page_range.h"
 
 namespace ferry::migration {
@@ -17,6 +19,10 @@ class SourceMemory {
   virtual uint64_t dirty_word(uint64_t index) const = 0;
   // A write that a later read of these pages might miss sets its bit again.
   virtual void clear_dirty(PageRange range) = 0;
+
+  // The state of the guest's vCPUs and devices at the commit. It outlives the agent.
+  virtual void save_state(std::string_view state) = 0;
+  virtual std::string_view saved_state() const = 0;
 
   // Hints, which may be wrong.
   virtual uint64_t data_pages() const = 0;

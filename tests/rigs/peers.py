@@ -22,7 +22,7 @@ TAP_PORT = 7600
 @functools.cache
 def _message_classes():
     command = ["protoc", "-Isrc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
-    files = ["wire/lane.proto", "wire/link.proto", "wire/control.proto"]
+    files = ["wire/lane.proto", "wire/link.proto", "wire/control.proto", "wire/guest.proto"]
     described = subprocess.check_output(command + files, cwd=system.REPOSITORY)
     return message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString(described).file)
 

@@ -32,6 +32,8 @@ struct NotedGuest final : Guest {
   void clear_copied() override {}
   Result<> launch(const std::string&) override { return {}; }
   void attach() override { deeds.push_back("attach"); }
+  void supervise() override {}
+  wire::GuestCondition condition() const override { return says; }
   Result<> verify(OnVerified then) override {
     on_verified = std::move(then);
     return {};
@@ -57,6 +59,7 @@ struct NotedGuest final : Guest {
   mutable migration::DestinationRecord inbound{};
   mutable migration::SourceRecord outbound{};
   wire::Outcome epitaph;
+  wire::GuestCondition says;
   bool disk_is_full = false;
   OnVerified on_verified;
 };

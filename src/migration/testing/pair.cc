@@ -84,10 +84,11 @@ Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes)
 
 void Pair::build(wire::Role role) {
   if (role == SOURCE) {
-    stop_asked_ = false;
+    asked_of_source_.clear();
     source.emplace(source_record, view(copied_), memory_, Settings{}, now).allow_handover();
   } else {
     dials_.clear();
+    asked_of_destination_.clear();
     destination
         .emplace(destination_record, view(held_), view(provisional_), bulk_lanes_, Settings{}, now)
         .on_prepared();
@@ -112,13 +113,18 @@ void Pair::poll() {
   for (bool again = true; again;) {
     drain(source, SOURCE);
     drain(destination, DESTINATION);
-    again = !dials_.empty() || (guests_answer && (stop_asked_ || start_asked_));
+    again = !dials_.empty() ||
+            (guests_answer && !(asked_of_source_.empty() && asked_of_destination_.empty()));
     for (const LaneId lane : std::exchange(dials_, {})) {
       if (destination && dials_connect) destination->on_lane_up(lane, now);
     }
     if (!guests_answer) continue;
-    if (std::exchange(stop_asked_, false) && source) source->on_guest_stopped("state");
-    if (std::exchange(start_asked_, false) && destination) destination->on_guest_started();
+    for (const GuestRequest request : std::exchange(asked_of_source_, {})) {
+      if (source) source->on_guest_answer({.request = request, .text = state});
+    }
+    for (const GuestRequest request : std::exchange(asked_of_destination_, {})) {
+      if (destination) destination->on_guest_answer({request});
+    }
   }
 }
 
@@ -127,13 +133,12 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     if (std::exchange(runs, wanted) != wanted) tell(role, wanted ? "guest runs" : "guest stops");
     ran_on_both = ran_on_both || (runs_on_source && runs_on_destination);
   };
-  const auto stop = [&](StopGuest&) {
-    run(runs_on_source, false);
-    stop_asked_ = true;
-  };
-  const auto start = [&](StartGuest&) {
-    run(runs_on_destination, true);
-    start_asked_ = true;
+  const auto ask = [&](AskGuest& asked) {
+    if (asked.request == GuestRequest::kResume) return run(runs_on_source, true);
+    if (asked.request == GuestRequest::kStop) run(runs_on_source, false);
+    if (asked.request == GuestRequest::kLoad) loaded_state = std::move(asked.state);
+    if (asked.request == GuestRequest::kStart) run(runs_on_destination, true);
+    (role == SOURCE ? asked_of_source_ : asked_of_destination_).push_back(asked.request);
   };
   const auto note = [&](Note& noted) {
     static const std::set<std::string_view> told{"committed", "paused", "bad_frame", "finished"};
@@ -146,9 +151,8 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
   const auto map_pages = [&](MapPages& wanted) {
     for (const PageRange& range : wanted.pages) map(range);
   };
-  std::visit(Overloaded{stop, start, note, end, map_pages, [&](Send& send) { post(role, send); },
+  std::visit(Overloaded{ask, note, end, map_pages, [&](Send& send) { post(role, send); },
                         [&](Dial& dial) { dials_.push_back(dial.lane); },
-                        [&](ResumeGuest&) { run(runs_on_source, true); },
                         [&](ReleaseMemory&) { map(mapped_.all()); }, [](auto&) {}},
              effect);
 }

@@ -18,11 +18,14 @@ class ModelMemory final : public SourceMemory {
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override { return dirty.word(index); }
   void clear_dirty(PageRange range) override { dirty.erase(range); }
+  void save_state(std::string_view saved) override { state = saved; }
+  std::string_view saved_state() const override { return state; }
   uint64_t data_pages() const override { return pages.size(); }
   PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
 
   std::vector<uint8_t> pages;
   PageSet dirty;
+  std::string state;
 };
 
 // A frame on its way.
@@ -69,6 +72,8 @@ class Pair {
   std::function<bool(const Packet&)> loses = [](const Packet&) { return false; };
   bool dials_connect = true;
   bool guests_answer = true;
+  std::string state = "state";  // what the guest says when it stops
+  std::string loaded_state;
   Time now{1000s};
 
   std::optional<wire::Outcome> source_outcome;
@@ -101,8 +106,8 @@ class Pair {
   std::set<LaneId> greeted_;
   std::set<LaneId> closed_;  // by the death of an agent, or a refusal
   std::vector<LaneId> dials_;
-  bool stop_asked_ = false;
-  bool start_asked_ = false;
+  std::vector<GuestRequest> asked_of_source_;
+  std::vector<GuestRequest> asked_of_destination_;
   std::string transcript_;
 };
 

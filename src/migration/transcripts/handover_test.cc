@@ -66,7 +66,7 @@ TEST_F(Handover, AnAbortComesBetweenTheStopAndTheCommit) {
   pair.guests_answer = false;
   pair.deliver();
   pair.source->on_verdict(verdict(Verdict::ABORT));
-  pair.source->on_guest_stopped("state");
+  pair.source->on_guest_answer({.request = GuestRequest::kStop, .text = "state"});
   EXPECT_EQ(rest(), R"(
 <- 1 ready
 source: guest stops
@@ -150,6 +150,55 @@ source: completed
 -> 1 farewell
 destination: completed
 )");
+}
+
+TEST_F(Handover, TheGuestRefusesToStop) {
+  skip_to(is(Message::kReady));
+  pair.guests_answer = false;
+  pair.deliver();
+  pair.source->on_guest_answer({GuestRequest::kStop, GuestAnswer::Kind::kRefused, "a device"});
+  pair.run();
+  EXPECT_EQ(pair.source_outcome->reason(), "the guest did not stop: a device");
+  EXPECT_TRUE(pair.runs_on_source);
+}
+
+TEST_F(Handover, TheStateWontLoadThoughPagesHaveMoved) {
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  skip_to(is(Message::kPages));
+  pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kRefused, "why"});
+  EXPECT_EQ(rest(), R"(
+<- 1 refused
+source: guest runs
+source: aborted
+-> 1 farewell
+destination: aborted
+)");
+}
+
+TEST_F(Handover, ALoadIsOverdueOnlyWhileItIsNotWaitingForPages) {
+  const GuestAnswer overdue{GuestRequest::kLoad, GuestAnswer::Kind::kOverdue};
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.deliver();
+  pair.destination->on_fault(PageIndex(0), pair.now);
+  for (int times = 0; times < 3; ++times) pair.destination->on_guest_answer(overdue);
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kPrepared);
+  pair.run(1s);
+  pair.destination->on_guest_answer(overdue);
+  pair.run();
+  EXPECT_TRUE(pair.runs_on_source);
+}
+
+TEST_F(Handover, ALargeStateCarriesOnFromWhereItsChannelBroke) {
+  for (int number = 0; pair.state.size() < 3 * kMiB; ++number) pair.state += std::to_string(number);
+  skip_to([](const auto& packet) { return packet.message.start().offset() == kMiB; });
+  lose_the_channel();
+  pair.restart(SOURCE);
+  skip_to(is(Message::kStart));
+  EXPECT_EQ(pair.packets.front().message.start().offset(), kMiB);
+  pair.run();
+  EXPECT_TRUE(pair.loaded_state == pair.state);
 }
 
 class WarmMode : public Transcript {
