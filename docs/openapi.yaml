@@ -351,8 +351,9 @@ components:
         host: {type: string, description: "Where it runs, or last ran"}
         state:
           type: string
-          enum: [creating, running, migrating, unknown, presumed_lost, lost, deleting, failed]
+          enum: [creating, running, migrating, stopped, unresponsive, unknown, presumed_lost, lost, deleting, failed]
           description: >-
+            `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
             `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
             that the power probe called off, proves to be alive: if the guest can then still run, the
             loss is retracted with an event, and its migration is reopened.

@@ -167,12 +167,12 @@ BUGS = [
     ),
     Bug(
         "late-start",
-        "a late start overrides a refusal",
+        "a guest that finishes loading after a refusal is started",
         [
             core(
                 "destination.cc",
-                "if (phase() != Phase::kPrepared || source_gone_) return {};",
-                "if (committed() || source_gone_) return {};",
+                "if (!loading()) return;",
+                "if (committed()) return;",
             )
         ],
     ),
@@ -190,6 +190,33 @@ BUGS = [
         "left-stopped",
         "a source that aborts doesn't resume its guest",
         [core("source.cc", "emit(AskGuest{GuestRequest::kResume}); return leave", "return leave")],
+    ),
+    Bug(
+        "refused-stop-commits",
+        "a source commits though its guest refused to stop",
+        [
+            core(
+                "source.cc",
+                "if (answer.kind != GuestAnswer::Kind::kDone) {",
+                "if (!is_stop && answer.kind != GuestAnswer::Kind::kDone) {",
+            )
+        ],
+    ),
+    Bug(
+        "runs-before-the-start",
+        "a guest is run as soon as it has loaded, though its destination may have refused",
+        [
+            host(
+                "supervisor.cc",
+                "ours ? Duty::kRun : Duty::kWait",
+                "ours || can_run(status_) ? Duty::kRun : Duty::kWait",
+            )
+        ],
+    ),
+    Bug(
+        "never-asks-again",
+        "an agent takes its guest's last answer to be true for ever",
+        [host("supervisor.cc", "else if (silent_ticks_ >= kQueryTicks)", "else if (false)")],
     ),
     Bug(
         "growing-back-off",

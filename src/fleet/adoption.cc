@@ -75,7 +75,7 @@ class Adoption {
     if (is_refused(guest)) return;
     Vm* known = inventory_.find_vm(host_, guest.spec().vm());
     Vm& vm = known ? *known : inventory_.add_vm(guest.spec());
-    vm.copies.push_back({&host_, guest.generation(), guest.state()});
+    vm.copies.push_back({&host_, guest.generation(), guest.state(), guest.condition().trouble()});
     touched_.insert(vm);
     if (known) return;
     // An image that has not started proves nothing of its own generation.

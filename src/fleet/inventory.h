@@ -90,6 +90,7 @@ struct Copy {
   Host* host;
   uint64_t generation;
   CopyState state;
+  wire::GuestCondition::Trouble trouble;
 };
 
 struct Vm {

@@ -52,6 +52,17 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   return fmt::format("guests that need it: {}", host.report.guests_size());
 }
 
+// What the host of its present copy says of its process.
+const wire::GuestCondition& condition_of(const Vm& vm) {
+  for (const wire::GuestReport& guest : vm.host->report.guests()) {
+    if (guest.generation() == vm.record.generation() &&
+        guest.spec().vm() == vm.record.spec().vm()) {
+      return guest.condition();
+    }
+  }
+  return wire::GuestCondition::default_instance();
+}
+
 bool admits(const std::string& wanted, std::string_view value) {
   return wanted.empty() || wanted == value;
 }
@@ -181,7 +192,10 @@ api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
       (copy->state == wire::GuestReport::SPLIT || copy->state == wire::GuestReport::INCOMING) &&
       vm.whole_generation >= vm.record.generation();
   const bool runs = copy->state == wire::GuestReport::RUNNING || just_arrived;
-  return runs ? api::Vm::running : api::Vm::unknown;
+  if (!runs) return api::Vm::unknown;
+  if (copy->trouble == wire::GuestCondition::STOPPED) return api::Vm::stopped;
+  if (copy->trouble == wire::GuestCondition::UNRESPONSIVE) return api::Vm::unresponsive;
+  return api::Vm::running;
 }
 
 api::Host view_of(const Inventory& inventory, const Host& host) {
@@ -226,7 +240,7 @@ api::Vm view_of(const Inventory& inventory, const Vm& vm) {
   view.set_anti_affinity(record.spec().anti_affinity());
   if (!vm.is_alive() && !record.lost_in().empty()) view.set_migration(*record.lost_in().rbegin());
   if (!vm.migrations.empty()) view.set_migration(vm.migrations.rbegin()->value);
-  view.set_reason(record.reason());
+  view.set_reason(record.reason().empty() ? condition_of(vm).reason() : record.reason());
   if (view.state() == api::Vm::presumed_lost) view.set_reason(why_presumed_lost(inventory, vm));
   if (vm.verification) *view.mutable_verification() = *vm.verification;
   return view;

@@ -63,6 +63,8 @@ export interface Vm {
     | "running"
     | "migrating"
     | "unknown"
+    | "stopped"
+    | "unresponsive"
     | "presumed_lost"
     | "lost"
     | "deleting"

@@ -25,7 +25,7 @@ const STATES: Record<Tone, string[]> = {
     "quarantined",
     "refused",
   ],
-  grave: ["lost", "presumed_lost", "failed", "dead"],
+  grave: ["lost", "presumed_lost", "failed", "dead", "stopped", "unresponsive"],
   quiet: [],
 };
 
