@@ -46,6 +46,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | | what was decided | the losers |
 | --- | --- | --- |
 | [lab-network](lab-network.md) | links that behave like a switch, and faults on real packets | argued |
+| [outside-evidence](outside-evidence.md) | a resume counts only if the kernel or the guest saw it | argued |
 | [simulator](simulator.md) | what is real in it, and what it took to find bugs | argued |
 | [host-core](host-core.md) | the agent's decisions are one library, which the simulator and the light hosts run too | the copies, `3d6c364` |
 | [spin-model](spin-model.md) | making the model small enough to search in full | built, but not kept |

@@ -39,8 +39,11 @@ def build(*targets):
     subprocess.run(["ninja", "--quiet", "-j", JOBS, *targets], cwd=BUILD, check=True)
 
 
-def simulate():
+def simulate(bug):
     """The check that fails first, or None."""
+    if not bug.in_simulator:
+        return "(not in the code that it runs)"
+    build("ferry-sim")
     command = [
         BUILD / "bin" / "ferry-sim",
         "--seeds",
@@ -57,10 +60,10 @@ def simulate():
     return f"{check} (seed {seed})"
 
 
-def run_lab(programs, mode):
+def run_lab(programs, mode, scenario):
     """The first thing that the lab's checker objects to, or None."""
     report = programs / f"{mode}.json"
-    command = [sys.executable, "-m", "lab", "run", "planted/scenario.json"]
+    command = [sys.executable, "-m", "lab", "run", f"planted/{scenario}.json"]
     command += ["--mode", mode, "--report", report]
     environment = os.environ | {"FERRY_BIN": str(programs)}
     run = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True)
@@ -87,19 +90,19 @@ def main():
     # With nothing planted nothing may be caught, or a catch would prove nothing.
     sound = Bug("none", "nothing is planted", [])
     make_tree(sound)
-    for mode in [] if options.no_lab else {bug.lab_mode for bug in bugs} - {None}:
-        if objection := run_lab(set_programs_aside(sound), mode):
+    runs = {(bug.lab_mode, bug.lab_scenario) for bug in bugs if bug.lab_mode}
+    for mode, scenario in [] if options.no_lab else runs:
+        if objection := run_lab(set_programs_aside(sound), mode, scenario):
             sys.exit(f"The lab objects with no bug planted: {objection}")
 
     rows = []
     with ThreadPoolExecutor(2) as labs:
         for bug in bugs:
             make_tree(bug)
-            build("ferry-sim")
             lab = None
             if bug.lab_mode and not options.no_lab:
-                lab = labs.submit(run_lab, set_programs_aside(bug), bug.lab_mode)
-            rows.append((bug, simulate(), lab))
+                lab = labs.submit(run_lab, set_programs_aside(bug), bug.lab_mode, bug.lab_scenario)
+            rows.append((bug, simulate(bug), lab))
             print(f"{bug.name}: {rows[-1][1]}", file=sys.stderr)
 
     print("| bug | what | the simulator | the lab |\n| --- | --- | --- | --- |")

@@ -12,6 +12,8 @@ class Bug:
     what: str
     edits: list[tuple[str, str, str]]  # file, old text, new text
     lab_mode: str | None = None  # if it is also to be caught on real processes
+    lab_scenario: str = "scenario"  # in this folder
+    in_simulator: bool = True  # false if it is in code that only real processes run
 
 
 def core(file, old, new):
@@ -228,6 +230,27 @@ BUGS = [
                 "failed_attempt ? now + wait * (1 << std::min<int>(epoch().value, 10)) : now",
             )
         ],
+    ),
+    Bug(
+        "frozen-after-heal",
+        "pages flow again after a heal, but the agent wakes no vCPU for 15 s",
+        [
+            (
+                "src/agent/inbound.cc",
+                "void Inbound::carry_out(const migration::Effect& effect) {",
+                """void Inbound::carry_out(const migration::Effect& effect) {
+                  static std::atomic<Time> thaws;
+                  const auto* redial = std::get_if<migration::Dial>(&effect);
+                  if (redial && redial->lane.epoch.value > 1) thaws = net::now() + 15s;
+                  if (std::holds_alternative<migration::MapPages>(effect)) {
+                    if (net::now() < thaws.load()) return;
+                    if (net::now() < thaws.load() + 1s) faults_->repeat_faults();
+                  }""",
+            )
+        ],
+        "postcopy",
+        lab_scenario="long-move",
+        in_simulator=False,
     ),
     Bug(
         "forgetful-ledger",

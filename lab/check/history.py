@@ -6,6 +6,7 @@ import json
 import math
 
 from lab.check import guest_record
+from lab.check.evidence import Evidence
 from lab.check.landed_fault import LandedFault
 from lab.errors import LabError
 from lab.fleet.events import stamped
@@ -43,6 +44,8 @@ class History:
         self.migrations_of = _by_vm(self.migrations, lambda migration: migration.vm)
         self.spans = [(m.took_off, m.landed, m.pair) for m in self.migrations]  # quick to search
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
+
+        self.evidence = Evidence(records.read("kernel_view"))
 
         self.elections = [
             line

@@ -1,10 +1,11 @@
 """The five promises of docs/design.md. Each check yields a sentence for each breach."""
 
 import collections
+import itertools
 
 from lab.check import losses
 from lab.check.crawl import crawls
-from lab.check.recovery import RESUME_LIMIT_S
+from lab.check.recovery import RESUME_LIMIT_S, longest_gap_s
 
 
 def one_host_runs_each_guest(history, _):
@@ -81,11 +82,30 @@ def transfer_resumes(history, recoveries):
         for seconds in recovery.resume_s:
             if seconds > RESUME_LIMIT_S:
                 yield f"{moving} had not resumed {seconds:.1f} s after its path healed"
+        for seconds in recovery.unblock_s:
+            if seconds > RESUME_LIMIT_S:
+                yield f"{moving} was still blocked {seconds:.1f} s after its path healed"
         for began, most_mbit, due_mbit in crawls(history, recovery):
             yield (
                 f"{moving} only crawled from {began - history.job_start:.1f} s on:"
                 f" at most {most_mbit:.2f} Mbit/s, where {due_mbit:.2f} were due"
             )
+    yield from _frozen_on_a_whole_path(history, recoveries)
+
+
+def _frozen_on_a_whole_path(history, recoveries):
+    """Catches what `unblock_s` can't: a freeze that begins after the heal, or with no fault."""
+    named = {r.migration.vm for r in recoveries if max(r.unblock_s, default=0) > RESUME_LIMIT_S}
+    for vm, lives in history.lives.items():
+        runs = itertools.pairwise(run for record in lives for run in record.runs)
+        frozen = [(before.stop, after.start) for before, after in runs if before.stop]
+        frozen += [wait for record in lives for wait in record.waits]
+        frozen = [(start, end) for start, end in frozen if end - start > RESUME_LIMIT_S]
+        if frozen and vm not in named:
+            excuses = [span for r in recoveries if r.migration.vm == vm for span in r.excuses()]
+            seconds = max(longest_gap_s(*span, excuses) for span in frozen)
+            if seconds > RESUME_LIMIT_S:
+                yield f"{vm} was frozen for {seconds:.1f} s while its path was whole"
 
 
 def loss_is_reported_truly(history, _):

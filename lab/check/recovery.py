@@ -36,7 +36,7 @@ class Recovery:
             if fault.on_path_of(migration)
         ]
         self.disturbed += [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]
-        outages = _merged([self._outage(fault) for fault in faults if not _only_slows(fault)])
+        outages = self._outages(faults)
         for outage, following in zip(outages, outages[1:] + [None]):
             self._measure(outage, following.began if following else math.inf)
 
@@ -51,6 +51,15 @@ class Recovery:
             ended = min([*later, self.migration.closed, self._history.end])
             explained = any(a <= began <= b + _NOTICE_S for a, b in self.disturbed)
             yield began, max(began, ended), explained
+
+    def excuses(self):
+        """(from, to) for each time that its path was broken or slow, in or out of its life."""
+        faults = [fault for fault in self._history.faults if fault.on_path_of(self.migration)]
+        slow = [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]
+        return slow + [(outage.began, outage.over) for outage in self._outages(faults)]
+
+    def _outages(self, faults):
+        return _merged([self._outage(fault) for fault in faults if not _only_slows(fault)])
 
     def _blackout(self):
         """From the last access on the source to the release on the destination."""
@@ -84,7 +93,10 @@ class Recovery:
         if since >= min(migration.closed, self._history.end):
             self.disturbed.append((outage.began, outage.over))
             return
-        resumed = min(self._resumed(outage, since, breaks_again), self._history.end)
+        resumed = self._claimed(outage, since, breaks_again)
+        if not self._history.on_many_machines:  # where nobody watches the kernel
+            resumed = self._history.evidence.confirm(resumed, since, migration, self.arrival)
+        resumed = min(resumed, self._history.end)
         if breaks_again < min(resumed, since + RESUME_LIMIT_S):
             self.disturbed.append((outage.began, breaks_again))
             return
@@ -92,11 +104,12 @@ class Recovery:
         # A hang is timed from its start, before the vCPUs have run into it.
         blocked_by = resumed if outage.needs_new_epoch else since
         freed = [end for start, end in self._blocked() if start <= blocked_by and end > since]
-        if freed and max(freed) < breaks_again:
+        if freed and breaks_again >= min(max(freed), since + RESUME_LIMIT_S):
             self.unblock_s.append(max(freed) - since)
         self.disturbed.append((outage.began, max([resumed, *freed])))
 
-    def _resumed(self, outage, since, breaks_again):
+    def _claimed(self, outage, since, breaks_again):
+        """When the agents' logs say that it resumed."""
         installs = self.migration.of("flowing", "progress", "finished")
         old_epoch = self._epoch_hit(outage, installs) if outage.needs_new_epoch else -1
         times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
@@ -123,7 +136,10 @@ class Recovery:
         return max((epoch for epoch in hit if epoch not in spared), default=-1)
 
     def _blocked(self):
-        return (self.arrival.waits if self.arrival else []) + [self.blackout or (0, 0)]
+        if not self.arrival:
+            return []
+        endless = [(since, self._history.end) for since, _ in self.arrival.blocked]
+        return self.arrival.waits + endless + [self.blackout or (0, 0)]
 
 
 def quiet_from(run):
@@ -139,6 +155,14 @@ def overlap_s(start, end, spans):
         if b > a:
             covered, reached = covered + b - a, b
     return covered
+
+
+def longest_gap_s(start, end, spans):
+    """The longest stretch of one span that the others leave uncovered."""
+    longest, reached = 0, start
+    for a, b in sorted(spans):
+        longest, reached = max(longest, min(a, end) - reached), max(reached, b)
+    return max(longest, end - reached)
 
 
 def _only_slows(fault):

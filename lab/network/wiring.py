@@ -55,6 +55,8 @@ class Network:
         system.set_sysctl("net.bridge.bridge-nf-call-iptables", 0)
         system.set_sysctl("net.bridge.bridge-nf-call-arptables", 0)
         system.set_sysctl("net.ipv4.conf.all.arp_ignore", 1)
+        # Without a table for each machine, listing one's sockets walks through everybody's.
+        system.set_sysctl("net.ipv4.tcp_child_ehash_entries", 8192)
         places = self._topology.places.values()
         system.batch("ip", [f"netns add {place.name}" for place in places])
         system.batch("ip", self._switches() + [line for p in places for line in self._cable(p)])

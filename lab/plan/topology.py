@@ -48,6 +48,7 @@ class Topology:
             f"c{i}": Place(f"c{i}", _address(0, 10 + i)) for i in range(fleet.controllers)
         }
         self.places = self.hosts | self.controllers
+        self.names = {place.address: name for name, place in self.places.items()}
         self.first_cell = "cell0"
 
     def expand(self, names):

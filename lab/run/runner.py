@@ -9,6 +9,7 @@ from lab.chores import Chores
 from lab.fleet import credentials
 from lab.fleet.deployment import Deployment
 from lab.run import director
+from lab.run.kernel_view import KernelView
 from lab.run.mappings import HugeMappings
 from lab.run.observer import Observer
 from lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
@@ -43,6 +44,7 @@ class BaseRunner:
         if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
+        self._chores.once(KernelView(fleet).follow, self._chores.stopping)
         time.sleep(plan.scenario.job.warmup_s)
 
     def _mark(self, moment, **facts):

@@ -1,0 +1,48 @@
+"""Checks an agent's word that a migration went on against what the kernel and the guest saw."""
+
+import bisect
+import collections
+import math
+
+# The agent may log a page just after the kernel showed it.
+_LOGGING_S = 0.05
+# If the kernel was not looked at for longer than this, the rest of the doubt counts against Ferry.
+_MOST_DOUBT_S = 2
+
+
+class Evidence:
+    def __init__(self, lines):
+        self._seen = collections.defaultdict(list)  # what -> (by when, not before), in order
+        for line in lines:
+            for kind in ("mapped", "gone", "received"):
+                for host, name in line.get(kind, ()):
+                    self._seen[kind, host, name].append((line["time"], line["since"]))
+
+    def confirm(self, claimed, healed, migration, arrival):
+        """The claimed moment if the evidence fits it, and else that of the next evidence."""
+        if claimed == math.inf:
+            return claimed
+        earliest = max(healed, claimed - _LOGGING_S)
+        vm, (source, destination) = migration.vm, migration.pair
+        spans = self._next(earliest, "mapped", destination, vm)
+        # Nothing is mapped before the guest starts. Lanes are weaker evidence, since the kernel
+        # can't tell those of one migration from those of another between the same two hosts.
+        started = arrival.runs[0].start if arrival else math.inf
+        spans += [
+            s for s in self._next(earliest, "received", destination, source) if s[1] < started
+        ]
+        for host in migration.pair:
+            spans += self._next(migration.took_off, "gone", host, vm)
+        # A page that a vCPU had to wait for until the path healed must have crossed it.
+        waits = arrival.waits if arrival else []
+        spans += [(end, end) for start, end in waits if start <= healed and end >= earliest]
+        moments = [
+            max(claimed, latest - _MOST_DOUBT_S if not_before <= claimed else latest)
+            for latest, not_before in spans
+        ]
+        return min(moments, default=math.inf)
+
+    def _next(self, time, *what):
+        spans = self._seen.get(what, [])
+        first = bisect.bisect_left(spans, (time,))
+        return spans[first : first + 1]
