@@ -244,7 +244,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: A read-only token may GET and ask for dry runs.}
+    token: {type: http, scheme: bearer, description: "A viewer may GET and ask for dry runs. Only an admin may delete a guest or declare a host dead."}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
@@ -254,7 +254,7 @@ components:
     state: {name: state, in: query, description: One state or several joined by commas, schema: {type: string}}
   responses:
     Error:
-      description: "400 malformed, 401 no token, 403 read-only, 404, 405, 409 not in this state, 413, 422 can't be done, 503"
+      description: "400 malformed, 401 no token, 403 too low a role, 404, 405, 409 not in this state, 413, 422 can't be done, 503"
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
@@ -272,7 +272,7 @@ components:
       required: [controller, role, time, store_reachable, cells, hosts, vms, migrations]
       properties:
         controller: {type: string, description: The one that answered}
-        role: {type: string, enum: [admin, read-only], description: What the caller's token may do}
+        role: {type: string, enum: [viewer, operator, admin], description: What the caller's token may do}
         time: {type: number}
         store_reachable: {type: boolean}
         controllers: {type: array, items: {type: string}, description: Those alive}

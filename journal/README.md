@@ -22,6 +22,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [seeing-queues](seeing-queues.md) | the average round trip may trim the rate, and only the quickest packet is believed | `3d6c364`, `2dd0f07` |
 | [avoiding-faults](avoiding-faults.md) | busy pages first, read-ahead and polling | [a patch] |
 | [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |
+| [keys](keys.md) | revocation by a file of keys, renewal for the same key, rotation in three steps | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |

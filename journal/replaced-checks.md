@@ -204,3 +204,9 @@ answer true while it travels; a client that reboots hosts must compare that name
 The audit that ends every test of agents grouped guests' processes by name, so it failed the first test in which two guests
 share one. Promise 1 is about a guest, not a name. That test now tells the audit which guest each process was, from the id in
 its folder's name, and a process that it has not noted fails the audit. Every other test is judged by name, as before.
+
+## A move to a revoked key
+The first draft of `keys: an_agent_hands_no_guest_to_a_revoked_key` slept 3 s after the revocation and expected the
+source to abort for that reason. The move was aborted, but by the leader, for the destination's silence, so the test
+never reached the agent's rule. It now gives the source the same 3 s to hear of the revocation, and then freezes the
+controller. Its assertions are unchanged.

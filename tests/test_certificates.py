@@ -3,56 +3,20 @@
 import signal
 import ssl
 import time
-from pathlib import Path
 
 import pytest
 
-from lab import sandbox, system
-from lab.fleet import credentials
 from tests.rigs.agents import Agents, counter, sandboxed, until
+from tests.rigs.certificates import DAY_S, fake_clock, issue_certificate
 from tests.rigs.peers import Wiretap
 
-DAY_S = 86400
 SIDES = pytest.mark.parametrize("side", ["a", "b"])
 
 
-def isolate_faketime():
-    """It names its shared memory by process id, and every sandbox has the same ids."""
-    system.mount("tmpfs", Path("/dev/shm"))
-
-
 def give_certificate(host, expires_in_s):
-    """Returns the Unix time at which it expires."""
-    isolate_faketime()
-    back_dated = ["faketime", "-f", f"{expires_in_s - DAY_S:+}", system.program("ferry")]
-    system.run(*back_dated, "init", credentials.FOLDER, "--renew", "--days", 1, "--host", host.name)
+    expiry = issue_certificate(host, expires_in_s)
     host.process.send_signal(signal.SIGHUP)
-    return time.time() + expires_in_s
-
-
-def fake_clock(host):
-    """Returns a function that sets that agent's wall clock so many seconds from the true one."""
-    isolate_faketime()
-    offset = sandbox.ROOT / "clock-offset"
-    offset.write_text("+0")
-    environment = {
-        "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
-        "FAKETIME_TIMESTAMP_FILE": offset,
-        "FAKETIME_CACHE_DURATION": 1,
-        "FAKETIME_DONT_FAKE_MONOTONIC": 1,
-    }
-    # Guests keep the true time, by which they are judged.
-    guest = sandbox.ROOT / "guest-with-true-clock"
-    guest.write_text(f'#!/bin/sh\nexec env -u LD_PRELOAD {system.program("ferry-guest")} "$@"\n')
-    guest.chmod(0o755)
-    plain = [*host.command(), f"--guest-program={guest}"]
-    host.command = lambda: ["env", *(f"{k}={v}" for k, v in environment.items()), *plain]
-
-    def step(seconds):
-        offset.write_text(f"{seconds:+}")
-        time.sleep(2)  # for the library's cache
-
-    return step
+    return expiry
 
 
 def resumes_after(bed, move, fault):

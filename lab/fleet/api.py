@@ -19,10 +19,13 @@ class Api:
     def __init__(self, controllers, records):
         self._controllers = list(controllers)
         self._records = records
-        self._tls = ssl.create_default_context(cafile=credentials.AUTHORITY)
+        self.read_authority()
         self._token = credentials.ADMIN_TOKEN.read_text().strip()
         self._local = threading.local()
         self._preferred = self._controllers[0]
+
+    def read_authority(self):
+        self._tls = ssl.create_default_context(cafile=credentials.AUTHORITY)
 
     def call(self, method, path, body=None, headers=None):
         """(status, answer) of the first controller that can answer, or (None, the last trouble)."""

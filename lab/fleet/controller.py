@@ -25,6 +25,7 @@ class Controller(Machine):
             "tls-dir": credentials.tls_dir("controllers", self.name),
             "tokens": credentials.TOKENS,
             "hosts-file": credentials.HOSTS_FILE if _takes_hosts_file() else None,
+            "revoked-keys": credentials.REVOKED_KEYS if credentials.REVOKED_KEYS.exists() else None,
             "store": ",".join(f"{member.address}:{STORE_PORT}" for member in self._members),
             "listen": f"{place.address}:{CONTROL_PORT}",
             "api-listen": f"{place.address}:{API_PORT}",

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "agent/admin_socket.h"
+#include "agent/key_folder.h"
 #include "agent/machine.h"
 #include "agent/reception.h"
 #include "net/controller_link.h"
@@ -95,6 +96,8 @@ bool lock_code_in_memory() {
     controller.emplace(control_loop, *credentials, options.controllers, on_orders,
                        std::bind_front(&Runtime::refuse_connection, &runtime));
   }
+  KeyFolder keys(options.tls_dir, *credentials, runtime.revoked_keys,
+                 controller ? &*controller : nullptr);
   run_and_wait(runtime.host, [&] {
     or_exit(machine.start());
     or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
@@ -119,10 +122,7 @@ bool lock_code_in_memory() {
            {{"host", runtime.name}, {"version", FERRY_VERSION}, {"code_locked", code_locked}});
 
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; ::sigwait(&signals, &signal)) {
-    if (signal != SIGHUP) continue;
-    const Result<> reloaded = credentials->reload();
-    reloaded ? log_info("certificates_reloaded")
-             : log_error("certificates_not_reloaded", {{"reason", reloaded.error()}});
+    if (signal == SIGHUP) keys.reload();
   }
   flush_log();
   std::_Exit(0);

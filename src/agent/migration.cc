@@ -11,7 +11,16 @@ Migration::Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role
     : host::Migration(std::move(spec), role), runtime_(runtime), listener_(std::move(listener)) {}
 
 void Migration::poll() {
-  step([](Time) {});
+  step([&](Time) { shun_revoked_peer(); });
+}
+
+// An abort does nothing after the commit, so a guest that is split goes on getting its pages.
+void Migration::shun_revoked_peer() {
+  if (!runtime_.revoked_keys.contains(peer_key_)) return;
+  wire::Orders::Verdict abort;
+  abort.set_kind(wire::Orders::Verdict::ABORT);
+  abort.set_reason("the other host's key has been revoked");
+  side().on_verdict(abort);
 }
 
 void Migration::on_verdict(const wire::Orders::Verdict& verdict) {
@@ -164,6 +173,10 @@ void Migration::write_note(const migration::Note& note) {
 
 void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   lanes_[id] = lane;
+  peer_key_ = lane->peer_key();
+  if (runtime_.revoked_keys.contains(peer_key_)) {
+    reactor_for(id.index).post([self = shared_from_this()] { self->poll(); });
+  }
   if (id.index == migration::kUrgentLane) lane->mark_urgent();
   const auto self = shared_from_this();
   const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {

@@ -63,10 +63,12 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
   void write_note(const migration::Note& note);
   void set_alarm(Time now);
+  void shun_revoked_peer();
 
   const Listener listener_;
   std::mutex mutex_;
   std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_;
+  std::string peer_key_;  // of the latest lane
   Time alarm_at_ = Time::max();
   std::optional<wire::MigrationReport> last_report_;
 };

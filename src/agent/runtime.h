@@ -5,6 +5,7 @@
 #include "agent/counters.h"
 #include "agent/drain.h"
 #include "agent/options.h"
+#include "agent/revoked_keys.h"
 #include "agent/vigil.h"
 #include "net/reactor.h"
 #include "net/tls.h"
@@ -29,6 +30,7 @@ struct Runtime {
   const HostId name;
   Counters counters;
   Drain drain;
+  RevokedKeys revoked_keys;
 
   net::Reactor host{"host"};              // orders, reports, processes, disks
   net::Reactor urgent{"urgent"};          // faults, urgent lanes, guests' sockets, timers

@@ -34,6 +34,16 @@ Result<> write_file(const std::filesystem::path& path, std::string_view text, Re
   return {};
 }
 
+Result<> write_file_durably(const std::filesystem::path& path, std::string_view text,
+                            Readers readers) {
+  const std::filesystem::path draft = path.string() + ".draft";
+  if (auto written = write_file(draft, text, readers); !written) return written;
+  if (auto synced = sync_to_disk({draft}); !synced) return synced;
+  if (::rename(draft.c_str(), path.c_str()) != 0)
+    return fail_with_errno("can't write " + path.string());
+  return sync_to_disk({path.parent_path()});
+}
+
 Result<> sync_to_disk(std::initializer_list<std::filesystem::path> paths) {
   for (const auto& path : paths) {
     const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -6,9 +6,8 @@ find_package(tomlplusplus REQUIRED)
 ferry_library(ferry_cli config_file.cc json.cc server.cc
   text/explain.cc text/format.cc text/live_view.cc text/wording.cc
   client/api.cc client/client.cc client/http.cc
-  setup/certificates.cc setup/checkup.cc setup/fleet_folder.cc
-  LINKS ferry_base Boost::json CURL::libcurl OpenSSL::Crypto Threads::Threads
-        tomlplusplus::tomlplusplus)
+  setup/authorities.cc setup/checkup.cc setup/fleet_folder.cc
+  LINKS ferry_net Boost::json CURL::libcurl tomlplusplus::tomlplusplus)
 
 ferry_test(cli_test text/explain_test.cc text/format_test.cc LINKS ferry_cli)
 
@@ -16,7 +15,8 @@ add_subdirectory(store)
 
 ferry_program(ferry main.cc
   commands/command.cc commands/commands.cc commands/complete.cc commands/doctor.cc
-  commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/migrations.cc
+  commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/keys.cc
+  commands/migrations.cc
   commands/plan.cc commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
   commands/watch.cc
   LINKS ferry_cli ferry_cli_store ferry_forecast CLI11::CLI11)

@@ -87,6 +87,8 @@ net::Monitoring monitoring_of(const Services& services) {
   or_exit(tokens.load(options.tokens));
   HostsFile hosts_file;
   or_exit(hosts_file.load(options.hosts_file));
+  HostKeys host_keys(name);
+  or_exit(host_keys.load(options.tls_dir, options.revoked_keys));
   const auto store = or_exit(store::Client::open(options.tls_dir, options.store));
 
   Election election(*store, name, options.advertise);
@@ -96,8 +98,8 @@ net::Monitoring monitoring_of(const Services& services) {
   const Duration patch_time_limit = from_seconds(options.patch_time_limit_s);
   HostCommand patch_command(options.patch_command, kPatchesAtOnce, patch_time_limit);
   PatchLocks patch_locks(*store, name + " at " + options.advertise, patch_time_limit);
-  const Services services{options, name,        *credentials,  *store,      election,  events,
-                          metrics, power_probe, patch_command, patch_locks, hosts_file};
+  const Services services{options, name,        *credentials,  *store,      election,   events,
+                          metrics, power_probe, patch_command, patch_locks, hosts_file, host_keys};
   Housekeeping housekeeping(*store, election, name);
   Desks desks(services);
   FleetPort port(services, desks);
@@ -127,6 +129,7 @@ net::Monitoring monitoring_of(const Services& services) {
     if (reloaded) reloaded = store->reload();
     if (reloaded) reloaded = tokens.load(options.tokens);
     if (reloaded) reloaded = hosts_file.load(options.hosts_file);
+    if (reloaded) reloaded = host_keys.load(options.tls_dir, options.revoked_keys);
     reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});
   }
   election.withdraw();

@@ -12,6 +12,7 @@ struct Options {
   std::filesystem::path tls_dir;
   std::filesystem::path tokens;
   std::filesystem::path hosts_file;
+  std::filesystem::path revoked_keys;
   std::vector<std::string> store;
   std::string listen = "0.0.0.0:7400";
   std::string advertise;

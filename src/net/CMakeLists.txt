@@ -1,4 +1,4 @@
-ferry_library(ferry_net tls.cc LINKS ferry_base OpenSSL::SSL Threads::Threads)
+ferry_library(ferry_net certificates.cc tls.cc LINKS ferry_base OpenSSL::SSL Threads::Threads)
 
 find_package(Boost 1.81 REQUIRED)
 ferry_library(ferry_control_net

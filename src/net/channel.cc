@@ -64,6 +64,9 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 
   bool was_connected() const override { return connected_; }
 
+  Certificate peer_certificate() const override { return net::peer_certificate(ssl_.get()); }
+  Validity peer_validity() const override { return net::peer_validity(ssl_.get()); }
+
   void send(std::string frame) override {
     loop_.dispatch([self = shared_from_this(), frame = std::move(frame)] {
       self->append(frame);
@@ -114,6 +117,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void set_up_tls() {
     ssl_.reset(SSL_new(credentials_.context().get()));
     is_client_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    if (!is_client_) defer_date_check(ssl_.get());
     SSL_set_fd(ssl_.get(), socket_.native_handle());
     SSL_set_read_ahead(ssl_.get(), 1);
     SSL_set_mode(ssl_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |

@@ -34,6 +34,8 @@ class Channel {
   // One short attempt.
   static Result<ChannelPtr> dial(EventLoop& loop, const Credentials& credentials,
                                  const std::string& address, Handlers handlers);
+  // The handshake checks all but the dates of the caller's certificates. That is left to on_open,
+  // so that a refusal can name the caller.
   static ChannelPtr accept(EventLoop& loop, const Credentials& credentials, Fd socket,
                            Handlers handlers);
 
@@ -41,6 +43,10 @@ class Channel {
 
   // Whether the peer's machine took the call, whatever came of it. Only on the loop's thread.
   virtual bool was_connected() const = 0;
+
+  // Once it is open, and only on the loop's thread.
+  virtual Certificate peer_certificate() const = 0;
+  virtual Validity peer_validity() const = 0;
 
   // A peer that lets too much pile up loses the channel.
   virtual void send(std::string frame) = 0;

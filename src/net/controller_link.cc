@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "net/channel.h"
-#include "wire/link.pb.h"
 
 namespace ferry::net {
 namespace {
@@ -43,6 +42,15 @@ class ControllerLink::State {
     if (already_posted) return;
     loop_.post([this, stopped = stopped_] {
       if (!*stopped) take_report();
+    });
+  }
+
+  void report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer) {
+    loop_.post([this, stopped = stopped_, keys, on_offer = std::move(on_offer)] {
+      if (*stopped) return;
+      *keys_.mutable_keys() = keys;
+      on_key_offer_ = on_offer;
+      if (has_leader) guide_->send(keys_.SerializeAsString());
     });
   }
 
@@ -107,6 +115,8 @@ class ControllerLink::State {
       follow(channel, message.leader());
     } else if (message.has_orders() && channel == guide_ && has_leader) {
       on_orders_(std::move(*message.mutable_orders()));
+    } else if (message.has_keys() && channel == guide_ && on_key_offer_) {
+      on_key_offer_(std::move(*message.mutable_keys()));
     }
   }
 
@@ -119,6 +129,7 @@ class ControllerLink::State {
     drop(attempt_);
     has_leader = leader.here();
     leader_address_ = leader.here() ? "" : leader.address();
+    if (has_leader && keys_.has_keys()) guide_->send(keys_.SerializeAsString());
     if (has_leader) return guide_->send_newest(newest_report_);
     // Two controllers may point at each other for a moment.
     if (redirected_again) return dial_after(kRefusedPause);
@@ -150,6 +161,8 @@ class ControllerLink::State {
   // The rest belongs to the loop's thread.
   wire::ToController hello_;
   std::string newest_report_;
+  wire::ToController keys_;
+  OnKeyOffer on_key_offer_;
   size_t next_controller_;
   Timer redial_;
   ChannelPtr guide_;
@@ -166,6 +179,10 @@ ControllerLink::ControllerLink(EventLoop& loop, const Credentials& credentials,
 ControllerLink::~ControllerLink() { state_->stop(); }
 
 void ControllerLink::report(wire::Report report) { state_->report(std::move(report)); }
+
+void ControllerLink::report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer) {
+  state_->report_keys(keys, std::move(on_offer));
+}
 
 bool ControllerLink::has_leader() const { return state_->has_leader; }
 

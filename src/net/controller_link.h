@@ -7,7 +7,7 @@
 
 #include "net/event_loop.h"
 #include "net/tls.h"
-#include "wire/control.pb.h"
+#include "wire/link.pb.h"
 
 namespace ferry::net {
 
@@ -32,6 +32,10 @@ class ControllerLink {
 
   // Replaces any report still unsent. The newest is sent again to each new leader.
   void report(wire::Report report);
+
+  // Tells each leader which keys the host holds. `on_offer` runs as OnOrders does.
+  using OnKeyOffer = std::function<void(wire::KeyOffer)>;
+  void report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer);
 
   bool has_leader() const;
 

@@ -137,6 +137,7 @@ void Lane::on_ready() {
   established_ = true;
   peer_ = stream_->peer().value_or(Identity{});
   peer_validity_ = stream_->peer_validity();
+  peer_key_ = stream_->peer_key();
   std::shared_ptr(handlers_)->on_handshake();
   if (reactor_ != nullptr) read_frames();
 }

@@ -43,6 +43,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   // Known once the handshake is done. The dates are for the lane's migration to judge.
   const Identity& peer() const { return peer_; }
   const Validity& peer_validity() const { return peer_validity_; }
+  const std::string& peer_key() const { return peer_key_; }
   // For switches that have priorities; and acknowledgements wait until the frames are handled.
   void mark_urgent();
   struct Statistics {
@@ -75,6 +76,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   bool established_ = false;
   Identity peer_;
   Validity peer_validity_;
+  std::string peer_key_;
 
   std::vector<std::byte> frame_;
   size_t filled_ = 0;

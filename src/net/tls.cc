@@ -35,14 +35,6 @@ int pass_date_errors(int passed, X509_STORE_CTX* check) {
   return 1;
 }
 
-// A Duration ends in the year 2262, and a certificate may last until 9999.
-Duration date_of(const ASN1_TIME* time) {
-  constexpr time_t kLatest = Duration::max() / 1s;
-  tm parts{};
-  ASN1_TIME_to_tm(time, &parts);
-  return std::clamp<time_t>(::timegm(&parts), 0, kLatest) * 1s;
-}
-
 // Set up as the machine's own is. It is never freed, since connections may outlast their maker.
 OSSL_LIB_CTX* new_library() {
   OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
@@ -99,12 +91,13 @@ Validity peer_validity(const SSL* ssl) {
   if (sk_X509_num(chain) <= 0) return {};
   Validity validity{Duration::min(), Duration::max()};
   for (int link = 0; link < sk_X509_num(chain); ++link) {
-    const X509* certificate = sk_X509_value(chain, link);
-    validity.from = std::max(validity.from, date_of(X509_get0_notBefore(certificate)));
-    validity.until = std::min(validity.until, date_of(X509_get0_notAfter(certificate)));
+    const auto [from, until] = Certificate(sk_X509_value(chain, link)).validity();
+    validity = {std::max(validity.from, from), std::min(validity.until, until)};
   }
   return validity;
 }
+
+Certificate peer_certificate(const SSL* ssl) { return Certificate(SSL_get0_peer_certificate(ssl)); }
 
 void KeyUpdater::before_write(SSL* ssl, size_t bytes) {
   if (records_ >= kRecordsPerKey) {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/validity.h"
+#include "net/certificates.h"
 
 namespace ferry::net {
 
@@ -28,7 +29,9 @@ std::optional<Identity> peer_identity(const SSL* ssl);
 // Lets a handshake pass a peer whose only fault is its certificates' dates. Whoever calls this must
 // check peer_validity() before trusting the peer with anything.
 void defer_date_check(SSL* ssl);
+// Both only after a handshake.
 Validity peer_validity(const SSL* ssl);
+Certificate peer_certificate(const SSL* ssl);
 
 // Replaces a connection's sending key long before TLS 1.3's limit for AES-GCM, which is 2^24.5
 // records, or about 360 GiB (RFC 8446, section 5.5). The peer follows by itself.

@@ -30,6 +30,7 @@ class TlsStream {
   // The handshake checks everything about the peer's certificates but their dates.
   std::optional<Identity> peer() const { return peer_identity(ssl_); }
   Validity peer_validity() const { return net::peer_validity(ssl_); }
+  std::string peer_key() const { return peer_certificate(ssl_).key_id(); }
   // Decrypts received bytes; 0 if there are no more. Fails only if they are not authentic.
   Result<size_t> read(std::span<std::byte> into);
 

@@ -36,7 +36,7 @@ function Page({ route, status, offline }: { route: Route; status: Status; offlin
     case "events":
       return <EventList query={query} />;
     case "new":
-      return <NewJob admin={status.role === "admin"} />;
+      return <NewJob mayChange={status.role !== "viewer"} />;
     default:
       return <Problem>There is no such page.</Problem>;
   }

@@ -16,6 +16,7 @@ void add_events_command(CLI::App& program, Client& client);
 void add_doctor_command(CLI::App& program, Client& client);
 void add_plan_command(CLI::App& program, Client& client);
 void add_init_command(CLI::App& program);
+void add_key_commands(CLI::App& program);
 void add_store_commands(CLI::App& program, Client& client);
 void add_complete_command(CLI::App& program, Client& client);
 

@@ -2,8 +2,8 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/watch.h"
-#include "cli/setup/certificates.h"
 #include "cli/text/wording.h"
+#include "net/certificates.h"
 
 namespace ferry::cli {
 namespace {
@@ -33,7 +33,7 @@ Exit show_plan(Client& client, const Json& plan) {
 
 Json start_job(Api& api, const Submission& submission) {
   // Without a key, a retry at another controller could start the job twice.
-  const std::string key = submission.key.empty() ? random_hex(12) : submission.key;
+  const std::string key = submission.key.empty() ? net::random_hex(12) : submission.key;
   try {
     return api.post("/v1/jobs", submission.request, key);
   } catch (CommandError& error) {

@@ -14,8 +14,8 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
-#include "cli/setup/certificates.h"
 #include "cli/text/format.h"
+#include "net/certificates.h"
 
 namespace ferry::cli {
 namespace {
@@ -104,9 +104,9 @@ Finding check_memory(const std::string& promised_mib) {
 
 Finding check_certificate(const std::filesystem::path& tls_dir) {
   const std::string check = "certificate";
-  const auto certificate = Certificate::load(tls_dir);
+  const auto certificate = net::Certificate::load(tls_dir);
   if (!certificate) return {Finding::kFailed, check, certificate.error()};
-  if (const auto trusted = verify_chain(tls_dir); !trusted) {
+  if (const auto trusted = net::verify_chain(tls_dir); !trusted) {
     return {Finding::kFailed, check, fmt::format("{}: {}", tls_dir.string(), trusted.error())};
   }
   const auto detail = fmt::format("{}: good for {}", tls_dir.string(),

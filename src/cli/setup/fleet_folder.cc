@@ -1,78 +1,69 @@
 #include "cli/setup/fleet_folder.h"
 
 #include <fcntl.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <sstream>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
-#include "cli/setup/certificates.h"
 
 namespace ferry::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::days kAuthorityLifetime(20 * 365);
+using net::Certificate;
+using net::Subject;
+
 constexpr size_t kTokenBytes = 32;
-constexpr std::array kRoles{"admin", "read-only"};
+constexpr const char* kRevoked = "revoked.txt";
+constexpr const char* kFormerKeys = "former-keys.txt";
 
-// etcd admits every certificate that its authority signed. So controllers and store members are
-// signed by `control`, which is all that etcd trusts, and hosts by `root`, which signed `control`.
-struct Authorities {
-  Certificate root;
-  Certificate control;
+struct FirstToken {
+  std::string name;  // also of its files
+  std::string role;
 };
+const std::array<FirstToken, 2> kFirstTokens{{{"admin", "admin"}, {"read-only", "viewer"}}};
 
-// The certificate goes last: a folder that has one is complete.
-Result<> save(const fs::path& folder, const Certificate& own, const std::string& chain = "") {
-  if (auto key = write_file(folder / "key.pem", own.key_pem(), Readers::kOwner); !key) return key;
-  return write_file(folder / "cert.pem", own.certificate_pem() + chain, Readers::kEveryone);
+// Two commands at once would otherwise each make an authority, or lose each other's lines.
+Result<Fd> lock_folder(const fs::path& folder) {
+  Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0)
+    return fail_with_errno("can't use " + folder.string());
+  return lock;
 }
 
-Result<Certificate> open_authority(const fs::path& folder, const Certificate* issuer) {
-  if (fs::exists(folder / "cert.pem")) return Certificate::load(folder);
-  const Subject subject{
-      .common_name = fmt::format("Ferry {} {}", folder.filename().string(), random_hex(4)),
-      .is_authority = true,
-      .lifetime = kAuthorityLifetime};
-  const auto made = issuer != nullptr ? issuer->issue(subject) : Certificate::self_signed(subject);
-  if (auto saved = save(folder, made); !saved) return fail(saved.error());
-  // Unlike everything else here, an authority can't be made again.
-  const auto synced = sync_to_disk({folder / "key.pem", folder / "cert.pem", folder});
-  if (!synced) return fail(synced.error());
-  return made;
+Result<Fd> lock_existing(const fs::path& folder) {
+  if (!fs::exists(folder / "ca.pem"))
+    return fail(folder.string() + " was not made by 'ferry init'");
+  return lock_folder(folder);
 }
 
-Result<Authorities> open_authorities(const fs::path& folder) {
-  if (fs::exists(folder / "ca.pem") && !fs::exists(folder / "authority/root/cert.pem")) {
-    return fail(
-        fmt::format("{} has a ca.pem, but not the authority/ that made it", folder.string()));
-  }
-  const auto root = open_authority(folder / "authority/root", nullptr);
-  if (!root) return fail(root.error());
-  const auto control = open_authority(folder / "authority/control", &*root);
-  if (!control) return fail(control.error());
-  const auto published = write_file(folder / "ca.pem", root->certificate_pem(), Readers::kEveryone);
-  if (!published) return fail(published.error());
-  return Authorities{*root, *control};
+Result<> append(const fs::path& file, const std::string& lines, Readers readers) {
+  auto text = fs::exists(file) ? read_file(file) : Result<std::string>("");
+  if (!text) return fail(text.error());
+  if (!text->empty() && !text->ends_with('\n')) *text += '\n';
+  return write_file_durably(file, *text + lines, readers);
 }
 
 // Once made, the list is the operator's to edit.
 Result<> make_tokens(const fs::path& folder) {
   if (fs::exists(folder / "tokens")) return {};
-  std::string list = "# For the controllers: role, name in the audit trail, secret.\n";
-  for (const std::string role : kRoles) {
-    const std::string secret = random_hex(kTokenBytes) + "\n";
-    if (auto made = write_file(folder / (role + ".token"), secret, Readers::kOwner); !made) {
+  std::string list = "# For the controllers: role, name in the audit trail, secret, last day.\n";
+  for (const auto& [name, role] : kFirstTokens) {
+    const std::string secret = net::random_hex(kTokenBytes) + "\n";
+    if (auto made = write_file(folder / (name + ".token"), secret, Readers::kOwner); !made) {
       return made;
     }
-    list += fmt::format("{0:9} {0:9} {1}", role, secret);
+    list += fmt::format("{:9} {:9} {}", role, name, secret);
   }
   return write_file(folder / "tokens", list, Readers::kOwner);
 }
@@ -89,38 +80,47 @@ Result<> write_client_files(const fs::path& folder, const std::vector<Server>& c
     if (const auto url = read_file(entry.path() / "url")) urls.push_back('"' + *url + '"');
   }
   std::ranges::sort(urls);
-  for (const std::string role : kRoles) {
+  for (const auto& [name, role] : kFirstTokens) {
     const auto text = fmt::format(
         "# For `ferry --config`. Paths are relative to this file.\n"
         "controllers = [{}]\nca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
-        fmt::join(urls, ", "), role);
-    auto written = write_file(folder / (role + ".toml"), text, Readers::kEveryone);
+        fmt::join(urls, ", "), name);
+    auto written = write_file(folder / (name + ".toml"), text, Readers::kEveryone);
     if (!written) return written;
   }
   return {};
 }
 
+// What one member's folder is made from.
 struct Request {
   fs::path folder;
-  Subject subject;
   const Certificate* issuer;
   std::string chain;
   std::string trusted;
+  const Certificate* renewals = nullptr;  // for a controller
+  std::optional<Subject> subject;         // for a new key; otherwise the member keeps its own
+  bool sign_again = false;
 };
+
+Request request_for(const fs::path& folder, const Authorities& authorities) {
+  const fs::path kind = folder.parent_path().filename();
+  if (kind == "hosts") return {folder, &authorities.root, "", authorities.trusted_roots};
+  const std::string chain = authorities.control.certificate_pem();
+  if (kind == "store") return {folder, &authorities.control, chain, authorities.trusted_controls};
+  return {folder, &authorities.control, chain, authorities.trusted_roots, &authorities.renewals};
+}
 
 bool is_met(const Request& request) {
   if (!fs::exists(request.folder / "cert.pem")) return false;
-  if (request.subject.addresses.empty()) return true;
+  if (request.subject->addresses.empty()) return true;
   const auto held = Certificate::load(request.folder);
-  return held && std::ranges::all_of(request.subject.addresses,
+  return held && std::ranges::all_of(request.subject->addresses,
                                      [&](const auto& address) { return held->serves(address); });
 }
 
 std::vector<Request> unmet_requests(const fs::path& folder, const FleetMembers& members,
                                     const Authorities& authorities) {
   const std::chrono::days lifetime(members.lifetime_days);
-  const std::string root = authorities.root.certificate_pem();
-  const std::string control = authorities.control.certificate_pem();
   const auto subject_of = [&](const std::string& kind, const Server& server) {
     Subject subject{kind + ":" + server.name, server.addresses, false, lifetime};
     subject.addresses.insert(subject.addresses.end(), {"127.0.0.1", "localhost"});
@@ -128,30 +128,37 @@ std::vector<Request> unmet_requests(const fs::path& folder, const FleetMembers& 
   };
 
   std::vector<Request> requests;
+  const auto add = [&](const fs::path& member, Subject subject) {
+    requests.emplace_back(request_for(folder / member, authorities)).subject = std::move(subject);
+  };
   // Hosts get no addresses, so no client can take one for a controller or a store member.
-  for (const auto& host : members.hosts) {
-    requests.push_back({folder / "hosts" / host,
-                        {"host:" + host, {}, false, lifetime},
-                        &authorities.root,
-                        "",
-                        root});
-  }
+  for (const auto& host : members.hosts)
+    add("hosts/" + host, {"host:" + host, {}, false, lifetime});
   for (const auto& server : members.controllers) {
-    requests.push_back({folder / "controllers" / server.name, subject_of("controller", server),
-                        &authorities.control, control, root});
+    add("controllers/" + server.name, subject_of("controller", server));
   }
   for (const auto& server : members.store_members) {
-    requests.push_back({folder / "store" / server.name, subject_of("store", server),
-                        &authorities.control, control, control});
+    add("store/" + server.name, subject_of("store", server));
   }
   if (!members.renew) std::erase_if(requests, is_met);
   return requests;
 }
 
 Result<> meet(const Request& request) {
-  const auto trusted = write_file(request.folder / "ca.pem", request.trusted, Readers::kEveryone);
-  if (!trusted) return trusted;
-  return save(request.folder, request.issuer->issue(request.subject), request.chain);
+  const fs::path& folder = request.folder;
+  Result<> done = write_file(folder / "ca.pem", request.trusted, Readers::kEveryone);
+  if (done && request.renewals) done = save_certificate(folder, *request.renewals, "", "issuer-");
+  if (!done || !(request.subject || request.sign_again)) return done;
+
+  const auto held = Certificate::load(folder);
+  if (request.sign_again) {
+    if (!held) return fail(held.error());
+    return save_certificate(folder, request.issuer->renew(*held), request.chain);
+  }
+  // A key that is replaced stays good wherever a copy of it is, so a revocation must name it too.
+  if (held) done = append(folder / kFormerKeys, held->key_id() + "\n", Readers::kEveryone);
+  if (!done) return done;
+  return save_certificate(folder, request.issuer->issue(*request.subject), request.chain);
 }
 
 Result<> meet_all(const std::vector<Request>& requests) {
@@ -177,20 +184,69 @@ Result<> meet_all(const std::vector<Request>& requests) {
 Result<size_t> fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
   std::error_code reported_by_open;
   fs::create_directories(folder, reported_by_open);
-  // Two runs at once would otherwise each make an authority.
-  const Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
-    return fail_with_errno("can't use " + folder.string());
-  }
+  const auto lock = lock_folder(folder);
+  if (!lock) return fail(lock.error());
   const auto authorities = open_authorities(folder);
   if (!authorities) return fail(authorities.error());
   const auto requests = unmet_requests(folder, members, *authorities);
   if (auto made = make_tokens(folder); !made) return fail(made.error());
+  if (!fs::exists(folder / kRevoked)) {
+    const auto made =
+        write_file(folder / kRevoked, "# For the controllers: hosts' keys that are revoked.\n",
+                   Readers::kEveryone);
+    if (!made) return fail(made.error());
+  }
   if (auto met = meet_all(requests); !met) return fail(met.error());
   if (auto listed = write_client_files(folder, members.controllers); !listed) {
     return fail(listed.error());
   }
   return requests.size();
+}
+
+Result<> rotate_fleet_folder(const fs::path& folder, RotationStep step) {
+  const auto lock = lock_existing(folder);
+  if (!lock) return fail(lock.error());
+  if (auto rotated = rotate_authorities(folder, step); !rotated) return rotated;
+  const auto authorities = open_authorities(folder);
+  if (!authorities) return fail(authorities.error());
+  std::vector<Request> requests;
+  for (const char* kind : {"hosts", "controllers", "store"}) {
+    std::error_code none;
+    for (const auto& member : fs::directory_iterator(folder / kind, none)) {
+      requests.emplace_back(request_for(member.path(), *authorities)).sign_again =
+          step == RotationStep::kSwitch;
+    }
+  }
+  return meet_all(requests);
+}
+
+Result<size_t> revoke_host(const fs::path& folder, const std::string& host) {
+  const auto lock = lock_existing(folder);
+  if (!lock) return fail(lock.error());
+  const auto held = Certificate::load(folder / "hosts" / host);
+  if (!held) return fail(held.error());
+  const std::string listed = read_file(folder / kRevoked).value_or("");
+  std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") +
+                          held->key_id());
+  std::string lines;
+  for (std::string key; keys >> key;) {
+    if (listed.find(key) == std::string::npos) lines += fmt::format("{}  # {}\n", key, host);
+  }
+  if (auto saved = append(folder / kRevoked, lines, Readers::kEveryone); !saved)
+    return fail(saved.error());
+  return std::ranges::count(lines, '\n');
+}
+
+Result<std::string> add_token(const fs::path& folder, const std::string& name,
+                              const std::string& role, std::optional<std::chrono::days> lifetime) {
+  const auto lock = lock_existing(folder);
+  if (!lock) return fail(lock.error());
+  const std::string secret = net::random_hex(kTokenBytes);
+  std::string line = fmt::format("{:9} {:9} {}", role, name, secret);
+  if (lifetime) line += fmt::format(" {:%F}", fmt::gmtime((unix_time() + *lifetime) / 1s));
+  if (auto saved = append(folder / "tokens", line + "\n", Readers::kOwner); !saved)
+    return fail(saved.error());
+  return secret;
 }
 
 }  // namespace ferry::cli

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "cli/server.h"
+#include "cli/setup/authorities.h"
 
 namespace ferry::cli {
 
@@ -20,5 +22,15 @@ struct FleetMembers {
 // Makes whatever `folder` lacks: authorities, tokens, the members' certificates and the client
 // files, laid out as in docs/cli.md. Returns how many members got a new certificate.
 Result<size_t> fill_fleet_folder(const std::filesystem::path& folder, const FleetMembers& members);
+
+// Takes one step, and brings every member's folder in line with it. No member's key changes.
+Result<> rotate_fleet_folder(const std::filesystem::path& folder, RotationStep step);
+
+// Lists every key that the host has ever been given as revoked. Returns how many that added.
+Result<size_t> revoke_host(const std::filesystem::path& folder, const std::string& host);
+
+// Returns its secret.
+Result<std::string> add_token(const std::filesystem::path& folder, const std::string& name,
+                              const std::string& role, std::optional<std::chrono::days> lifetime);
 
 }  // namespace ferry::cli

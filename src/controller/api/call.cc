@@ -68,10 +68,12 @@ size_t Call::limit() const {
   return given.empty() ? kDefaultLimit : std::stoul(given);
 }
 
-bool Call::may_change() {
+bool Call::may_change(Role needed) {
   audited_ = true;
-  if (!user.admin) refuse(403, "this token is read-only");
-  return user.admin;
+  if (user.role >= needed) return true;
+  refuse(403, fmt::format("this takes the role {}, and the token's is {}", name_of(needed),
+                          name_of(user.role)));
+  return false;
 }
 
 void Call::respond(int status, const json::object& body) {

@@ -32,9 +32,9 @@ class Call {
   bool flag(std::string_view name) const { return parameter(name) == "true"; }
   size_t limit() const;
 
-  // Leaves an entry in the audit trail whatever the answer. Refuses a read-only user, and says
-  // whether to go on.
-  [[nodiscard]] bool may_change();
+  // Leaves an entry in the audit trail whatever the answer. Refuses a user of a lesser role, and
+  // says whether to go on.
+  [[nodiscard]] bool may_change(Role needed = Role::kOperator);
 
   void respond(int status, const json::object& body);
   void refuse(int status, const std::string& why);

@@ -19,8 +19,8 @@ void order(const CallPtr& call, const std::string& cell, const api::Command& com
 }
 
 // Finds the cell of the host that the path names, and gives it the command.
-void order_host(const CallPtr& call, const api::Command& command) {
-  if (!call->may_change()) return;
+void order_host(const CallPtr& call, const api::Command& command, Role needed = Role::kOperator) {
+  if (!call->may_change(needed)) return;
   Question search;
   search.set_host(call->id);
   call->parts.leaders.find(search, [=](const Answer& found) {
@@ -38,8 +38,8 @@ void order_host(const CallPtr& call, CommandKind kind) {
 
 // Every cell is asked, since guests in two cells may have one name. The command names the guest by
 // its id, so it can't reach another that takes the name meanwhile.
-void order_vm(const CallPtr& call, CommandKind kind) {
-  if (!call->may_change()) return;
+void order_vm(const CallPtr& call, CommandKind kind, Role needed = Role::kOperator) {
+  if (!call->may_change(needed)) return;
   Question search;
   search.set_vm(call->id);
   call->parts.leaders.ask_all(search, [=](const std::vector<Answer>& answers) {
@@ -69,11 +69,13 @@ void declare_host_dead(const CallPtr& call) {
   api::Command command;
   *command.mutable_declare_dead() = *declared;
   command.mutable_declare_dead()->set_host(call->id);
-  order_host(call, command);
+  order_host(call, command, Role::kAdmin);
 }
 
 void verify_vm(const CallPtr& call) { order_vm(call, &api::Command::mutable_verify_vm); }
 
-void delete_vm(const CallPtr& call) { order_vm(call, &api::Command::mutable_delete_vm); }
+void delete_vm(const CallPtr& call) {
+  order_vm(call, &api::Command::mutable_delete_vm, Role::kAdmin);
+}
 
 }  // namespace ferry::controller

@@ -107,10 +107,10 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   const std::string path = request.target.path;
   if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
 
-  const std::optional<User> user = authenticate(request);
+  const Result<User> user = authenticate(request);
   if (!user && path != "/healthz" && path != "/readyz") {
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
-    return reply->send(error_response(401, "send a valid token as 'Authorization: Bearer SECRET'"));
+    return reply->send(error_response(401, user.error()));
   }
   if (auto response = monitoring_.answer(request)) return reply->send(std::move(*response));
 
@@ -132,11 +132,11 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   reply->send(std::move(response));
 }
 
-std::optional<User> Router::authenticate(const net::HttpRequest& request) const {
+Result<User> Router::authenticate(const net::HttpRequest& request) const {
   constexpr std::string_view kScheme = "Bearer ";
   const auto header = request.headers.find("authorization");
-  if (header == request.headers.end() || !header->second.starts_with(kScheme)) return std::nullopt;
-  return tokens_.find(std::string_view(header->second).substr(kScheme.size()));
+  const bool has_token = header != request.headers.end() && header->second.starts_with(kScheme);
+  return tokens_.find(has_token ? std::string_view(header->second).substr(kScheme.size()) : "");
 }
 
 }  // namespace ferry::controller

@@ -16,7 +16,7 @@ class Router {
   void handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const;
 
  private:
-  std::optional<User> authenticate(const net::HttpRequest& request) const;
+  Result<User> authenticate(const net::HttpRequest& request) const;
 
   const ApiParts& parts_;
   const Tokens& tokens_;

@@ -3,17 +3,22 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace ferry::controller {
 
+// Each may do all that those before it may.
+enum class Role { kViewer, kOperator, kAdmin };
+std::string_view name_of(Role role);
+
 struct User {
   std::string name;
-  bool admin = false;
+  Role role = Role::kViewer;
+  Duration expires_at = Duration::max();  // since the Unix epoch
 };
 
 // Who may use the API; docs/controller.md has the file's format. Thread-safe.
@@ -22,7 +27,8 @@ class Tokens {
   // A failure changes nothing.
   Result<> load(const std::filesystem::path& file);
 
-  std::optional<User> find(std::string_view secret) const;
+  // A failure is for the client to read.
+  Result<User> find(std::string_view secret) const;
 
  private:
   mutable std::mutex mutex_;

@@ -143,7 +143,7 @@ void show_status(const CallPtr& call) {
     }
     const auto& controllers = leadership->controllers;
     call->respond(200, {{"controller", call->parts.services.name},
-                        {"role", call->user.admin ? "admin" : "read-only"},
+                        {"role", name_of(call->user.role)},
                         {"time", unix_seconds()},
                         {"store_reachable", leadership->store_reachable(now())},
                         {"controllers", json::array(controllers.begin(), controllers.end())},

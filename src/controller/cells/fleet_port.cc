@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "net/controller_link.h"
 #include "wire/link.pb.h"
@@ -37,7 +38,12 @@ class FleetPort::Call {
     if ((peer.kind != "host" && peer.kind != "controller") || !is_valid_name(peer.name)) {
       return refuse(channel, Refusal::kIdentity, "it is neither a host nor a controller");
     }
-    const std::string who = peer.kind + ":" + peer.name;
+    // A host's dates are checked at its hello, which says whose cell should hear of a refusal.
+    if (peer.kind == "controller" && !channel->peer_validity().covers(unix_time())) {
+      return refuse(channel, Refusal::kIdentity, "its certificate is out of date");
+    }
+    // By key, so that a thief with a revoked one can't use up the allowance of its replacement.
+    const std::string who = channel->peer_certificate().key_id();
     if (!port_.join(who, kCallsForEachCertificate)) {
       return refuse(channel, Refusal::kCapacity, "it has too many connections");
     }
@@ -50,6 +56,7 @@ class FleetPort::Call {
     const bool parsed = message.ParseFromArray(frame.data(), frame.size());
     if (parsed && !link_ && message.has_hello()) return take_hello(channel, message.hello());
     if (parsed && link_ && message.has_report()) return take_report(*message.mutable_report());
+    if (parsed && link_ && message.has_keys()) return keys_->set_held(message.keys());
     refuse(channel, Refusal::kBadFrame, "a frame is malformed or out of turn");
   }
 
@@ -68,6 +75,9 @@ class FleetPort::Call {
       return refuse(channel, Refusal::kBadFrame, "its cell has no valid name");
     }
     cell_ = CellId(hello.cell());
+    keys_ = {.cell = cell_, .host = peer_.name, .certificate = channel->peer_certificate()};
+    const Result<> admitted = port_.services_.host_keys.admit(*keys_, channel->peer_validity());
+    if (!admitted) return refuse(channel, Refusal::kIdentity, admitted.error());
     desk_ = port_.desks_.find_or_open(cell_);
     if (desk_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
     link_.reset(new HostLink{HostId(peer_.name), channel});
@@ -79,7 +89,13 @@ class FleetPort::Call {
       return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity,
                     "it reports for another host or cell");
     }
+    const auto offer = port_.services_.host_keys.review(*keys_);
+    if (!offer) return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity, offer.error());
     desk_->take_report(link_, std::move(report));
+    if (!*offer) return;
+    wire::ToAgent message;
+    *message.mutable_keys() = **offer;
+    link_->channel->send(message.SerializeAsString());
   }
 
   void take_question(const net::ChannelPtr& channel, std::string_view frame) {
@@ -107,6 +123,7 @@ class FleetPort::Call {
   CellId cell_;
   CellDesk* desk_ = nullptr;
   CellDesk::Link link_;
+  std::optional<HostKeys::Session> keys_;
 };
 
 size_t FleetPort::thread_count() {

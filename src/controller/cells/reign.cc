@@ -79,7 +79,11 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
   announce(std::move(elected));
 
   poll_timer_.every(kPollInterval, [this] { poll_soon(); });
-  metrics_timer_.every(kMetricsInterval, [this] { services_.metrics.show_cell(mind_->status()); });
+  metrics_timer_.every(kMetricsInterval, [this] {
+    api::CellStatus status = mind_->status();
+    services_.host_keys.add_concerns(status);
+    services_.metrics.show_cell(status);
+  });
   hooks_.on_loaded();
 }
 
@@ -116,7 +120,9 @@ void Reign::answer(const Question& question, OnAnswer on_answer) {
     commands_.emplace(last_command_, std::move(on_answer));
     mind_->handle_command(last_command_, question.command(), now());
   } else {
-    new_reads_.push_back({look_up(*mind_, question), std::move(on_answer)});
+    Answer answer = look_up(*mind_, question);
+    if (answer.has_status()) services_.host_keys.add_concerns(*answer.mutable_status());
+    new_reads_.push_back({std::move(answer), std::move(on_answer)});
   }
   poll_soon();
 }

@@ -6,6 +6,7 @@
 #include "controller/options.h"
 #include "controller/services/event_log.h"
 #include "controller/services/host_command.h"
+#include "controller/services/host_keys.h"
 #include "controller/services/hosts_file.h"
 #include "controller/services/metrics.h"
 #include "controller/services/patch_locks.h"
@@ -27,6 +28,7 @@ struct Services {
   HostCommand& patch_command;
   PatchLocks& patch_locks;
   const HostsFile& hosts_file;
+  HostKeys& host_keys;
 };
 
 }  // namespace ferry::controller

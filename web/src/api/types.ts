@@ -7,7 +7,7 @@ export interface Page<Item> {
 
 export interface Status {
   controller: string;
-  role: "admin" | "read-only";
+  role: "viewer" | "operator" | "admin";
   time: number;
   store_reachable: boolean;
   cells: { id: string; available: boolean; leader?: string }[];

@@ -122,8 +122,9 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
           <Panel
             title={
               <>
-                <a href={link(`guests/${m.vm_uid ?? m.vm}`)}>{m.vm}</a> from <HostLink id={m.source} /> to{" "}
-                <HostLink id={m.destination} /> <State is={stateOf(m)} />
+                <a href={link(`guests/${m.vm_uid ?? m.vm}`)}>{m.vm}</a> from{" "}
+                <HostLink id={m.source} /> to <HostLink id={m.destination} />{" "}
+                <State is={stateOf(m)} />
               </>
             }
             aside={

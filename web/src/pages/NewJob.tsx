@@ -67,7 +67,7 @@ function PlanView({ plan }: { plan: Plan }) {
   );
 }
 
-export function NewJob({ admin }: { admin: boolean }) {
+export function NewJob({ mayChange }: { mayChange: boolean }) {
   const [kind, setKind] = useState("evacuate");
   const [edits, setEdits] = useState(0);
   const [tried, setTried] = useState<DryRun & { edits: number }>();
@@ -143,12 +143,12 @@ export function NewJob({ admin }: { admin: boolean }) {
         title="Plan"
         aside={
           dryRun &&
-          (admin ? (
+          (mayChange ? (
             <button class={dryRun.plan.fits ? "primary" : "danger"} onClick={() => start(dryRun)}>
               {dryRun.plan.fits ? "Start" : "Start all the same"}
             </button>
           ) : (
-            "Starting it takes an admin token."
+            "Starting it takes an operator's token."
           ))
         }
       >

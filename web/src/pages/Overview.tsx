@@ -163,7 +163,7 @@ export function Overview({
         <Loaded from={jobs}>
           {() =>
             job ? (
-              <JobPanel key={job.id} job={job} admin={status.role === "admin"} />
+              <JobPanel key={job.id} job={job} mayChange={status.role !== "viewer"} />
             ) : (
               <Panel title="Job">
                 <p class="empty">

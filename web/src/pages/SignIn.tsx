@@ -27,8 +27,8 @@ export function SignIn({
             <input name="token" type="password" required ref={(input) => input?.focus()} />
           </label>
           <small>
-            A read-only token shows everything. An admin token also starts and steers jobs. Only
-            this tab keeps it.
+            A viewer's token shows everything. An operator's also starts and steers jobs. Only this
+            tab keeps it.
           </small>
           <button class="primary">Sign in</button>
         </form>

@@ -72,9 +72,9 @@ function Guests({ vms }: Job) {
   );
 }
 
-export function JobPanel({ job, admin }: { job: Job; admin: boolean }) {
+export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
   const [problem, setProblem] = useState("");
-  const steerable = admin && (job.state === "running" || job.state === "paused");
+  const steerable = mayChange && (job.state === "running" || job.state === "paused");
   const touched = job.vms.moved + job.vms.moving + job.vms.lost;
   return (
     <Panel
