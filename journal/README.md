@@ -15,6 +15,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | | what was decided | the losers |
 | --- | --- | --- |
 | [where-state-lives](where-state-lives.md) | a migration's record is in memory that the guest holds, not on a disk or in etcd | argued |
+| [completion-proof](completion-proof.md) | an agent frees memory only on evidence that it can check, never on a controller's inference | `d9a3d6e` |
 | [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](../bench/qemu/README.md) |
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
 | [push-or-pull](push-or-pull.md) | the destination says what to send, and the source how fast | QEMU, and [a patch] |

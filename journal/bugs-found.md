@@ -73,3 +73,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |
 | **Every incoming guest froze** while the log's reader stalled; and a hung disk kept a move from resuming | a check from outside; then reading all that the page threads call | [threads for the log, the disk and accepting](slow-host.md) (`test_slow_host.py`) |
 | A tmpfs that was full for a moment left a guest unmovable, or **killed it** when it touched a hole | a check from outside; then its test | holes are never read, and a dense image has none (`test_slow_host.py`) |
+| **A leader could order a source to free pages that a split guest still needed**, after a reused name, a restored store or one host's false report | a check from outside: 8 of 8 guests in one evacuation | [a proof that the source checks](completion-proof.md) (`endings: no_order_frees_an_image…`) |
+| **A false `declare-dead` of a source destroyed its split guests**, and left those in mid-handover unable ever to run | the simulator excused it | the destination is orphaned, and keeps everything (`endings: a_source_that_was_called_dead_by_mistake…`) |

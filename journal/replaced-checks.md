@@ -210,3 +210,9 @@ The first draft of `keys: an_agent_hands_no_guest_to_a_revoked_key` slept 3 s af
 source to abort for that reason. The move was aborted, but by the leader, for the destination's silence, so the test
 never reached the agent's rule. It now gives the source the same 3 s to hear of the revocation, and then freezes the
 controller. Its assertions are unchanged.
+## A verdict no longer ends a split guest
+`endings: the_source_host_stays_dead_and_a_verdict_says_so` and `TheEnd.TheSourceDiesWithPagesSentButNotInstalled` demanded that a
+controller's word that the source is dead destroys the guest. That was [the fault](completion-proof.md). They demand the same report of the loss, with
+the same missing pages and no further step by the guest, and now that it is kept until it is deleted, after which nothing is left.
+`a_guest_moves_on_before_its_last_source_has_heard` now gives the proof with its verdict. The simulator lets a stopped orphan of a guest that
+a fault has doomed stay at rest, as it did a kept image, and no longer lets either stay, or any needed image be destroyed, after a mere false declaration.

@@ -78,6 +78,11 @@ void Migration::perform(migration::Effect& effect) {
     if (note->event == "flowing" || note->event == "stale_frame") return;
     world_.nemesis.on_milestone(spec);
     machine_.agent->host().report_soon();
+  } else if (const auto* orphan = std::get_if<migration::Orphan>(&effect)) {
+    if (orphan->outcome.result() == wire::Outcome::LOST) world_.reach("split guest orphaned");
+    world_.referee.on_end(orphan->outcome, record_);
+    machine_.process.after(
+        0ns, [this, outcome = orphan->outcome] { machine_.agent->host().on_orphaned(outcome); });
   } else if (const auto* end = std::get_if<migration::End>(&effect)) {
     finish(end->outcome);
   } else {

@@ -18,6 +18,8 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "lost with pages missing",
     "lost with its destination",
     "kept image served again",
+    "split guest orphaned",
+    "orphan's source answered",
     "loss retracted",
     "vanished guest given up",
     "source died after the last install",

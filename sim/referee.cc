@@ -152,6 +152,8 @@ void Referee::on_note(const wire::MigrationSpec& spec, const migration::Note& no
   } else if (note.event == "bad_frame") {
     stage_.reach("bad frame");
     demand(garbled_, "no false pause", "{} rejected a frame that its peer meant", spec.id());
+  } else if (note.event == "reopened") {
+    stage_.reach("orphan's source answered");
   } else if (note.event == "reconciled") {
     std::optional<uint64_t>& broken_in = vms_.at(spec.vm().vm()).ledger_broken_in;
     const bool full_map = says(note, "full_map");
@@ -195,8 +197,7 @@ void Referee::on_end(const wire::Outcome& outcome, const migration::Record& spea
 void Referee::on_destroyed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!needs(vm, guest)) return;
-  demand(vm.doomed || vm.misled, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
-  vm.doomed = true;
+  demand(vm.doomed, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
 }
 
 void Referee::on_killed(const Guest& guest) {
@@ -298,7 +299,8 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
   const Guest& owner = *vm.owner;
   for (const Guest* image : vm.images) {
     const SourcePhase outbound = image->block.outbound.phase;
-    if (!image->process.alive() || (outbound == SourcePhase::kKept && !lives(vm))) continue;
+    const bool kept = outbound == SourcePhase::kKept || image->block.inbound.orphaned;
+    if (!image->process.alive() || (kept && !image->running() && vm.doomed && !lives(vm))) continue;
     if (image != &owner) return "has a leftover image, " + image->name();
     if (outbound != SourcePhase::kNone || image->block.inbound.phase != DestinationPhase::kNone) {
       return "is still migrating, as " + image->name();
@@ -309,7 +311,7 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
   const std::optional<api::Vm> view = leader.vm(VmId(name));
   const std::string shown = view ? api::Vm::State_Name(view->state()) : "unheard of";
   if (!owner.running()) {
-    demand(vm.doomed || vm.misled, kNoFalseLoss, "{} is gone for no reason", owner.name());
+    demand(vm.doomed, kNoFalseLoss, "{} is gone for no reason", owner.name());
     // Nothing can tell of a guest that has left no trace on a host or in the store.
     const bool told = !view ? vm.deleted || !vm.in_store
                             : view->state() == api::Vm::lost ||

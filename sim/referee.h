@@ -67,7 +67,7 @@ class Referee {
     bool deleted = false;
     bool called_lost = false;
     bool in_store = false;  // as having run
-    // A host of its images was declared dead, and was not. It may be lost, never wrong or doubled.
+    // A host of its images was declared dead, and was not. It may be called lost for a while.
     bool misled = false;
     std::optional<uint64_t> ledger_broken_in;  // the destination's epoch then
   };

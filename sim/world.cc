@@ -90,7 +90,9 @@ std::string World::unrest(const fleet::Cell& leader) const {
     if (nemesis.is_gone(machine)) continue;
     const std::optional<api::Host> view = leader.host(HostId(machine.name));
     if (!machine.agent || !view || !view->reachable()) return machine.name + " is not back";
-    if (machine.agent->host().has_migrations()) return machine.name + " still has a migration";
+    if (machine.agent->host().report().migrations_size() > 0) {
+      return machine.name + " still has a migration";
+    }
   }
   for (const api::Job& job : leader.jobs({.active = true})) return job.id() + " does not end";
   for (const api::Migration& migration : leader.migrations({.active = true})) {

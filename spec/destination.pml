@@ -9,6 +9,8 @@ typedef Destination {
   mtype phase = PREPARED;
   byte receiver = 1;
   byte epoch;
+  bool may_be_committed;
+  bool orphaned;
   /* What dies with the agent. */
   byte connection;
   mtype channel = DOWN;
@@ -17,7 +19,8 @@ typedef Destination {
   byte asked_final;
   bool reviewing;
   bool reviewed = !WARM;
-  bool source_gone;
+  bool source_gone;        /* it said so itself */
+  bool source_called_dead; /* by a controller */
   mtype install[MAX_PAGES]; /* 0 if there is none */
   byte install_value[MAX_PAGES];
   byte installing_warm
@@ -27,6 +30,8 @@ Destination destination;
 #define destination_is_active (destination.phase == PREPARED || destination.phase == STARTED || \
                                destination.phase == FINISHED || destination.phase == REFUSED)
 #define destination_admits(c) (c == destination.connection)
+#define source_awaits_this_block ((source.phase == COMMITTED || source.phase == KEPT) && \
+                                  source.receiver == destination.receiver)
 #define gate_is_idle (destination.install[0] == 0 && destination.install[1] == 0)
 #define is_agreed (destination.channel != DOWN && destination.channel != DIALING)
 #define holds_everything (destination.phase == STARTED && destination.held == ALL)
@@ -81,8 +86,16 @@ inline destination_takes_a_message() {
   fi;
   receive(to_destination);
   if
+  :: kind != 0 && kind != Farewell ->
+     destination.source_called_dead = false;
+     destination.orphaned = false
+  :: else
+  fi;
+  if
   :: kind == Welcome && destination.channel == DIALING -> destination.channel = AGREED
-  :: kind == Proceed && destination.channel == AGREED -> destination.channel = PROCEEDING
+  :: kind == Proceed && destination.channel == AGREED ->
+     destination.channel = PROCEEDING;
+     destination.may_be_committed = true
   :: kind == Start && destination.phase == PREPARED && !destination.source_gone ->
      destination.phase = STARTED;
      ever_started = true
@@ -138,9 +151,25 @@ inline conclude() {
   :: destination.phase == STARTED ->
      destination.phase = LOST;
      destination.guest = GONE;
-     check(lost_only_with_cause, (source_died || misjudged) && destination.held != ALL)
-  :: else -> destination.phase = ABORTED; destination.guest = GONE
+     check(lost_only_with_cause, source_died && destination.held != ALL)
+  :: else ->
+     check(destroys_nothing_needed, destination.guest == GONE || !source_awaits_this_block);
+     destination.phase = ABORTED;
+     destination.guest = GONE
   fi
+}
+
+/* A controller's word ends only what a living source would not need. */
+inline heed_source_dead() {
+  cancelled = cancelled || destination.phase == PREPARED;
+  refuse();
+  if
+  :: destination.phase == FINISHED || (destination.phase == REFUSED &&
+     (!destination.may_be_committed || destination.guest == GONE)) ->
+     conclude()
+  :: else -> destination.orphaned = true
+  fi;
+  destination.source_called_dead = false
 }
 
 inline destination_step() {
@@ -171,6 +200,8 @@ inline destination_step() {
   /* Pages that are being installed may be the last, so the verdict waits for them. */
   :: destination_is_active && destination.source_gone && gate_is_idle && !holds_everything ->
      conclude()
+  :: destination_is_active && destination.source_called_dead && gate_is_idle && !holds_everything ->
+     heed_source_dead()
   fi
 }
 
@@ -178,6 +209,7 @@ inline restart_destination_agent() {
   close_destination_channel();
   destination.reviewed = !WARM;
   destination.source_gone = false;
+  destination.source_called_dead = false;
   destination.install[0] = 0;
   destination.install[1] = 0;
   destination.install_value[0] = 0;
@@ -193,5 +225,7 @@ inline lose_destination_block() {
   destination.held = 0;
   destination.provisional = 0;
   destination.phase = NONE;
+  destination.may_be_committed = false;
+  destination.orphaned = false;
   destination.epoch = 0
 }

@@ -23,12 +23,12 @@ mtype = { Hello, Word, Ready, FetchWarm, FetchFinal, Review,    /* to the source
 #define check(name, condition) assert(name || (condition))
 hidden byte runs_in_one_place, never_resumes_after_the_start, sees_only_its_last_write,
             frees_only_what_has_arrived, only_the_current_epoch_delivers, lost_only_with_cause,
-            both_sides_end, runs_if_it_can, completes_unless_prevented;
+            destroys_nothing_needed, both_sides_end, runs_if_it_can, completes_unless_prevented;
 
 /* What no agent can see: it is here for the checks alone. */
 byte latest[MAX_PAGES] = 1; /* the guest's last write to each page */
 bool ever_committed, ever_started, ever_finished;
-bool source_died, destination_died, cancelled, misjudged;
+bool source_died, destination_died, cancelled;
 
 byte faults_left = FAULTS;
 #define fault(condition) faults_left > 0 && (condition) -> faults_left--
@@ -50,15 +50,16 @@ inline reject_stale_messages() {
   }
 }
 
-/* Progress: no run is endless, and wherever one can end, the migration is settled. After false
- * evidence of a death, only safety is promised. */
+/* Progress: no run is endless, and wherever one can end, the migration is settled, whatever a
+ * controller has said. An orphan whose source's host never answers waits for an operator. */
 inline check_the_end() {
-  check(both_sides_end, misjudged || (!source_is_active && !destination_is_active));
+  check(both_sides_end, !source_is_active && (!destination_is_active ||
+                                              (destination.orphaned && !source_host_answers)));
   check(runs_if_it_can,
-        misjudged || source.guest == RUNNING || destination.guest == RUNNING ||
+        source.guest == RUNNING || destination.guest == RUNNING ||
         (source_died && !ever_finished) || (destination_died && ever_committed));
   check(completes_unless_prevented,
-        misjudged || cancelled || source_died || destination_died ||
+        cancelled || source_died || destination_died ||
         (source.guest == GONE && destination.phase == COMPLETED))
 }
 

@@ -67,6 +67,24 @@ BUGS = [
         faults=0,
     ),
     Bug(
+        "the source believes a controller that says the move has completed",
+        ":: has_proof -> complete_source()",
+        ":: true -> complete_source()",
+        "frees_only_what_has_arrived",
+    ),
+    Bug(
+        "a split guest is ended on a controller's word that its source is dead",
+        ":: destination.phase == FINISHED || (destination.phase == REFUSED",
+        ":: destination.phase != REFUSED || (destination.phase == REFUSED",
+        "lost_only_with_cause",
+    ),
+    Bug(
+        "a refusal is dropped on a controller's word that the source is dead",
+        "(!destination.may_be_committed || destination.guest == GONE)",
+        "true",
+        "destroys_nothing_needed",
+    ),
+    Bug(
         "loss is declared though the last page has arrived",
         "destination.source_gone && gate_is_idle && !holds_everything",
         "destination.source_gone && gate_is_idle",
@@ -108,7 +126,7 @@ BUGS = [
     ),
     Bug(
         "the guest is stopped between a write and its dirty bit",
-        "half_written == 0 && ",
+        "half_written == 0 &&",
         "",
         "sees_only_its_last_write",
         faults=0,

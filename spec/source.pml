@@ -51,6 +51,7 @@ inline complete_source() {
   source.guest = GONE
 }
 
+/* The proof comes with FINISHED, and with nothing else. */
 inline hear_word(stance) {
   if
   :: stance == REFUSED -> abort_source()
@@ -140,9 +141,10 @@ inline source_step() {
   :: source.phase == OFFERED && source.channel == AGREED && !source.stopping ->
      source.channel = PROCEEDING;
      send(to_destination, source.connection, Proceed, 0, 0)
-  /* A warm pass may be cut short at any moment. */
+  /* A warm pass may be cut short at any moment after its first page. */
   :: source.phase == OFFERED && source.guest == RUNNING && !source.resume_due &&
-     half_written == 0 && (source.channel == READY || (WARM && source.channel == PROCEEDING)) ->
+     half_written == 0 &&
+     (source.channel == READY || (source.copied != 0 && source.channel == PROCEEDING)) ->
      source.guest = STOPPED;
      source.stopping = true
   :: source.stopping ->

@@ -32,21 +32,31 @@ inline guest_step() {
 
 inline hear_destination_dead() {
   if
-  :: source.phase == OFFERED -> abort_source()
+  :: source.phase == OFFERED -> abort_source(); cancelled = true
   :: source.phase == COMMITTED -> end_source(KEPT)
   fi
 }
 
-#define receiver_is_gone (destination.phase == NONE || \
+/* A controller has the proof only if the destination has revealed it, but may claim to. */
+inline hear_completed(has_proof) {
+  if
+  :: has_proof -> complete_source()
+  :: else
+  fi
+}
+
+#define receiver_is_gone (destination.phase == NONE || destination.phase == ABORTED || \
                           (source.receiver == 1 && destination.receiver == 2))
 
-/* It speaks only after a death, so every other run shows that the agents finish alone. */
+/* It speaks only after a death or a false verdict, so every other run shows that the agents finish alone. */
 inline controller_step() {
   if
-  :: source_died && destination_is_active && !destination.source_gone ->
-     destination.source_gone = true
+  :: source_died && destination_is_active && !destination.source_gone && !destination.orphaned &&
+     !destination.source_called_dead && (!source_host_answers || destination.channel == DOWN) ->
+     destination.source_called_dead = true
   :: source_is_active && receiver_is_gone -> hear_destination_dead()
-  :: source.phase == COMMITTED && destination_died && ever_finished -> complete_source()
+  :: (source.phase == COMMITTED || source.phase == KEPT) && destination.phase == COMPLETED ->
+     hear_completed(ever_finished)
   fi
 }
 
@@ -90,8 +100,9 @@ inline fault_step() {
      fi
   :: fault(source.phase == OFFERED); abort_source(); cancelled = true
   :: fault(destination.phase == PREPARED); refuse(); cancelled = true
-  /* An operator declares a living host dead. */
-  :: fault(source_is_active); hear_destination_dead(); misjudged = true
-  :: fault(destination_is_active); destination.source_gone = true; misjudged = true
+  /* A controller gives any verdict at all: it has a bug, or an operator or a host has lied to it. */
+  :: fault(source_is_active); hear_destination_dead()
+  :: fault(destination_is_active); destination.source_called_dead = true
+  :: fault(source.phase == COMMITTED || source.phase == KEPT); hear_completed(ever_finished)
   fi
 }

@@ -81,7 +81,8 @@ def test_a_destination_gets_no_page_before_the_commit():
     bed = Agents(link_mbit=0)
     move = Move(bed, bed.boot(8), bed.b)
     move.order(bed.a, wait=True)
-    hello = {"version": 1, "migration": move.id, "ticket": move.ticket, "receiver": 1, "lanes": 2}
+    hello = {"version": 2, "migration": move.id, "ticket": move.ticket, "receiver": 1, "lanes": 2}
+    hello |= {"lock": bytes(32), "pages": move.vm.spec["pages"]}
     lies = [{"fetch": {"ranges": [0, 1]}}, {"word": {"stance": "STANCE_FINISHED"}}, {"ready": {}}]
     for epoch, lie in enumerate(lies, 1):
         stream = Stream.dial(bed.b, bed.a, host_keys(bed.b))

@@ -21,7 +21,6 @@ def assert_lost(bed, move, blocked_pages):
     assert 0 < listed <= missing and (listed == missing or len(ranges) == 1024)
     for page in blocked_pages:
         assert page >= ranges[-1].stop or any(page in pages for pages in ranges)
-    move.leaves_nothing_on(bed.b)
     assert [page for _, page in move.vm.record(bed.b).blocked] == blocked_pages
 
 
@@ -39,6 +38,7 @@ def test_the_source_host_dies_with_unsent_pages(mode, disk):
     assert move.report(bed.b)["state"] == "PAUSED"  # silence alone destroys nothing
     bed.heal(fault)
     assert_lost(bed, move, blocked)
+    move.leaves_nothing_on(bed.b)
     assert move.vm.record(bed.b).last_steps == steps
 
 
@@ -50,6 +50,67 @@ def test_the_source_host_stays_dead_and_a_verdict_says_so():
     blocked = move.vm.blocks_on(bed.b)
     move.tell(bed.b, "SOURCE_DEAD")
     assert_lost(bed, move, blocked)
+    assert move.vm.state(bed.b) == "ORPHANED" and move.report(bed.b) is None
+    bed.b.ask({"remove": [{"vm": move.vm.name, "generation": 2}]})
+    move.leaves_nothing_on(bed.b)
+
+
+@both_modes
+@pytest.mark.parametrize("restart", [False, True])
+@sandboxed
+def test_a_source_that_was_called_dead_by_mistake_finishes_the_move(mode, restart):
+    bed = Agents(hold=["postcopy"])
+    move = bed.move(bed.boot(64), mode=mode)
+    bed.reach("postcopy")
+    cut = bed.fault("cut", bed.a.name)
+    move.tell(bed.b, "SOURCE_DEAD")
+    assert move.outcome(bed.b)["result"] == "LOST"
+    bed.release()
+    if restart:
+        bed.heal(bed.fault("crash", bed.b.name, disk="empty"))
+    until(lambda: move.vm.state(bed.b) == "ORPHANED", "the orphan")
+    bed.b.ask({"acknowledged_outcomes": [move.id]})
+    move.resumes(bed.heal(cut))
+    move.completes()
+
+
+@sandboxed
+def test_an_orphan_is_stopped_though_it_needs_no_missing_page():
+    bed, move = midway(mib=64, pattern="idle")
+    bed.fault("cut", bed.a.name)
+    move.tell(bed.b, "SOURCE_DEAD")
+    until(lambda: move.vm.record(bed.b).runs[-1].stop, "the orphan to stop")
+
+
+@sandboxed
+def test_a_refusal_reaches_a_source_that_was_called_dead_by_mistake():
+    bed = Agents(hold=["handover"])
+    move = bed.move(bed.boot(64))
+    bed.reach("handover")
+    cut = bed.fault("cut", bed.a.name)
+    move.tell(bed.b, "SOURCE_DEAD")
+    move.wait("orphaned", result="aborted")
+    bed.release()
+    bed.heal(cut)
+    move.wait("ended", role="destination")
+    until(lambda: move.vm.state(bed.b) is None, "the destination to let go")
+    move.aborts("refused")
+
+
+@both_modes
+@sandboxed
+def test_no_order_frees_an_image_that_a_split_guest_needs(mode):
+    bed, move = midway(mode, mib=64)
+    lock = bed.a.ask()["guests"][0]["lock"]
+    assert not bed.b.ask()["guests"][0]["proofs"]
+    for proof in ({}, {"proof": lock}):
+        move.tell(bed.a, "COMPLETED", **proof)
+    bed.a.ask({"remove": [{"vm": move.vm.name, "generation": 1}]})
+    move.tell(bed.b, "SOURCE_DEAD")
+    assert len(until(lambda: move.lines("false_proof")[1:], "both refusals")) == 1
+    assert move.vm.state(bed.a) == "FROZEN" and move.vm.state(bed.b) == "SPLIT"
+    bed.release()
+    move.completes()
 
 
 @sandboxed
@@ -197,7 +258,8 @@ def test_a_guest_moves_on_before_its_last_source_has_heard():
     bed.move(vm, bed.c).completes()
     assert first.outcome(bed.b)["result"] == "COMPLETED" and vm.state(bed.a) == "FROZEN"
     cut.end()
-    first.tell(bed.a, "COMPLETED")
+    (proof,) = bed.c.ask()["guests"][0]["proofs"]  # it has travelled with the guest
+    first.tell(bed.a, "COMPLETED", proof=proof)
     assert first.outcome(bed.a)["result"] == "COMPLETED"
     first.leaves_nothing_on(bed.a)
 

@@ -132,7 +132,8 @@ def _judge_loss(history, vm, fault):
         yield f"{vm} was reported lost, and later alive"
     migration = fault and losses.killed_source(history, vm, fault)
     if migration and any(
-        l["role"] == "destination" and l["result"] == "lost" for l in migration.of("ended")
+        l["role"] == "destination" and l["result"] == "lost"
+        for l in migration.of("ended", "orphaned")
     ):
         for loss in history.read("losses"):
             if (

@@ -53,16 +53,16 @@ class Migration:
     @property
     def landed(self):
         """The destination has every page, or one side has given the migration up."""
-        return self.first("finished", "ended")
+        return self.first("finished", "ended", "orphaned")
 
     @property
     def closed(self):
         """The last side that ever ended it did so."""
-        return max((line["time"] for line in self.of("ended")), default=math.inf)
+        return max((line["time"] for line in self.of("ended", "orphaned")), default=math.inf)
 
     @property
     def in_flight(self):
-        return self.has("started", "warming") and not self.has("finished", "ended")
+        return self.has("started", "warming") and self.landed == math.inf
 
 
 class Migrations:

@@ -30,7 +30,8 @@ Giant::Giant(Scheduler& scheduler, Random& random, Uplink& uplink, uint64_t page
   spec.mutable_vm()->set_pages(pages);
   spec.mutable_vm()->set_vcpus(kVcpus);
   migration::Source::offer(source_record_, order);
-  migration::Destination::prepare(destination_record_, order, random.word() | 1);
+  migration::Destination::prepare(destination_record_, order, random.word() | 1,
+                                  std::string(wire::kProofBytes, 's'));
   source_record_.phase = migration::SourcePhase::kCommitted;
   destination_record_.epoch = 1;
   destination_record_.phase = migration::DestinationPhase::kStarted;

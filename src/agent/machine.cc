@@ -107,6 +107,10 @@ Migration::Listener Machine::migration_listener() {
               [this](const wire::Outcome& outcome) {
                 runtime_.host.post([this, outcome] { host_->on_end(outcome); });
               },
+          .on_orphaned =
+              [this](const wire::Outcome& outcome) {
+                runtime_.host.post([this, outcome] { host_->on_orphaned(outcome); });
+              },
           .on_hold =
               [this](const std::shared_ptr<Migration>& migration, migration::HoldPoint point) {
                 runtime_.host.post([this, migration, point] { holds_->hold(migration, point); });

@@ -103,12 +103,16 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
   const auto hold = [&](const migration::Hold& held) {
     deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
   };
-  std::visit(Overloaded{fence, note, hold, [&](migration::Send& send) { plan_send(send, deeds); },
-                        [&](const migration::End& end) { plan_end(end.outcome, deeds); },
-                        [&](const auto&) {
-                          deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
-                        }},
-             effect);
+  const auto orphan = [&](const migration::Orphan& orphaned) {
+    listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
+  };
+  std::visit(
+      Overloaded{fence, note, hold, orphan, [&](migration::Send& send) { plan_send(send, deeds); },
+                 [&](const migration::End& end) { plan_end(end.outcome, deeds); },
+                 [&](const auto&) {
+                   deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
+                 }},
+      effect);
 }
 
 // Under the lock, as the order of requests matters.

@@ -20,6 +20,7 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   struct Listener {
     std::function<void()> on_change;
     std::function<void(wire::Outcome)> on_end;
+    std::function<void(wire::Outcome)> on_orphaned;
     std::function<void(std::shared_ptr<Migration>, migration::HoldPoint)> on_hold;
   };
 

@@ -10,8 +10,8 @@ ferry_library(ferry_planner
 
 ferry_library(ferry_fleet
   adoption.cc cell.cc census.cc commands.cc dispatch.cc events.cc evidence.cc inventory.cc jobs.cc
-  orders.cc progress.cc verdicts.cc views.cc watch.cc
-  LINKS ferry_concerns ferry_fleet_messages ferry_planner)
+  orders.cc progress.cc proofs.cc verdicts.cc views.cc watch.cc
+  LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 

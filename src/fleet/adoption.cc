@@ -20,6 +20,11 @@ bool is_sound(const wire::MigrationSpec& spec, wire::Role role, const Host& host
          (role == wire::SOURCE ? spec.source() : spec.destination()) == host.record.name();
 }
 
+bool has_started(const Guest& guest) {
+  return guest.state() != Guest::BOOTING && guest.state() != Guest::INCOMING &&
+         guest.state() != Guest::ORPHANED;
+}
+
 // Replaces what one host last said with what it says now, and then reviews all that either touches.
 class Adoption {
  public:
@@ -79,8 +84,8 @@ class Adoption {
     touched_.insert(vm);
     if (known) return;
     // An image that has not started proves nothing of its own generation.
-    const bool started = guest.state() != Guest::INCOMING && guest.state() != Guest::BOOTING;
-    inventory_.place(vm, host_, host_.record.incarnation(), started ? guest.generation() : 0);
+    inventory_.place(vm, host_, host_.record.incarnation(),
+                     has_started(guest) ? guest.generation() : 0);
   }
 
   bool refuse(const wire::VmSpec& vm) {
@@ -136,9 +141,7 @@ class Adoption {
 
   void absorb(const Guest& guest) {
     Vm* vm = inventory_.find_vm(host_, guest.spec().vm());
-    if (vm == nullptr || guest.state() == Guest::BOOTING || guest.state() == Guest::INCOMING) {
-      return;
-    }
+    if (vm == nullptr || !has_started(guest)) return;
     const uint64_t generation = guest.generation();
     if (is_refused(guest)) return;
     const bool runs = guest.state() == Guest::RUNNING || guest.state() == Guest::SPLIT;

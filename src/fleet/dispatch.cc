@@ -140,7 +140,7 @@ class Survey {
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
          .labels = inventory_.labels(host)});
     // A host that keeps a lost guest's image never goes down, so it must not hold the job's place.
-    const auto kept = [](const auto& guest) { return guest.state() == wire::GuestReport::KEPT; };
+    const auto kept = [](const auto& guest) { return is_kept(guest.state()); };
     if (job && job->is(api::JobRequest::rolling) && phase == Phase::EMPTYING &&
         host.report.guests_size() > 0 && std::ranges::all_of(host.report.guests(), kept)) {
       layout.hosts.back().stage = HostStage::kSettled;

@@ -9,7 +9,7 @@ using Guest = wire::GuestReport;
 
 // A frozen image can't once a later generation has started.
 bool could_run(const Vm& vm, const Copy& copy) {
-  return copy.state != Guest::KEPT && copy.generation >= vm.record.generation();
+  return !is_kept(copy.state) && copy.generation >= vm.record.generation();
 }
 
 // Of the hosts that we know it to have been on or bound for, none has more than a frozen image.
@@ -64,9 +64,10 @@ bool source_gone(const Migration& migration, const Vm* vm) {
 bool destination_gone(const Migration& migration, const Vm* vm) {
   const Migration::Side& side = migration.destination;
   if (side.host->lost_boot(migration.spec().destination_incarnation())) return true;
-  if (side.listed || (vm && vm->copy_on(*side.host, migration.spec().generation() + 1))) {
-    return false;
-  }
+  const Copy* copy = vm ? vm->copy_on(*side.host, migration.spec().generation() + 1) : nullptr;
+  // An orphan carries on as soon as it reaches its source.
+  const bool given_up = copy && copy->state == Guest::ORPHANED && source_gone(migration, vm);
+  if (side.listed || (copy && !given_up)) return false;
   if (migration.ours() && side.ordered_at == 0) return migration.ticket.empty();
   return side.host->heard() &&
          side.host->as_of >= std::max(side.ordered_at, migration.committed_at);

@@ -29,6 +29,11 @@ using Phase = records::Host;  // for its Phase values
 using Life = records::Vm;     // for its Life values
 using CopyState = wire::GuestReport::State;
 
+// An image that is kept for an operator, since the other side of its move was called dead.
+inline bool is_kept(CopyState state) {
+  return state == wire::GuestReport::KEPT || state == wire::GuestReport::ORPHANED;
+}
+
 struct Vm;
 struct Migration;
 

@@ -32,7 +32,7 @@ bool keeps_only_lost_images(const Inventory& inventory, const Host& host) {
   return host.report.guests_size() > 0 &&
          std::ranges::all_of(host.report.guests(), [&](const wire::GuestReport& guest) {
            const Vm* vm = find(inventory.vms, VmId(guest.spec().vm()));
-           return guest.state() == wire::GuestReport::KEPT && vm && vm->record.life() == Life::LOST;
+           return is_kept(guest.state()) && vm && vm->record.life() == Life::LOST;
          });
 }
 

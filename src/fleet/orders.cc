@@ -1,5 +1,6 @@
 #include "fleet/orders.h"
 
+#include "fleet/proofs.h"
 #include "fleet/verdicts.h"
 
 namespace ferry::fleet {
@@ -8,6 +9,8 @@ namespace {
 using wire::Orders;
 
 constexpr Duration kResendAfter = 500ms;
+// The agents normally finish by themselves; a relay is only for when they can't.
+constexpr Duration kRelayDelay = 1s;
 
 Orders::Service service_for(const Inventory& inventory, const Host& host) {
   const records::Host& record = host.record;
@@ -50,10 +53,13 @@ void add_guests(Inventory& inventory, const Host& host, Orders& orders) {
   for (const wire::GuestReport& guest : host.report.guests()) {
     const Vm* vm = inventory.find_vm(host, guest.spec().vm());
     if (vm == nullptr) continue;
-    const bool outlived = guest.state() == wire::GuestReport::KEPT && vm->tracked &&
-                          vm->record.life() == Life::ALIVE &&
-                          vm->whole_generation > guest.generation();
-    if (outlived || (vm->record.life() == Life::DELETING && vm->asked_here)) {
+    if (const auto completion = completion_of(*vm, guest)) {
+      const Migration* migration = inventory.find_migration(host, guest.leaving_by());
+      if (!migration || inventory.now >= migration->ended_at + kRelayDelay) {
+        *orders.add_verdicts() = *completion;
+      }
+    }
+    if (vm->record.life() == Life::DELETING && vm->asked_here) {
       Orders::Delete& remove = *orders.add_remove();
       remove.set_vm(guest.spec().vm());
       remove.set_generation(guest.generation());

@@ -6,6 +6,7 @@
 #include "fleet/evidence.h"
 #include "fleet/jobs.h"
 #include "fleet/progress.h"
+#include "fleet/proofs.h"
 
 namespace ferry::fleet {
 namespace {
@@ -13,9 +14,6 @@ namespace {
 using Guest = wire::GuestReport;
 using Verdict = wire::Orders::Verdict;
 using View = api::Migration;
-
-// The agents normally finish by themselves; a relay is only for when they can't.
-constexpr Duration kRelayDelay = 1s;
 
 void review(Inventory& inventory, Migration& migration, Vm& vm) {
   const uint64_t next = migration.spec().generation() + 1;
@@ -184,12 +182,8 @@ std::optional<Verdict> verdict_for(const Inventory& inventory, const Migration& 
   }
   if (role == wire::DESTINATION || vm == nullptr) return std::nullopt;
 
-  // Only one migration of a generation stays committed, so a whole successor is this one's doing.
-  if (vm->whole_generation > spec.generation() || migration.view().state() == View::completed) {
-    if (inventory.now < migration.ended_at + kRelayDelay) return std::nullopt;
-    return verdict(migration, Verdict::COMPLETED, "");
-  }
-  if (destination_gone(migration, vm) && is_accounted_for(inventory, *vm)) {
+  if (destination_gone(migration, vm) && is_accounted_for(inventory, *vm) &&
+      !is_proven_complete(*vm, migration)) {
     return verdict(migration, Verdict::DESTINATION_DEAD,
                    why_gone(*migration.destination.host, spec.destination_incarnation()));
   }

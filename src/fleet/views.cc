@@ -43,7 +43,7 @@ std::string reason_for(const Inventory& inventory, const Host& host, api::HostSt
   if (state == api::in_service) return inventory.steady(host) ? "" : "its link was down just now";
   if (state == api::patching || state == api::safe_to_reboot) return "";
   for (const wire::GuestReport& guest : host.report.guests()) {
-    if (guest.state() == wire::GuestReport::KEPT) {
+    if (is_kept(guest.state())) {
       return "it keeps the image of " + wire::name_of(guest.spec()) +
              ", which is lost, until that is deleted";
     }

@@ -29,7 +29,8 @@ Move::Records::Records(uint64_t pages, const Order& order) {
   spec.mutable_vm()->set_pages(pages);
   spec.mutable_vm()->set_vcpus(1);  // stall is a mean over vCPUs, so one stands for all
   migration::Source::offer(source, migrate);
-  migration::Destination::prepare(destination, migrate, order.seed | 1);
+  migration::Destination::prepare(destination, migrate, order.seed | 1,
+                                  std::string(wire::kProofBytes, 's'));
 }
 
 Move::Move(const Order& order, const Figures& figures, Time now)

@@ -21,6 +21,9 @@ class Guest {
   Generation generation() const { return generation_; }
   Key key() const { return {VmId(spec_.vm()), generation_}; }
   wire::GuestReport::State state() const;
+  // Adds the lock that it waits under and the proofs that it carries to a report that has its
+  // state.
+  void report_proofs(wire::GuestReport& report) const;
   // The Host has taken it in, and has not let go of it.
   bool is_ours() const { return ours_; }
 

@@ -30,10 +30,7 @@ void Host::obey(const wire::Orders& orders) {
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
   for (const auto& order : orders.migrate()) migrate(order);
-  for (const auto& verdict : orders.verdicts()) {
-    const auto found = migrations_.find(MigrationId(verdict.migration()));
-    if (found != migrations_.end()) found->second->on_verdict(verdict);
-  }
+  for (const auto& verdict : orders.verdicts()) judge(verdict);
 }
 
 void Host::refuse_order(const std::string& reason) {
@@ -62,8 +59,12 @@ wire::Report Host::report() {
     entry.set_arrived_by(guest->arrived_by_);
     const wire::GuestCondition condition = guest->condition();
     if (condition.ByteSizeLong() > 0) *entry.mutable_condition() = condition;
+    guest->report_proofs(entry);
   }
-  for (const auto& [id, migration] : migrations_) *report.add_migrations() = migration->report();
+  for (const auto& [id, migration] : migrations_) {
+    wire::MigrationReport entry = migration->report();
+    if (!entry.orphaned()) *report.add_migrations() = std::move(entry);
+  }
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   return report;
 }

@@ -33,6 +33,7 @@ class Host {
   void on_attached(const GuestPtr& guest);
   void on_exit(const GuestPtr& guest, const std::string& cause);
   void on_end(const wire::Outcome& outcome);
+  void on_orphaned(const wire::Outcome& outcome);
 
   // These three are thread-safe.
   void report_soon();
@@ -69,6 +70,7 @@ class Host {
   void prepare(const wire::Orders::Migrate& order);
   void begin_outbound(Guest& guest);
   void begin_inbound(Guest& guest);
+  void judge(const wire::Orders::Verdict& verdict);
   void keep(const GuestPtr& guest);
   void reopen(Guest& guest);
 

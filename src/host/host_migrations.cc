@@ -5,6 +5,18 @@
 #include "migration/source.h"
 
 namespace ferry::host {
+namespace {
+
+std::string draw_secret(Machine& machine) {
+  std::string secret;
+  while (secret.size() < wire::kProofBytes) {
+    const uint64_t word = machine.random_name();
+    for (int shift = 0; shift < 64; shift += 8) secret.push_back(static_cast<char>(word >> shift));
+  }
+  return secret;
+}
+
+}  // namespace
 
 void Host::migrate(const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
@@ -60,7 +72,7 @@ void Host::offer(const wire::Orders::Migrate& order) {
   }
 
   guest->clear_copied();
-  migration::Source::offer(guest->outbound_record(), order);
+  migration::Source::offer(guest->outbound_record(), order, guest->inbound_record().proofs());
   begin_outbound(*guest);
   machine_.note(Level::kInfo, "offered", guest->outbound_->log_fields());
 }
@@ -74,6 +86,16 @@ void Host::begin_outbound(Guest& guest) {
   report_soon();
 }
 
+void Host::judge(const wire::Orders::Verdict& verdict) {
+  for (const auto& [key, guest] : guests_) {
+    if (guest->kept_ && wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {
+      reopen(*guest);
+    }
+  }
+  const auto found = migrations_.find(MigrationId(verdict.migration()));
+  if (found != migrations_.end()) found->second->on_verdict(verdict);
+}
+
 void Host::keep(const GuestPtr& guest) {
   guest->kept_ = true;
   switchboard_.keep_image_for(guest->outbound_record().receiver,
@@ -84,7 +106,7 @@ void Host::keep(const GuestPtr& guest) {
                               });
 }
 
-// Its destination was called dead by mistake. Both halves are there, so the move can go on.
+// Its destination has dialled or has given its proof, so the move can go on to its true end.
 void Host::reopen(Guest& guest) {
   if (!guest.ours_ || !std::exchange(guest.kept_, false)) return;
   migration::SourceRecord& record = guest.outbound_record();
@@ -104,7 +126,8 @@ void Host::prepare(const wire::Orders::Migrate& order) {
   const Result<GuestPtr> made = reserved ? reserved : machine_.make_stand_in(spec, generation);
   if (!made) return refuse_order(made.error());
   const GuestPtr& guest = *made;
-  migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name());
+  migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name(),
+                                  draw_secret(machine_));
   guest->arrived_by_ = order.spec().id();
   begin_inbound(*guest);
   const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
@@ -117,6 +140,11 @@ void Host::begin_inbound(Guest& guest) {
   guest.inbound_ = guest.make_inbound();
   migrations_[MigrationId(guest.inbound_->spec().id())] = guest.inbound_;
   report_soon();
+}
+
+// A new agent is told again, in case the last one died before it had saved the outcome.
+void Host::on_orphaned(const wire::Outcome& outcome) {
+  if (!outcomes_.unacknowledged().contains(outcome.id())) add_outcome(outcome);
 }
 
 void Host::on_end(const wire::Outcome& outcome) {

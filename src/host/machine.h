@@ -19,7 +19,7 @@ class Machine {
   virtual Time now() const = 0;
   // Runs the task on the Host's thread, unless the Host is gone by then. Thread-safe.
   virtual void after(Duration delay, std::function<void()> task) = 0;
-  // Never zero.
+  // Never zero, and not to be guessed: secrets are made of these.
   virtual uint64_t random_name() = 0;
   // To the leader, if there is one.
   virtual void publish(wire::Report report) = 0;

@@ -35,7 +35,7 @@ Supervisor::Supervisor(const migration::DestinationRecord& inbound,
 Supervisor::Duty Supervisor::duty() const {
   const SourcePhase out = outbound_.phase;
   if (stop_wanted_ || out == SourcePhase::kCommitted || out == SourcePhase::kCompleted ||
-      out == SourcePhase::kKept) {
+      out == SourcePhase::kKept || inbound_.orphaned) {
     return Duty::kStop;
   }
   const DestinationPhase in = inbound_.phase;

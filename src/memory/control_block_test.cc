@@ -14,7 +14,9 @@ constexpr uint64_t kPages = 130;
 
 class ControlBlockTest : public ::testing::Test {
  protected:
-  void prepare() { migration::Destination::prepare(block.inbound(), order, 1); }
+  void prepare() {
+    migration::Destination::prepare(block.inbound(), order, 1, std::string(wire::kProofBytes, 's'));
+  }
   Result<ControlBlock> adopt(uint64_t pages = kPages) const {
     return ControlBlock::adopt(guests_copy.get(), pages);
   }

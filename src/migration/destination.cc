@@ -36,8 +36,10 @@ std::string sketch(const PageSet& held) {
 }  // namespace
 
 void Destination::prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
-                          uint64_t receiver) {
+                          uint64_t receiver, std::string_view secret) {
+  FERRY_CHECK(secret.size() == wire::kProofBytes);
   record.begin(order);
+  record.secret.assign(secret);
   record.receiver = receiver;
   record.phase = Phase::kPrepared;
 }
@@ -54,7 +56,11 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
       jitter_(record.receiver + record.epoch) {
   FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
   // The last agent may have died between recording a step and taking it.
-  if (committed() && phase() != Phase::kLost) emit(AskGuest{GuestRequest::kStart});
+  if (record_.orphaned && (phase() == Phase::kStarted || phase() == Phase::kRefused)) {
+    announce_orphan(now);
+  } else if (committed() && phase() != Phase::kLost) {
+    emit(AskGuest{GuestRequest::kStart});
+  }
   if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(ReleaseMemory{});
 }
 
@@ -68,7 +74,9 @@ bool Destination::committed() const {
 }
 
 std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
-  if (!admit_frame(lane, now) || frame.message.has_heartbeat()) return std::nullopt;
+  if (!admit_frame(lane, now)) return std::nullopt;
+  if (!frame.message.has_farewell()) on_source_answered();
+  if (frame.message.has_heartbeat()) return std::nullopt;
   if (frame.message.has_pages()) {
     Result<Install> install = claim(frame);
     if (install) return std::move(*install);
@@ -145,7 +153,41 @@ void Destination::refuse(std::string_view reason) {
 
 void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
   if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
-  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) source_gone_ = verdict.reason();
+  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) source_called_dead_ = verdict.reason();
+}
+
+// A controller may be wrong, so its word ends the migration only if the source, were it alive,
+// would need nothing that is here: neither the guest's writes nor the refusal that gives it back.
+void Destination::heed_source_dead(Time now) {
+  refuse(*source_called_dead_);
+  if (phase() == Phase::kFinished) record_.phase = Phase::kCompleted;
+  if (phase() == Phase::kRefused && (!record_.may_be_committed || guest_died_)) {
+    record_.phase = Phase::kAborted;
+  }
+  const bool split = phase() == Phase::kStarted && gate_.held().missing() > 0;
+  const bool connected =
+      !std::holds_alternative<Down>(channel_) && !std::holds_alternative<Dialing>(channel_);
+  if (record_.orphaned || connected || !(split || phase() == Phase::kRefused)) return;
+
+  if (split) record_.reason.assign(printable(*source_called_dead_));
+  record_.orphaned = true;
+  announce_orphan(now);
+}
+
+void Destination::announce_orphan(Time now) {
+  const bool split = phase() == Phase::kStarted;
+  const std::string reason = word().reason();
+  note("orphaned", {{"result", split ? "lost" : "aborted"}, {"reason", reason}});
+  emit(Orphan{split ? describe(missing_pages(), wire::Outcome::LOST, reason, now)
+                    : describe({}, wire::Outcome::ABORTED, reason, now)});
+}
+
+void Destination::on_source_answered() {
+  source_called_dead_.reset();
+  if (!record_.orphaned) return;
+  record_.orphaned = false;
+  if (phase() == Phase::kStarted) emit(AskGuest{GuestRequest::kStart});
+  note("reopened");
 }
 
 void Destination::on_guest_died() {
@@ -175,8 +217,12 @@ void Destination::conclude(Time now) {
     return end({}, wire::Outcome::DIED, "the guest died before it had all arrived", now);
   }
   // A guest that has every page needs only to finish loading.
-  if (source_gone_ && !(loading() && gate_.held().missing() == 0)) refuse(*source_gone_);
-  if (phase() == Phase::kRefused && source_gone_) record_.phase = Phase::kAborted;
+  if (loading() && gate_.held().missing() == 0) return;
+  if (source_called_dead_ && !source_gone_) heed_source_dead(now);
+  if (source_gone_) refuse(*source_gone_);
+  if (phase() == Phase::kRefused && (source_gone_ || (record_.orphaned && guest_died_))) {
+    record_.phase = Phase::kAborted;
+  }
   if (phase() == Phase::kFinished && (source_gone_ || guest_died_)) {
     record_.phase = Phase::kCompleted;
   }
@@ -185,24 +231,31 @@ void Destination::conclude(Time now) {
     record_.phase = Phase::kLost;
   }
 
+  if (phase() == Phase::kCompleted && source_gone_) record_.secret.assign("");
+
+  if (phase() == Phase::kCompleted) end({}, wire::Outcome::COMPLETED, "", now);
+  if (phase() == Phase::kAborted) end({}, wire::Outcome::ABORTED, word().reason(), now);
+  if (phase() == Phase::kLost) end(missing_pages(), wire::Outcome::LOST, word().reason(), now);
+}
+
+wire::Outcome Destination::missing_pages() const {
   wire::Outcome outcome;
-  if (phase() == Phase::kCompleted) end(outcome, wire::Outcome::COMPLETED, "", now);
-  if (phase() == Phase::kAborted) end(outcome, wire::Outcome::ABORTED, word().reason(), now);
-  if (phase() == Phase::kLost) {
-    const PageSet& held = gate_.held().pages();
-    outcome.set_pages_missing(gate_.held().missing());
-    for (const PageRange& range : held.absent(held.all(), kMaxRangesListed)) {
-      outcome.add_missing_ranges(range.begin);
-      outcome.add_missing_ranges(range.size());
-    }
-    end(outcome, wire::Outcome::LOST, word().reason(), now);
+  const PageSet& held = gate_.held().pages();
+  outcome.set_pages_missing(gate_.held().missing());
+  for (const PageRange& range : held.absent(held.all(), kMaxRangesListed)) {
+    outcome.add_missing_ranges(range.begin);
+    outcome.add_missing_ranges(range.size());
   }
+  return outcome;
 }
 
 wire::Word Destination::word() const {
   wire::Word word;
   if (phase() == Phase::kStarted) word.set_stance(wire::STANCE_STARTED);
-  if (phase() == Phase::kFinished) word.set_stance(wire::STANCE_FINISHED);
+  if (phase() == Phase::kFinished) {
+    word.set_stance(wire::STANCE_FINISHED);
+    word.set_proof(std::string(record_.secret.view()));
+  }
   if (phase() == Phase::kRefused) word.set_stance(wire::STANCE_REFUSED);
   word.set_reason(printable(record_.reason.view()));
   return word;
@@ -219,6 +272,7 @@ wire::MigrationReport Destination::report(Time now) const {
   } else {
     report.set_state(has_lane(kUrgentLane) ? wire::RECONCILING : wire::PAUSED);
   }
+  report.set_orphaned(record_.orphaned);
   report.set_pages_missing(gate_.held().missing());
   report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
   const uint64_t stall_ns = record_.stall_ns + puller_.waiting(now).count();

@@ -15,9 +15,9 @@ class Destination final : public Side {
   Destination(DestinationRecord& record, PageSet held, PageSet provisional, uint32_t bulk_lanes,
               const Settings& settings, Time now);
 
-  // Makes a new record. `receiver` is random and not zero.
+  // Makes a new record. `receiver` is random and not zero, and `secret` is random.
   static void prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
-                      uint64_t receiver);
+                      uint64_t receiver, std::string_view secret);
 
   // The empty guest is up and its memory is reserved. Until then, only a refusal is delivered.
   void on_prepared();
@@ -79,7 +79,11 @@ class Destination final : public Side {
   Result<> on_message(const wire::LaneMessage& message, Time now);
   Result<> on_start(const wire::LaneMessage::Start& start);
   void on_load_answer(const GuestAnswer& answer);
+  void heed_source_dead(Time now);
+  void announce_orphan(Time now);
+  void on_source_answered();
   void conclude(Time now);
+  wire::Outcome missing_pages() const;
   wire::Word word() const;
 
   // destination_channel.cc: dialling and reconciling.
@@ -105,7 +109,8 @@ class Destination final : public Side {
   wire::Stance hello_stance_ = wire::STANCE_PREPARED;
   bool prepared_ = false;
   bool resuming_;
-  std::optional<std::string> source_gone_;  // the evidence
+  std::optional<std::string> source_gone_;         // it said so itself, for this reason
+  std::optional<std::string> source_called_dead_;  // by a controller, since it last spoke
   bool guest_started_ = false;  // until then the source is not told that it may free its image
   bool guest_died_ = false;
   std::minstd_rand jitter_;

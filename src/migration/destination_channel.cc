@@ -69,6 +69,8 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   hello.set_vm(spec().vm().vm());
   hello.set_ticket(std::string(record_.ticket.view()));
   hello.set_receiver(record_.receiver);
+  hello.set_lock(wire::lock_for(record_.secret.view()));
+  hello.set_pages(image_pages());
   hello.set_lane(lane.index);
   hello.set_lanes(lanes_);
   if (lane.index != kUrgentLane) return;
@@ -87,6 +89,9 @@ void Destination::on_lane_up(LaneId lane, Time now) {
 Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   const auto* dialing = std::get_if<Dialing>(&channel_);
   if (dialing == nullptr) return fail("a second welcome");
+  const std::string& proofs = message.welcome().earlier_proofs();
+  if (proofs.size() > kMaxEarlierProofBytes) return fail("too many proofs");
+  if (phase() == DestinationPhase::kPrepared) record_.earlier_proofs.assign(proofs);
   const uint64_t bytes = dialing->bytes + wire_bytes(message);
   mark_established();
   puller_.on_ledger_heard(message.welcome().agreed());

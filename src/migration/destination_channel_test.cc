@@ -9,7 +9,8 @@ namespace {
 TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
   constexpr uint64_t kPages = 8;
   DestinationRecord record{};
-  Destination::prepare(record, testing::Pair::order_for(kPages), 1);
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
   Time now{1000s};
   Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, now);
   destination.on_prepared();
@@ -33,7 +34,8 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
 TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
   constexpr uint64_t kPages = 8;
   DestinationRecord record{};
-  Destination::prepare(record, testing::Pair::order_for(kPages), 1);
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
   const Time now{1000s};
   std::optional<Destination> destination;
   const auto pauses_after_a_restart = [&] {

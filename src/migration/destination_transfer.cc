@@ -16,6 +16,7 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
   if (!busy) return fail(busy.error());
   agreed->proceeding = true;
   if (phase() != DestinationPhase::kPrepared) return {};
+  record_.may_be_committed = true;
   if (spec().mode() == wire::WARM && record_.data_pages == 0) note("warming");
   record_.data_pages = std::clamp<uint64_t>(proceed.data_pages(), 1, image_pages());
   puller_.on_busy_pages(*busy);

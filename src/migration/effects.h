@@ -81,6 +81,11 @@ struct Note {
   Epoch epoch;  // when it happened; by the next poll a redial may have raised it
   LogFields fields;
 };
+// The destination is orphaned: this outcome is to be reported, but the migration goes on dialling
+// and its guest is kept.
+struct Orphan {
+  wire::Outcome outcome;
+};
 // The last effect, after which no input may be given. The source leaves its lanes for the
 // destination to close, lest a lane's end overtake the farewell. The guest's process on this side
 // is to be killed if the source completed, or the destination did not.
@@ -88,7 +93,8 @@ struct End {
   wire::Outcome outcome;
 };
 
-using Effect = std::variant<Send, Dial, Fence, AskGuest, MapPages, ReleaseMemory, Hold, Note, End>;
+using Effect =
+    std::variant<Send, Dial, Fence, AskGuest, MapPages, ReleaseMemory, Hold, Note, Orphan, End>;
 using Effects = std::vector<Effect>;
 
 }  // namespace ferry::migration

@@ -7,6 +7,7 @@ void Record::begin(const wire::Orders::Migrate& order) {
   ticket.assign(order.ticket());
   receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = established = 0;
   peer_trusted_on = {};
+  earlier_proofs.assign("");
 }
 
 Result<> Record::check_peer_dates(const Validity& validity, Duration today) const {
@@ -25,6 +26,16 @@ wire::MigrationSpec Record::spec() const {
   wire::MigrationSpec spec;
   spec.ParseFromString(std::string(stored_spec.view()));
   return spec;
+}
+
+std::string DestinationRecord::proofs() const {
+  const DestinationPhase now = phase;
+  // A guest stays on its host with no phase only if its migration has completed.
+  const bool finished = now == DestinationPhase::kFinished || now == DestinationPhase::kCompleted ||
+                        now == DestinationPhase::kNone;
+  std::string all(earlier_proofs.view());
+  if (finished) all += secret.view();
+  return all.substr(all.size() - std::min(all.size(), kMaxEarlierProofBytes));
 }
 
 }  // namespace ferry::migration

@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "base/validity.h"
 #include "wire/control.pb.h"
+#include "wire/proof.h"
 
 namespace ferry::migration {
 
@@ -20,6 +21,8 @@ constexpr size_t kMinTicketBytes = 16;
 constexpr size_t kMaxTicketBytes = 64;
 constexpr size_t kMaxSpecBytes = 5 * kKiB;
 constexpr size_t kMaxReasonBytes = 256;
+// An image whose proof is dropped past this limit stays until its guest is deleted.
+constexpr size_t kMaxEarlierProofBytes = 16 * wire::kProofBytes;
 
 template <size_t kCapacity>
 struct StoredBytes {
@@ -47,6 +50,9 @@ struct Record {
   uint64_t stale_frames;
   uint32_t pauses : 31;
   uint32_t established : 1;  // there is a channel whose loss would be a pause
+  // The proofs of the guest's earlier moves whose sources may still hold images, oldest first. They
+  // travel with the guest, so that they last as long as it does.
+  StoredBytes<kMaxEarlierProofBytes> earlier_proofs;
 
   // Starts afresh. The order must have passed check_order().
   void begin(const wire::Orders::Migrate& order);
@@ -70,6 +76,7 @@ enum class SourcePhase : uint32_t {
 
 struct SourceRecord : Record {
   std::atomic<SourcePhase> phase;
+  StoredBytes<wire::kLockBytes> lock;  // from the receiver's first hello
 };
 
 enum class DestinationPhase : uint32_t {
@@ -87,6 +94,16 @@ struct DestinationRecord : Record {
   std::atomic<DestinationPhase> phase;
   uint64_t stall_ns;
   StoredBytes<kMaxReasonBytes> reason;  // why it was refused or lost
+  // Shown to nobody before kFinished, and erased once the source has said that its image is gone.
+  StoredBytes<wire::kProofBytes> secret;
+  // The source commits only after we have acted on its Proceed.
+  uint32_t may_be_committed;
+  // Started or refused, and a controller says that the source is dead. That may be wrong, so
+  // everything is kept for the source's return.
+  std::atomic<uint32_t> orphaned;
+
+  // The earlier proofs, and this migration's own once it has finished, end to end.
+  std::string proofs() const;
 };
 
 }  // namespace ferry::migration

@@ -130,8 +130,8 @@ Send& Side::send(uint32_t lane, Time now) {
   return std::get<Send>(effects_.emplace_back(Send{.lane = {epoch(), lane}}));
 }
 
-void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason,
-               Time now) {
+wire::Outcome Side::describe(wire::Outcome outcome, wire::Outcome::Result result,
+                             std::string_view reason, Time now) const {
   outcome.set_id(spec_.id());
   outcome.set_result(result);
   outcome.set_vm(spec_.vm().vm());
@@ -140,6 +140,13 @@ void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_
   outcome.set_role(role_);
   outcome.set_reason(std::string(reason));
   *outcome.mutable_last_report() = report(now);
+  return outcome;
+}
+
+void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason,
+               Time now) {
+  outcome = describe(std::move(outcome), result, reason, now);
+  outcome.mutable_last_report()->clear_orphaned();
   open_ = false;
   record_.established = false;
   ended_ = true;

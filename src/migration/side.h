@@ -79,6 +79,9 @@ class Side {
   }
   // False while a test holds the migration here.
   bool passes(HoldPoint point);
+  // Fills in what every outcome of this side says.
+  wire::Outcome describe(wire::Outcome outcome, wire::Outcome::Result result,
+                         std::string_view reason, Time now) const;
   void end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason, Time now);
 
   virtual bool committed() const = 0;

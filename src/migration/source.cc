@@ -12,9 +12,12 @@ constexpr size_t kMaxBusyRanges = 65536;
 
 }  // namespace
 
-void Source::offer(SourceRecord& record, const wire::Orders::Migrate& order) {
+void Source::offer(SourceRecord& record, const wire::Orders::Migrate& order,
+                   std::string_view earlier_proofs) {
   record.phase = Phase::kNone;
   record.begin(order);
+  record.earlier_proofs.assign(earlier_proofs);
+  record.lock.assign("");
   record.phase = Phase::kOffered;
 }
 
@@ -48,6 +51,13 @@ void Source::abort(std::string_view reason) {
   record_.phase = Phase::kAborted;
 }
 
+// Promise 2: the only way to kCompleted, and so the only way for a migration to free the image.
+Result<> Source::complete(std::string_view proof) {
+  if (!wire::opens(proof, record_.lock.view())) return fail("a completion without its proof");
+  if (phase() == Phase::kCommitted) record_.phase = Phase::kCompleted;
+  return {};
+}
+
 // Promise 1: the refusal below is the only way back from kCommitted. It comes from the very control
 // block that we committed to, which check_hello has seen to.
 Result<> Source::on_word(const wire::Word& word) {
@@ -62,10 +72,7 @@ Result<> Source::on_word(const wire::Word& word) {
   }
   if (!committed()) return fail("a start before the commit");
   heard_started_ = true;
-  if (word.stance() == wire::STANCE_FINISHED && phase() == Phase::kCommitted) {
-    record_.phase = Phase::kCompleted;
-  }
-  return {};
+  return word.stance() == wire::STANCE_FINISHED ? complete(word.proof()) : Result<>();
 }
 
 void Source::on_verdict(const wire::Orders::Verdict& verdict) {
@@ -74,7 +81,7 @@ void Source::on_verdict(const wire::Orders::Verdict& verdict) {
     abort(verdict.reason());
   }
   if (phase() != Phase::kCommitted) return;
-  if (verdict.kind() == Verdict::COMPLETED) record_.phase = Phase::kCompleted;
+  if (verdict.kind() == Verdict::COMPLETED && !complete(verdict.proof())) note("false_proof");
   if (verdict.kind() == Verdict::DESTINATION_DEAD) {
     reason_ = verdict.reason();
     record_.phase = Phase::kKept;

@@ -15,7 +15,8 @@ class Source final : public Side {
          Time now);
 
   // Makes a new record. The set of copied pages must be empty by now.
-  static void offer(SourceRecord& record, const wire::Orders::Migrate& order);
+  static void offer(SourceRecord& record, const wire::Orders::Migrate& order,
+                    std::string_view earlier_proofs = {});
   // The control block that a kept image was committed to has spoken, so it was not dead after all.
   static void reopen(SourceRecord& record);
   // What an agent answers to a hello for a migration that it is sure not to have.
@@ -59,6 +60,7 @@ class Source final : public Side {
 
   // source.cc: the guest's fate.
   Result<> on_word(const wire::Word& word);
+  Result<> complete(std::string_view proof);
   void abort(std::string_view reason);
   void commit(const std::string& state);
   bool sees_every_write();

@@ -46,11 +46,18 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
     abort(reason);
     return fail(reason);
   }
+  if (hello.lock().size() != wire::kLockBytes) return fail("a hello with no lock");
+  // A smaller image would be whole, and give its proof, with pages of this one still unsent.
+  if (hello.pages() != image_pages()) {
+    abort("the destination was told another size of guest");
+    return fail("an image of another size");
+  }
   const LaneId lane{hello_epoch, hello.lane()};
   if (hello_epoch > epoch()) {
     // Promise 3: a higher epoch displaces even a channel that looks healthy.
     close_channel("the destination dialled again", now);
     resuming_ = record_.receiver != 0;
+    if (!resuming_) record_.lock.assign(hello.lock());
     record_.receiver = hello.receiver();
     open_channel(hello_epoch);
     lanes_ = hello.lanes();
@@ -87,7 +94,9 @@ Result<> Source::welcome(Time now) {
     channel_ = TakingMap{};
   }
   mark_established();
-  send(kUrgentLane, now).message.mutable_welcome()->set_agreed(agreed);
+  auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
+  answer.set_agreed(agreed);
+  if (!heard_started_) answer.set_earlier_proofs(std::string(record_.earlier_proofs.view()));
   return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), {}, now) : Result<>{};
 }
 

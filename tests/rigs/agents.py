@@ -133,8 +133,9 @@ class Move:
         until(lambda: self.vm.state(self.source) != "BOOTING", "the source to adopt its guest")
         self.source.ask({"migrate": [{"spec": self.spec}]})
 
-    def tell(self, host, verdict):
-        host.ask({"verdicts": [{"migration": self.id, "kind": verdict, "reason": "a test's word"}]})
+    def tell(self, host, kind, **more):
+        verdict = {"migration": self.id, "kind": kind, "reason": "a test's word"}
+        host.ask({"verdicts": [verdict | more]})
 
     def report(self, host):
         return next((m for m in host.ask()["migrations"] if m["spec"]["id"] == self.id), None)

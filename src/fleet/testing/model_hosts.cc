@@ -1,5 +1,7 @@
 #include "fleet/testing/model_hosts.h"
 
+#include "wire/proof.h"
+
 #include <algorithm>
 
 #include "wire/vm.h"
@@ -22,6 +24,8 @@ wire::MigrationReport side_of(const wire::MigrationSpec& spec, wire::Role role) 
 bool runs(const ModelHosts::Image& image) {
   return image.guest.state() == Guest::RUNNING || image.guest.state() == Guest::SPLIT;
 }
+
+std::string proof_of(const wire::MigrationSpec& spec) { return wire::lock_for(spec.id()); }
 
 }  // namespace
 
@@ -114,6 +118,11 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
 
 void ModelHosts::judge(Host& host, const Verdict& verdict) {
   for (auto& [vm, image] : host.images) {
+    if (wire::opens(verdict.proof(), image.guest.lock())) {
+      conclude(host, image, Outcome::COMPLETED, image.outbound);
+      host.images.erase(std::string(vm));
+      return;
+    }
     if (image.inbound && image.inbound->spec().id() == verdict.migration()) {
       if (verdict.kind() == Verdict::SOURCE_DEAD) return end_inbound(host, image);
       if (!image.inbound->committed()) image.inbound->set_state(wire::REFUSING);
@@ -124,10 +133,6 @@ void ModelHosts::judge(Host& host, const Verdict& verdict) {
     } else if (verdict.kind() == Verdict::DESTINATION_DEAD) {
       conclude(host, image, Outcome::LOST, std::exchange(image.outbound, {}));
       image.guest.set_state(Guest::KEPT);
-    } else if (verdict.kind() == Verdict::COMPLETED) {
-      conclude(host, image, Outcome::COMPLETED, image.outbound);
-      host.images.erase(std::string(vm));
-      return;
     }
   }
 }
@@ -166,6 +171,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
   if (in.state() == wire::REFUSING) {
     conclude(source, *origin, Outcome::ABORTED, std::exchange(origin->outbound, {}));
     origin->guest.set_state(Guest::RUNNING);
+    origin->guest.clear_lock();
   } else if (in.state() == wire::FINISHING) {
     conclude(source, *origin, Outcome::COMPLETED, origin->outbound);
     source.images.erase(vm);
@@ -174,12 +180,16 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     out->set_committed(true);
     out->set_state(wire::HANDOVER);
     origin->guest.set_state(Guest::FROZEN);
+    origin->guest.set_leaving_by(in.spec().id());
+    origin->guest.set_lock(wire::lock_for(proof_of(in.spec())));
+    *image.guest.mutable_proofs() = origin->guest.proofs();
   } else {
     in.set_committed(true);
     in.set_data_pages_arrived(std::min(in.data_pages(), in.data_pages_arrived() + pages_per_step));
     const bool whole = in.data_pages_arrived() == in.data_pages();
     in.set_state(whole ? wire::FINISHING : wire::TRANSFERRING);
     image.guest.set_state(whole ? Guest::RUNNING : Guest::SPLIT);
+    if (whole) image.guest.add_proofs(proof_of(in.spec()));
     out->set_state(wire::TRANSFERRING);
   }
 }

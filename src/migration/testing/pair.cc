@@ -76,7 +76,7 @@ Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes)
       provisional_(copied_),
       mapped_(truth_.size()) {
   Source::offer(source_record, order);
-  Destination::prepare(destination_record, order, kReceiver);
+  Destination::prepare(destination_record, order, kReceiver, std::string(wire::kProofBytes, 's'));
   build(SOURCE);
   build(DESTINATION);
   poll();
@@ -148,10 +148,15 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     tell(role, lower_case(wire::Outcome::Result_Name(ended.outcome.result())));
     (role == SOURCE ? source_outcome : destination_outcome) = std::move(ended.outcome);
   };
+  const auto orphan = [&](Orphan& orphaned) {
+    run(runs_on_destination, false);
+    tell(role, "orphaned");
+    destination_outcome = std::move(orphaned.outcome);
+  };
   const auto map_pages = [&](MapPages& wanted) {
     for (const PageRange& range : wanted.pages) map(range);
   };
-  std::visit(Overloaded{ask, note, end, map_pages, [&](Send& send) { post(role, send); },
+  std::visit(Overloaded{ask, note, end, orphan, map_pages, [&](Send& send) { post(role, send); },
                         [&](Dial& dial) { dials_.push_back(dial.lane); },
                         [&](ReleaseMemory&) { map(mapped_.all()); }, [](auto&) {}},
              effect);
