@@ -107,6 +107,24 @@ paths:
       responses:
         "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/console:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The last 64 KiB of a real VM's serial output, fetched from its host. It needs an admin's token.
+      responses:
+        "200":
+          description: Every byte but printable ASCII, tabs and line ends is replaced by `?`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uid, generation, text, end]
+                properties:
+                  uid: {type: string}
+                  generation: {type: integer}
+                  text: {type: string}
+                  end: {type: integer, description: "The offset of the text's end. It starts afresh when the guest moves"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{id}/verify:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
@@ -317,6 +335,7 @@ components:
         reachable: {type: boolean}
         safe_to_reboot: {type: boolean, description: "The latched verdict of its own agent, on this `incarnation`"}
         patched: {type: boolean, description: A rolling job has finished with it}
+        hypervisor: {type: string, description: "What runs real VMs here, or why nothing can. Absent if they are not turned on"}
         patch_level: {type: string}
         incarnation: {type: string}
         address: {type: string}
@@ -340,6 +359,42 @@ components:
         priority: {type: integer, default: 0}
         anti_affinity: {type: string}
         workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
+        machine: {$ref: "#/components/schemas/Machine"}
+    Machine:
+      type: object
+      description: >-
+        The hardware of a real VM; a guest without one is a model. hypervisor.md explains each key. What is left
+        out of `type`, `cpu`, `accelerator`, `min_qemu_version`, `mac` and `pci_slot` is filled in at its creation.
+      properties:
+        type: {type: string}
+        cpu: {type: string}
+        accelerator: {type: string, enum: [any_accelerator, kvm, tcg]}
+        min_qemu_version: {type: string}
+        kernel: {type: string}
+        initrd: {type: string}
+        command_line: {type: string}
+        guest_agent: {type: boolean}
+        vga_pci_slot: {type: integer}
+        disks:
+          type: array
+          items:
+            type: object
+            required: [path]
+            properties:
+              path: {type: string}
+              format: {type: string, enum: [raw, qcow2]}
+              read_only: {type: boolean}
+              pci_slot: {type: integer}
+        nics:
+          type: array
+          items:
+            type: object
+            required: [bridge]
+            properties:
+              bridge: {type: string}
+              mac: {type: string}
+              pci_slot: {type: integer}
+              boot_rom: {type: boolean}
     Vm:
       type: object
       required: [id, uid, cell, state, memory_mib, vcpus]
@@ -351,9 +406,10 @@ components:
         host: {type: string, description: "Where it runs, or last ran"}
         state:
           type: string
-          enum: [creating, running, migrating, stopped, unresponsive, unknown, presumed_lost, lost, deleting, failed]
+          enum: [creating, running, migrating, stopped, unresponsive, shut_down, unknown, presumed_lost, lost, deleting, failed]
           description: >-
             `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
+            `shut_down` powered itself off; its memory is freed, and it can only be deleted.
             `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
             that the power probe called off, proves to be alive: if the guest can then still run, the
             loss is retracted with an event, and its migration is reopened.
@@ -362,6 +418,8 @@ components:
         vcpus: {type: integer}
         priority: {type: integer}
         anti_affinity: {type: string}
+        machine: {$ref: "#/components/schemas/Machine"}
+        reboots: {type: integer, description: How often a real VM has rebooted itself}
         migration: {type: string, description: "The one that moves it, or lost it"}
         reason: {type: string}
         verification:

@@ -23,6 +23,7 @@ from tests.rigs.small_fleet import (
 
 pytestmark = pytest.mark.xdist_group("api")  # they share one fleet, in this order
 
+NEEDS_A_REAL_VM = ("GET", "/v1/vms/{id}/console")  # test_linux_fleet.py uses it
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}
 
@@ -231,7 +232,16 @@ def test_a_host_declared_dead_loses_its_guests(plane, api):
     assert api.get("/v1/vms/doomed")["state"] == "lost"
 
 
+def test_real_vms_are_refused_with_the_reason_where_hosts_do_not_offer_them(api):
+    real = VM | {"id": "real", "memory_mib": 16}
+    status, answer = api.call("POST", "/v1/vms", real | {"machine": {"kernel": "/vms/linux"}})
+    assert status == 422 and "not set up for real VMs" in str(answer)
+    for machine in ({}, {"arguments": "-device x"}, {"disks": [{"path": "/a", "format": "vmdk"}]}):
+        assert api.call("POST", "/v1/vms", real | {"machine": machine})[0] == 400
+    assert api.call("GET", f"/v1/vms/{api.items('/v1/vms')[0]['uid']}/console")[0] == 422
+
+
 def test_the_tests_above_used_every_operation(api):
     for path in "/healthz", "/readyz", "/metrics":
         api.get(path)
-    assert CheckedClient.succeeded == set(OPERATIONS)
+    assert CheckedClient.succeeded == set(OPERATIONS) - {NEEDS_A_REAL_VM}

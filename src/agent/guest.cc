@@ -155,6 +155,21 @@ void Guest::erase_epitaph() {
   std::filesystem::remove(folder_ / "epitaph", ignored);
 }
 
+// The guest's process can write its folder, so the file may be a link or a pipe of its making.
+wire::ConsoleReply Guest::read_console() const {
+  constexpr off_t kMostBytes = 64 * kKiB;
+  wire::ConsoleReply reply;
+  const Fd file(
+      ::open((folder_ / "console").c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
+  const off_t start = std::max<off_t>(size - kMostBytes, 0);
+  std::string& text = *reply.mutable_text();
+  text.resize(kMostBytes);
+  text.resize(std::max<ssize_t>(::pread(file.get(), text.data(), text.size(), start), 0));
+  reply.set_end(start + text.size());
+  return reply;
+}
+
 Fd Guest::create_file(const char* name) const {
   return Fd(::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
 }

@@ -3,6 +3,7 @@
 #include "agent/machine.h"
 #include "agent/process.h"
 #include "memory/userfault.h"
+#include "wire/link.pb.h"
 
 namespace ferry::agent {
 
@@ -21,6 +22,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
   // At every tick: notes which pages are busy, and whether the image is still whole.
   void inspect();
+  // The end of its serial output, from the file that its process keeps in its folder.
+  wire::ConsoleReply read_console() const;
 
  private:
   // guest.cc: the process and its folder.

@@ -101,6 +101,18 @@ void Machine::tick() {
   after(host::kTickInterval, [this] { tick(); });
 }
 
+wire::ConsoleReply Machine::read_console(const wire::ConsoleRequest& request) {
+  const auto found = host_->guests().find({VmId(request.vm()), Generation(request.generation())});
+  wire::ConsoleReply reply;
+  if (found == host_->guests().end()) {
+    reply.set_error("the guest is not on this host");
+  } else {
+    reply = static_cast<Guest&>(*found->second).read_console();
+  }
+  reply.set_id(request.id());
+  return reply;
+}
+
 Migration::Listener Machine::migration_listener() {
   return {.on_change = [this] { host_->report_soon(); },
           .on_end =

@@ -3,6 +3,7 @@
 #include "agent/disk.h"
 #include "agent/hold_socket.h"
 #include "host/host.h"
+#include "wire/link.pb.h"
 
 namespace ferry::agent {
 
@@ -21,6 +22,7 @@ class Machine final : public host::Machine {
   Runtime& runtime() { return runtime_; }
   host::Host& host() { return *host_; }
   Migration::Listener migration_listener();
+  wire::ConsoleReply read_console(const wire::ConsoleRequest& request);
   std::shared_ptr<memory::GuestMemory> share(std::unique_ptr<memory::GuestMemory> memory);
 
  private:

@@ -95,6 +95,11 @@ bool lock_code_in_memory() {
     };
     controller.emplace(control_loop, *credentials, options.controllers, on_orders,
                        std::bind_front(&Runtime::refuse_connection, &runtime));
+    controller->serve_consoles([&](wire::ConsoleRequest request, auto reply) {
+      runtime.host.post([&machine, request = std::move(request), reply = std::move(reply)] {
+        reply(machine.read_console(request));
+      });
+    });
   }
   KeyFolder keys(options.tls_dir, *credentials, runtime.revoked_keys,
                  controller ? &*controller : nullptr);

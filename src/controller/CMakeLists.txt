@@ -17,7 +17,7 @@ ferry_library(ferry_controller
   services/metrics.cc services/patch_locks.cc
   cells/answers.cc cells/cell_desk.cc cells/desks.cc cells/fleet_port.cc cells/job_sampler.cc
   cells/leaders.cc cells/paging.cc cells/reign.cc cells/turns.cc
-  api/call.cc api/commands.cc api/create_vm.cc api/dashboard.cc api/events.cc api/jobs.cc
+  api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc api/jobs.cc
   api/router.cc api/submit_job.cc api/tokens.cc api/views.cc
   LINKS ferry_controller_messages ferry_control_net ferry_dashboard ferry_fleet ferry_requests
         ferry_store PkgConfig::prometheus)

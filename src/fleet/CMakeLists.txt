@@ -9,13 +9,13 @@ ferry_library(ferry_planner
   LINKS ferry_base)
 
 ferry_library(ferry_fleet
-  adoption.cc cell.cc census.cc commands.cc dispatch.cc events.cc evidence.cc inventory.cc jobs.cc
-  orders.cc progress.cc proofs.cc verdicts.cc views.cc watch.cc
+  adoption.cc cell.cc census.cc commands.cc compatibility.cc dispatch.cc events.cc evidence.cc
+  inventory.cc jobs.cc orders.cc progress.cc proofs.cc verdicts.cc views.cc watch.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 
 ferry_test(fleet_test
   cell_test.cc census_test.cc dead_ends_test.cc jobs_test.cc verdicts_test.cc
-  planner/planner_test.cc
+  planner/planner_test.cc real_vms_test.cc
   LINKS ferry_fleet_testing)

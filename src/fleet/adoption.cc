@@ -33,6 +33,7 @@ class Adoption {
   void replace_report(wire::Report newest) {
     forget_report();
     const wire::Report& report = host_.report = std::move(newest);
+    host_.hypervisor_digest = digest_of(report.hypervisor());
     for (const Guest& guest : report.guests()) list_copy(guest);
     // Outcomes come first, so that a migration known only by its outcome is still adopted.
     for (const Outcome& outcome : report.outcomes()) absorb(outcome);
@@ -260,6 +261,7 @@ class Adoption {
       return;
     }
     vm.death = host_.record.name() + " says: " + outcome.reason();
+    if (vm.is_alive()) vm.record.set_shut_down(outcome.shut_down());
     if (vm.migrations.empty()) vm.tracked = true;
     touched_.insert(vm);
   }

@@ -10,6 +10,7 @@
 #include "fleet/jobs.h"
 #include "fleet/verdicts.h"
 #include "fleet/views.h"
+#include "wire/machine.h"
 
 namespace ferry::fleet {
 namespace {
@@ -185,6 +186,8 @@ std::string objection(const Inventory& inventory, const Host& host, const wire::
       contains(inventory.labels(host), label_of(spec.anti_affinity()))) {
     return "has a guest with that anti-affinity label";
   }
+  const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host.report.hypervisor());
+  if (!pinned) return "can't run it: " + pinned.error();
   return "";
 }
 
@@ -199,6 +202,15 @@ Host* roomiest_host(Inventory& inventory, const wire::VmSpec& spec) {
     most = room;
   }
   return best;
+}
+
+// Of the first host that is in service, in brackets.
+std::string example_objection(const Inventory& inventory, const wire::VmSpec& spec) {
+  for (const auto& [id, host] : inventory.hosts) {
+    if (!inventory.reachable(host) || !inventory.takes_guests(host)) continue;
+    return fmt::format(" ({} {})", id.value, objection(inventory, host, spec));
+  }
+  return "";
 }
 
 Reply create(Inventory& inventory, const api::VmRequest& request) {
@@ -218,6 +230,10 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
   spec.set_huge_pages(!request.has_huge_pages() || request.huge_pages());
   spec.set_priority(request.priority());
   spec.set_anti_affinity(request.anti_affinity());
+  if (request.has_machine()) *spec.mutable_machine() = request.machine();
+  if (const Result<> valid = wire::check_machine(spec); !valid) {
+    return refuse(Error::invalid, "{}", valid.error());
+  }
 
   const Members<Vm> earlier = inventory.vms_called(request.id());
   for (const Vm* first : earlier) {
@@ -228,6 +244,9 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
     wire::VmSpec asked = first->record.spec();
     asked.clear_vm();
     asked.set_name(first->label());
+    if (asked.has_machine() && is_pinned_from(asked.machine(), spec.machine())) {
+      *asked.mutable_machine() = spec.machine();
+    }
     if (earlier.size() == 1 && first->is_alive() && MessageDifferencer::Equals(asked, spec)) {
       return show(inventory, *first);
     }
@@ -238,7 +257,8 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
                                       : find(inventory.hosts, HostId(request.host()));
   if (host == nullptr) {
     return request.host().empty()
-               ? refuse(Error::impossible, "no host in service can take {}", request.id())
+               ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),
+                        example_objection(inventory, spec))
                : refuse(Error::not_found, "there is no host '{}'", request.host());
   }
   if (const std::string why = objection(inventory, *host, spec); !why.empty()) {
@@ -247,7 +267,7 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
   }
   for (Vm* failed : earlier) inventory.erase(*failed);
   spec.set_vm(inventory.random_name("g"));
-  Vm& vm = inventory.add_vm(spec);
+  Vm& vm = inventory.add_vm(wire::pin_machine(spec, host->report.hypervisor()).value());
   vm.tracked = vm.asked_here = true;
   inventory.place(vm, *host, host->record.incarnation(), 0);
   set_life(inventory, vm, Life::CREATING, "");

@@ -42,6 +42,10 @@ ConcernWords words_for(Concern::Kind kind) {
     case Concern::name_conflict:
       return {"Guests share a name", "Delete the one that is not wanted, by its uid.", "vms",
               false};
+    case Concern::guest_disobeys:
+      return {"Guests are stopped or unresponsive",
+              "Their agents keep trying. Look at their hypervisors, disks and consoles.", "vms",
+              true};
     case Concern::false_report:
       return {"Hosts report on guests that are not theirs",
               "Their claims are refused. Find out whether their keys were stolen.", "hosts", true};

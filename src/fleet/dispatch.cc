@@ -1,5 +1,6 @@
 #include "fleet/dispatch.h"
 
+#include <numeric>
 #include <unordered_map>
 
 #include "fleet/events.h"
@@ -20,6 +21,10 @@ constexpr size_t kTicketWords = 4;
 constexpr double kReleaseLeadS = 0.03;
 // A shorter pause is probably a stream being replaced, and will want its links back at once.
 constexpr Duration kLongPause = 2s;
+
+wire::Mode mode_of(const Job& job) {
+  return job.request().mode() == api::warm ? wire::WARM : wire::POSTCOPY;
+}
 
 HostStage stage_of(Phase::Phase phase) {
   switch (phase) {
@@ -59,7 +64,8 @@ bool is_movable(const Inventory& inventory, const Vm& vm, const Host& host) {
   const auto still_offered = [&](const wire::MigrationReport& report) {
     return report.role() == wire::SOURCE && report.spec().vm().vm() == vm.record.spec().vm();
   };
-  return copy && copy->state == wire::GuestReport::RUNNING && vm.verification_id.empty() &&
+  return copy && copy->state == wire::GuestReport::RUNNING &&
+         copy->trouble != wire::GuestCondition::SHUT_DOWN && vm.verification_id.empty() &&
          inventory.now >= vm.retry_at &&
          std::ranges::none_of(host.report.migrations(), still_offered);
 }
@@ -88,6 +94,15 @@ class Survey {
           {host_index_.at(migration->source.host), host_index_.at(migration->destination.host),
            index_of(inventory.job_of(*migration)), stage_of(inventory, *migration)});
     }
+  }
+
+  // Why hosts that have room may be of no use to a guest that fits nowhere; else empty.
+  std::string misfit(Index guest, Wait wait) const {
+    if (!cannot_fit(wait)) return "";
+    const Layout::Guest& entry = layout.guests[guest];
+    const std::string stays = why_unmovable(hosts[entry.host]->report, guests[guest]->record.spec(),
+                                            mode_of(*jobs[entry.job]));
+    return stays.empty() ? kinds_.explain(guests[guest]->objections) : stays;
   }
 
   Layout layout;
@@ -139,6 +154,8 @@ class Survey {
          .job = index_of(job),
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
          .labels = inventory_.labels(host)});
+    layout.hosts.back().kind =
+        kinds_.add(host.report, host.hypervisor_digest, layout.hosts.back().open);
     // A host that keeps a lost guest's image never goes down, so it must not hold the job's place.
     const auto kept = [](const auto& guest) { return is_kept(guest.state()); };
     if (job && job->is(api::JobRequest::rolling) && phase == Phase::EMPTYING &&
@@ -159,6 +176,11 @@ class Survey {
       if (copy.host != hosts[host]) guest.barred.push_back(host_index_.at(copy.host));
     }
     for (const Host* shunned : vm.shunned) guest.shunned.push_back(host_index_.at(shunned));
+    guest.unfit_kinds = kinds_.unfit_for(spec, vm.objections);
+    if (!why_unmovable(hosts[host]->report, spec, mode_of(*jobs[job])).empty()) {
+      guest.unfit_kinds.resize(kinds_.size());
+      std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);
+    }
     guests.push_back(&vm);
     layout.guests.push_back(std::move(guest));
   }
@@ -190,6 +212,7 @@ class Survey {
   std::unordered_map<const Host*, Index> host_index_;
   std::unordered_map<std::string_view, Index> rack_index_;
   std::set<const Vm*> migrants_;
+  HostKinds kinds_;
 };
 
 // Returns whether the job can empty none of the hosts that it has left.
@@ -216,7 +239,7 @@ void start(Inventory& inventory, const Job& job, const Vm& vm, Host& source, Hos
   spec.set_source_address(source.report.address());
   spec.set_destination(destination.record.name());
   spec.set_destination_incarnation(destination.record.incarnation());
-  spec.set_mode(job.request().mode() == api::warm ? wire::WARM : wire::POSTCOPY);
+  spec.set_mode(mode_of(job));
   spec.set_bandwidth_mbit(job.request().bandwidth_mbit());
   spec.set_job(job.id().value);
 
@@ -276,6 +299,7 @@ void dispatch(Inventory& inventory) {
     const bool no_turn_will_come =
         moves.waits[index] == Wait::kHostsTurn && stuck[survey.layout.guests[index].job];
     survey.guests[index]->wait = no_turn_will_come ? Wait::kNoRoom : moves.waits[index];
+    survey.guests[index]->misfit = survey.misfit(index, survey.guests[index]->wait);
   }
   for (const auto& [index, destination, parked] : moves.starts) {
     const Layout::Guest& guest = survey.layout.guests[index];
@@ -287,7 +311,7 @@ void dispatch(Inventory& inventory) {
 
 api::Plan dry_run(Inventory& inventory, const Job& job) {
   Survey survey(inventory, &job);
-  const Rehearsal rehearsal = rehearse(std::move(survey.layout), 0);
+  const Rehearsal rehearsal = rehearse(survey.layout, 0);
   api::Plan plan;
   plan.set_fits(rehearsal.unplaced.empty());
   for (const Rehearsal::Move& planned : rehearsal.moves) {
@@ -304,7 +328,7 @@ api::Plan dry_run(Inventory& inventory, const Job& job) {
     waiting.set_vm(survey.guests[unplaced.guest]->label());
     waiting.set_host(survey.hosts[unplaced.host]->record.name());
     waiting.set_fits_nowhere(cannot_fit(unplaced.wait));
-    waiting.set_reason(std::string(describe(unplaced.wait)));
+    waiting.set_reason(describe(unplaced.wait, survey.misfit(unplaced.guest, unplaced.wait)));
   }
   return plan;
 }

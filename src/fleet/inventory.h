@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "fleet/cell.h"
+#include "fleet/compatibility.h"
 #include "fleet/members.h"
 #include "fleet/planner/planner.h"
 #include "wire/vm.h"
@@ -47,6 +48,7 @@ struct Host {
   uint64_t listed_pages = 0;         // of the report's guests
   std::vector<Label> listed_labels;  // likewise
   Stamp believe_from = 1;
+  uint64_t hypervisor_digest = digest_of(report.hypervisor());
   uint64_t reports = 0;  // how many were believed
   Incarnation claimed;   // by the latest report, believed or not: orders are addressed to it
   bool connected = false;
@@ -118,6 +120,8 @@ struct Vm {
   std::string verification_id;  // while it is pending
 
   Wait wait = Wait::kNotPlanned;
+  std::string misfit;  // why some hosts can't take it, while it fits nowhere
+  Objections objections;
   uint32_t failed_moves = 0;
   Time retry_at;
   std::vector<Host*> shunned;

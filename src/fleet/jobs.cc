@@ -362,8 +362,11 @@ void advance(Inventory& inventory, Job& job) {
       !waiting.empty() && down == 0 &&
       std::ranges::all_of(waiting, [](const Vm* vm) { return cannot_fit(vm->wait); });
   if (has_waited_for_room(inventory, job, stuck)) {
+    const Vm& first = *waiting.front();
+    const std::string example =
+        first.misfit.empty() ? "" : fmt::format(", such as {} ({})", first.label(), first.misfit);
     finish(inventory, job, api::Job::failed,
-           fmt::format("{} of its guests fit nowhere", waiting.size()));
+           fmt::format("{} of its guests fit nowhere{}", waiting.size(), example));
   }
 }
 

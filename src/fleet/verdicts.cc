@@ -59,7 +59,14 @@ void lose(Inventory& inventory, Vm& vm) {
     return set_life(inventory, vm, Life::FAILED, reason);
   }
 
-  count_loss(inventory, vm);
+  if (vm.record.shut_down()) {
+    // Its host ends it only at rest, so a move can have been no more than planned.
+    for (const MigrationId& id : std::set(vm.migrations)) {
+      end_migration(inventory, inventory.migrations.at(id), View::aborted, reason);
+    }
+  } else {
+    count_loss(inventory, vm);
+  }
   if (vm.is_alive()) vm.record.clear_lost_in();  // of a loss that was retracted
   for (const MigrationId& id : std::set(vm.migrations)) {
     vm.record.add_lost_in(id.value);
@@ -128,6 +135,7 @@ void note_alive(Inventory& inventory, Vm& vm) {
   const bool was_lost = vm.record.life() == Life::LOST;
   if (was_lost) uncount_loss(inventory, vm);
   vm.death.clear();
+  vm.record.clear_shut_down();
   set_life(inventory, vm, Life::ALIVE,
            was_lost ? "its loss is retracted: a host that was called dead is not" : "");
 }

@@ -130,7 +130,7 @@ void list_waiting(std::vector<const Vm*> guests, const Query& page, api::Job& vi
     waiting.set_host(vm->record.host());
     waiting.set_fits_nowhere(cannot_fit(vm->wait));
     waiting.set_reason(
-        fmt::format("{}{}{}", describe(vm->wait),
+        fmt::format("{}{}{}", describe(vm->wait, vm->misfit),
                     vm->last_failure.empty() ? "" : "; its last move failed: ", vm->last_failure));
   }
 }
@@ -170,7 +170,7 @@ api::Vm::State state_of(const Inventory& inventory, const Vm& vm) {
     case Life::FAILED:
       return api::Vm::failed;
     case Life::LOST:
-      return api::Vm::lost;
+      return vm.record.shut_down() ? api::Vm::shut_down : api::Vm::lost;
     case Life::DELETING:
       return api::Vm::deleting;
     default:
@@ -195,7 +195,7 @@ api::Vm::State state_if_alive(const Inventory& inventory, const Vm& vm) {
   if (!runs) return api::Vm::unknown;
   if (copy->trouble == wire::GuestCondition::STOPPED) return api::Vm::stopped;
   if (copy->trouble == wire::GuestCondition::UNRESPONSIVE) return api::Vm::unresponsive;
-  return api::Vm::running;
+  return copy->trouble == wire::GuestCondition::SHUT_DOWN ? api::Vm::shut_down : api::Vm::running;
 }
 
 api::Host view_of(const Inventory& inventory, const Host& host) {
@@ -210,6 +210,7 @@ api::Host view_of(const Inventory& inventory, const Host& host) {
   view.set_safe_to_reboot(is_safe_to_reboot(inventory, host));
   view.set_patched(job && job->is(api::JobRequest::rolling) && record.phase() == Phase::DONE);
   view.set_patch_level(host.report.patch_level());
+  view.set_hypervisor(describe(host.report.hypervisor()));
   view.set_incarnation(record.incarnation());
   view.set_address(host.report.address());
   view.set_memory_mib(to_mib(record.memory_pages()));
@@ -240,7 +241,10 @@ api::Vm view_of(const Inventory& inventory, const Vm& vm) {
   view.set_anti_affinity(record.spec().anti_affinity());
   if (!vm.is_alive() && !record.lost_in().empty()) view.set_migration(*record.lost_in().rbegin());
   if (!vm.migrations.empty()) view.set_migration(vm.migrations.rbegin()->value);
-  view.set_reason(record.reason().empty() ? condition_of(vm).reason() : record.reason());
+  const wire::GuestCondition& condition = condition_of(vm);
+  view.set_reason(condition.reason().empty() ? record.reason() : condition.reason());
+  view.set_reboots(condition.reboots());
+  if (record.spec().has_machine()) *view.mutable_machine() = record.spec().machine();
   if (view.state() == api::Vm::presumed_lost) view.set_reason(why_presumed_lost(inventory, vm));
   if (vm.verification) *view.mutable_verification() = *vm.verification;
   return view;
@@ -340,6 +344,14 @@ api::CellStatus status_of(const Inventory& inventory) {
   for (const auto& [id, host] : inventory.hosts) {
     ++hosts[state_of(inventory, host)];
     for (const Vm* vm : host.vms) ++vms[state_of(inventory, *vm)];
+    for (const wire::GuestReport& guest : host.report.guests()) {
+      const wire::GuestCondition& condition = guest.condition();
+      if (condition.trouble() == condition.NONE || condition.trouble() == condition.SHUT_DOWN)
+        continue;
+      add_concern(
+          status, api::Concern::guest_disobeys, guest.spec().vm(),
+          fmt::format("{} on {}: {}", wire::name_of(guest.spec()), id.value, condition.reason()));
+    }
     if (!host.refused.empty()) add_concern(status, api::Concern::false_report, id.value);
   }
   for (const auto& [name, named] : inventory.vms_by_label) {

@@ -37,6 +37,11 @@ class ControllerLink {
   using OnKeyOffer = std::function<void(wire::KeyOffer)>;
   void report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer);
 
+  // Before the first report. The handler runs on the loop's thread, and its reply on any.
+  using OnConsole =
+      std::function<void(wire::ConsoleRequest, std::function<void(wire::ConsoleReply)>)>;
+  void serve_consoles(OnConsole on_console);
+
   bool has_leader() const;
 
  private:

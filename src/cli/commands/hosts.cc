@@ -37,6 +37,7 @@ std::string host_details(const Json& host) {
       {"Memory", memory_text(host, "used_mib") + " used of " + memory_text(host)},
       {"Migrations",
        fmt::format("{} in, {} out", number(host, "migrations_in"), number(host, "migrations_out"))},
+      {"Hypervisor", text(host, "hypervisor")},
       {"Patch level", text(host, "patch_level")},
       {"Incarnation", text(host, "incarnation")},
   });

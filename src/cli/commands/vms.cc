@@ -1,6 +1,11 @@
 #include <fmt/format.h>
 
+#include <cstdio>
+#include <thread>
+
+#include "base/files.h"
 #include "cli/commands/commands.h"
+#include "cli/text/console.h"
 #include "cli/text/wording.h"
 
 namespace ferry::cli {
@@ -14,6 +19,7 @@ struct CreateOptions {
   std::string cell;
   std::string anti_affinity;
   std::vector<std::string> workload;
+  std::string machine_file;
   bool small_pages = false;
   bool detach = false;
 };
@@ -30,6 +36,12 @@ std::string verdict_in_words(const Json& vm) {
                                    : with_reason(verdict(vm), field(vm, "verification"));
 }
 
+std::string machine_text(const Json& machine) {
+  if (machine.is_null()) return "";
+  return fmt::format("{}, {} under {}", text(machine, "type"), text(machine, "cpu"),
+                     text(machine, "accelerator"));
+}
+
 std::string vm_details(const Json& vm) {
   return details({
       {"Guest", text(vm, "id")},
@@ -41,6 +53,8 @@ std::string vm_details(const Json& vm) {
       {"vCPUs", text(vm, "vcpus")},
       {"Priority", text(vm, "priority")},
       {"Anti-affinity", text(vm, "anti_affinity")},
+      {"Machine", machine_text(field(vm, "machine"))},
+      {"Reboots", number(vm, "reboots") > 0 ? text(vm, "reboots") : ""},
       {"Generation", text(vm, "generation")},
       {"Migration", text(vm, "migration")},
       {"Last check", verdict_in_words(vm)},
@@ -60,6 +74,14 @@ boost::json::object workload_from(const std::vector<std::string>& settings) {
   return workload;
 }
 
+Json read_machine(const std::string& path) {
+  const Result<Json> machine = parse_json(read_file(path).value_or(""));
+  if (!machine || !machine->is_object()) {
+    throw CommandError{Exit::kUsage, "--machine: " + path + " does not hold a JSON object"};
+  }
+  return *machine;
+}
+
 Exit create(Client& client, const std::string& id, const CreateOptions& options) {
   boost::json::object request{{"id", id},
                               {"memory_mib", options.memory_mib},
@@ -70,6 +92,7 @@ Exit create(Client& client, const std::string& id, const CreateOptions& options)
   if (!options.cell.empty()) request["cell"] = options.cell;
   if (!options.anti_affinity.empty()) request["anti_affinity"] = options.anti_affinity;
   if (!options.workload.empty()) request["workload"] = workload_from(options.workload);
+  if (!options.machine_file.empty()) request["machine"] = read_machine(options.machine_file);
 
   Json vm = client.api().post("/v1/vms", request);
   const auto has_run = [](const Json& now) {
@@ -107,6 +130,27 @@ Exit destroy(Client& client, const std::string& id) {
   return Exit::kOk;
 }
 
+Exit show_console(Client& client, const std::string& id, bool follow) {
+  ConsoleFollower follower;
+  for (std::string guest = id;; std::this_thread::sleep_for(500ms)) {
+    const Json console = client.api().get(path_of("vms", guest, "/console"));
+    guest = text(console, "uid");
+    const std::string fresh =
+        follower.take(text(console, "text"), static_cast<uint64_t>(number(console, "generation")),
+                      static_cast<uint64_t>(number(console, "end")));
+    if (!follow || !fresh.empty()) client.print(console, fresh);
+    std::fflush(stdout);
+    if (!follow) return Exit::kOk;
+  }
+}
+
+void add_console_command(CLI::App& vms, Client& client) {
+  const auto follow = std::make_shared<bool>();
+  add_command_on("VM", vms, "console", "Show the end of a real VM's serial output",
+                 [&client, follow](const auto& id) { return show_console(client, id, *follow); })
+      .add_flag("-f,--follow", *follow, "Go on showing it, wherever the VM moves");
+}
+
 CLI::App& add_create_command(CLI::App& vms, Client& client) {
   const auto options = std::make_shared<CreateOptions>();
   auto& command =
@@ -127,6 +171,12 @@ CLI::App& add_create_command(CLI::App& vms, Client& client) {
       ->type_name("KEY=VALUE")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option("--machine", options->machine_file,
+                  "A real VM's hardware, as JSON; else it is a model")
+      ->type_name("FILE")
+      ->check(CLI::ExistingFile.description(""))
+      ->excludes("--workload");
   command.add_flag("--small-pages", options->small_pages, "Don't use huge pages");
   command.add_flag("-d,--detach", options->detach, "Don't wait");
   return command;
@@ -144,6 +194,7 @@ void add_vm_commands(CLI::App& program, Client& client) {
                       vm_row,
                       vm_details});
   add_timeout_flag(add_create_command(vms, client), client);
+  add_console_command(vms, client);
   add_timeout_flag(
       add_command_on("VM", vms, "verify", "Check its memory against a replay of its run",
                      [&client](const auto& id) { return verify(client, id); }),

@@ -23,6 +23,9 @@ void declare_host_dead(const CallPtr& call);
 void verify_vm(const CallPtr& call);
 void delete_vm(const CallPtr& call);
 
+// console.cc
+void show_console(const CallPtr& call);
+
 // create_vm.cc
 void create_vm(const CallPtr& call);
 

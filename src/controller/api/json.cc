@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/text.h"
+
 namespace ferry::controller {
 namespace {
 
@@ -42,7 +44,7 @@ json::value single(const Message& message, const Field* field) {
       return number(field->name().starts_with("bytes_") ? std::round(value) : value);
     }
     case Field::CPPTYPE_ENUM:
-      return json::string(reflection.GetEnum(message, field)->name());
+      return json::string(lower_case(reflection.GetEnum(message, field)->name()));
     case Field::CPPTYPE_MESSAGE:
       return to_json(reflection.GetMessage(message, field));
     default:
@@ -124,16 +126,34 @@ Result<> set_field(Message& message, const Field* field, const json::value& valu
       reflection.SetBool(&message, field, value.get_bool());
       return {};
     case Field::CPPTYPE_ENUM: {
-      const auto* named = text ? field->enum_type()->FindValueByName(std::string(*text)) : nullptr;
-      if (named == nullptr) return fail(names_of(*field->enum_type()));
-      reflection.SetEnum(&message, field, named);
-      return {};
+      const auto& values = *field->enum_type();
+      for (int index = 0; text != nullptr && index < values.value_count(); ++index) {
+        if (lower_case(values.value(index)->name()) != std::string_view(*text)) continue;
+        reflection.SetEnum(&message, field, values.value(index));
+        return {};
+      }
+      return fail(names_of(values));
     }
     default:
       if (text == nullptr) return fail("a string");
       reflection.SetString(&message, field, std::string(*text));
       return {};
   }
+}
+
+Result<> set_messages(Message& message, const Field* field, const json::value& value) {
+  const auto& reflection = *message.GetReflection();
+  const auto read = [&](const json::value& item, Message& into) -> Result<> {
+    if (!item.is_object()) return fail("'" + field->name() + "' must hold an object");
+    const Result<> done = from_json(item.get_object(), into);
+    return done ? done : fail("in '" + field->name() + "', " + done.error());
+  };
+  if (!field->is_repeated()) return read(value, *reflection.MutableMessage(&message, field));
+  if (!value.is_array()) return fail("'" + field->name() + "' must be a list");
+  for (const json::value& item : value.get_array()) {
+    if (auto done = read(item, *reflection.AddMessage(&message, field)); !done) return done;
+  }
+  return {};
 }
 
 }  // namespace
@@ -167,7 +187,9 @@ Result<> from_json(const json::object& object, Message& message) {
     const std::string key(entry.key());
     const Field* field = message.GetDescriptor()->FindFieldByName(key);
     if (field == nullptr) return fail("unknown key '" + key + "'");
-    if (const auto set = set_field(message, field, entry.value()); !set) {
+    if (field->cpp_type() == Field::CPPTYPE_MESSAGE) {
+      if (auto set = set_messages(message, field, entry.value()); !set) return set;
+    } else if (const auto set = set_field(message, field, entry.value()); !set) {
       return fail("'" + key + "' must be " + set.error());
     }
   }
@@ -179,7 +201,7 @@ std::string names_of(const google::protobuf::EnumDescriptor& values) {
   for (int index = 1; index < values.value_count(); ++index) {
     names += (index + 1 == values.value_count() ? " or " : ", ") + values.value(index)->name();
   }
-  return names;
+  return lower_case(names);
 }
 
 }  // namespace ferry::controller

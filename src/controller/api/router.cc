@@ -42,6 +42,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/vms", create_vm},
       {"GET", "/v1/vms/{id}", show_vm},
       {"DELETE", "/v1/vms/{id}", delete_vm},
+      {"GET", "/v1/vms/{id}/console", show_console},
       {"POST", "/v1/vms/{id}/verify", verify_vm},
       {"GET",
        "/v1/migrations",

@@ -116,6 +116,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       survey(cell, question.survey(), answer);
       break;
     case Question::kCommand:
+    case Question::kConsole:
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
   }

@@ -16,6 +16,7 @@ constexpr Duration kReviewInterval = 250ms;
 constexpr Duration kBlindStay = 2s;
 // A host that lies about its term must not keep its cell in elections.
 constexpr Duration kChallengeInterval = 60s;
+constexpr size_t kMostConsoleReaders = 64;  // of one host
 constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
 
 uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const CellId& cell) {
@@ -42,6 +43,7 @@ void CellDesk::follow(std::shared_ptr<const Leadership> leadership) {
 
 void CellDesk::answer(Question question, OnAnswer on_answer) {
   loop_.post([this, question = std::move(question), on_answer = std::move(on_answer)] {
+    if (question.has_console()) return ask_for_console(question.console(), on_answer);
     if (!reign_) return on_answer(unavailable("cell " + cell_.value + " is changing its leader"));
     reign_->answer(question, on_answer);
   });
@@ -60,6 +62,30 @@ void CellDesk::take_report(const Link& link, wire::Report report) {
   const std::lock_guard lock(link->mutex);
   if (!link->unread) loop_.post([this, link] { read_report(link); });
   link->unread = std::move(report);
+}
+
+// Whoever asks has a deadline of its own, so a request that is never answered is merely forgotten.
+void CellDesk::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
+  const auto caller = callers_.find(HostId(question.host()));
+  if (caller == callers_.end()) return on_answer(unavailable(question.host() + " is unreachable"));
+  auto& readers = caller->second.console_readers;
+  if (readers.size() == kMostConsoleReaders) readers.erase(readers.begin());
+  readers[++console_requests_] = on_answer;
+  wire::ToAgent message;
+  *message.mutable_console() = question.request();
+  message.mutable_console()->set_id(console_requests_);
+  caller->second.link->channel->send(message.SerializeAsString());
+}
+
+void CellDesk::take_console(const Link& link, wire::ConsoleReply reply) {
+  loop_.post([this, link, reply = std::move(reply)] {
+    if (!is_current(link)) return;
+    const auto reader = callers_.at(link->host).console_readers.extract(reply.id());
+    if (!reader) return link->channel->close("it sent a console that nobody is waiting for");
+    Answer answer;
+    *answer.mutable_console() = reply;
+    reader.mapped()(std::move(answer));
+  });
 }
 
 void CellDesk::detach(const Link& link) {

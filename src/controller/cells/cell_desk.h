@@ -36,14 +36,17 @@ class CellDesk {
   // A host's new link displaces its old one.
   void attach(const Link& link, Term highest_term);
   void take_report(const Link& link, wire::Report report);
+  void take_console(const Link& link, wire::ConsoleReply reply);
   void detach(const Link& link);
 
  private:
   struct Caller {
     Link link;
     Time since;
+    std::map<uint64_t, OnAnswer> console_readers;  // by the id of their request
   };
 
+  void ask_for_console(const Question::Console& question, const OnAnswer& on_answer);
   void review();
   void begin_reign(const Leadership::Leader& leader);
   void end_reign(Term spent, const std::string& reason);
@@ -66,6 +69,7 @@ class CellDesk {
   std::string leader_address_;  // if elsewhere
   std::shared_ptr<Reign> reign_;
   Term spent_;
+  uint64_t console_requests_ = 0;
   std::unordered_map<HostId, Caller> callers_;
   std::map<HostId, Time> last_challenges_;
 };

@@ -57,6 +57,8 @@ class FleetPort::Call {
     if (parsed && !link_ && message.has_hello()) return take_hello(channel, message.hello());
     if (parsed && link_ && message.has_report()) return take_report(*message.mutable_report());
     if (parsed && link_ && message.has_keys()) return keys_->set_held(message.keys());
+    if (parsed && link_ && message.has_console())
+      return desk_->take_console(link_, message.console());
     refuse(channel, Refusal::kBadFrame, "a frame is malformed or out of turn");
   }
 

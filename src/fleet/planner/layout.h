@@ -44,6 +44,7 @@ struct Layout {
     Index job = kNone;
     Stage stage = Stage::kSettled;
     std::vector<Label> labels;  // of its guests, and of those on their way
+    Index kind = 0;             // hosts of one kind can run the same guests
   };
 
   // One that a job has yet to move.
@@ -54,9 +55,12 @@ struct Layout {
     int32_t priority = 0;
     Label label = 0;
     bool movable = true;
-    Index destination = kNone;   // if the operator chose it
-    std::vector<Index> barred;   // hosts that still have an older image of it
-    std::vector<Index> shunned;  // hosts to which it failed to move lately
+    Index destination = kNone;       // if the operator chose it
+    std::vector<Index> barred;       // hosts that still have an older image of it
+    std::vector<Index> shunned;      // hosts to which it failed to move lately
+    std::vector<Index> unfit_kinds;  // of hosts that it can't be moved to
+
+    bool can_run_on(const Host& other) const { return !contains(unfit_kinds, other.kind); }
   };
 
   struct Flow {

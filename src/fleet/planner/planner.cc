@@ -103,6 +103,7 @@ class Planner {
       const std::optional<Wait> wait = obstacle(guest);
       moves_.waits.push_back(wait.value_or(Wait::kNotPlanned));
       if (wait) continue;
+      if (!guest.unfit_kinds.empty()) restrictions_.insert(guest.unfit_kinds);
       queues_[guest.host].push_back(index);
       backlog_[guest.host] += guest.pages;
     }
@@ -176,7 +177,8 @@ class Planner {
     // Room and links only shrink within a pass, so what one guest was refused, so are its likes.
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           guest.shunned.empty() && !layout_.hosts[guest.host].open;
-    const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label);
+    const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label,
+                           guest.unfit_kinds);
     if (const auto known = refusals_.find(likes); ordinary && known != refusals_.end()) {
       return known->second;
     }
@@ -209,6 +211,14 @@ class Planner {
                       UINT64_MAX - room_.free_pages(host));
   }
 
+  // A guest that can run anywhere leaves a host to those that can't, if it has a choice.
+  bool takes_scarce_kind(const Guest& guest, const Layout::Host& host) const {
+    return guest.unfit_kinds.empty() &&
+           std::ranges::any_of(restrictions_, [&](const std::vector<Index>& unfit_kinds) {
+             return !contains(unfit_kinds, host.kind);
+           });
+  }
+
   // A guest waits for a link to the right kind of host rather than take a free link to a worse
   // kind: one that would move it again, that just failed it, or whose room others need.
   Choice search(const Guest& guest, const Links& links, bool& met_cut_path) const {
@@ -221,6 +231,10 @@ class Planner {
       const Layout::Host& host = layout_.hosts[index];
       if (!host.open || index == guest.host || room_.free_pages(index) < guest.pages) continue;
       if (guest.destination != kNone && guest.destination != index) continue;
+      if (!guest.can_run_on(host)) {
+        note(Wait::kIncompatible);
+        continue;
+      }
       if (room_.clashes(guest.label, index)) {
         note(Wait::kAntiAffinity);
         continue;
@@ -240,7 +254,7 @@ class Planner {
 
       const int kind = 4 * contains(guest.shunned, index) +
                        2 * (host.stage == Layout::Host::Stage::kWaiting) +
-                       (harm != Room::Harm::kHarmless);
+                       (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;
         best = kNone;
@@ -266,13 +280,18 @@ class Planner {
 
   std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
   std::vector<uint64_t> backlog_;
-  std::map<std::tuple<Index, Index, uint64_t, Label>, Wait> refusals_;
+  std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
+  std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>>, Wait> refusals_;
   Moves moves_;
 };
 
 }  // namespace
 
 Moves plan_moves(const Layout& layout) { return Planner(layout).plan(); }
+
+std::string describe(Wait wait, const std::string& detail) {
+  return std::string(describe(wait)) + (detail.empty() ? "" : " (" + detail + ")");
+}
 
 std::string_view describe(Wait wait) {
   switch (wait) {
@@ -300,6 +319,8 @@ std::string_view describe(Wait wait) {
       return "the room left is needed for guests that are harder to place";
     case Wait::kAntiAffinity:
       return "each host with room has a guest with its anti-affinity label";
+    case Wait::kIncompatible:
+      return "no host with room can take it";
     case Wait::kNoRoom:
       return "no host in service has room for it";
   }

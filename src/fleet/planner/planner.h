@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -7,7 +8,7 @@
 
 namespace ferry::fleet {
 
-// Why a guest is not moving; the last five are in order of how far it is from a destination.
+// Why a guest is not moving; the last six are in order of how far it is from a destination.
 enum class Wait {
   kNotPlanned,
   kJobPaused,
@@ -21,13 +22,16 @@ enum class Wait {
   kDestinationsUnsteady,
   kRoomHeld,
   kAntiAffinity,
+  kIncompatible,
   kNoRoom,
 };
 
 std::string_view describe(Wait wait);
+// With more in brackets, if there is any.
+std::string describe(Wait wait, const std::string& detail);
 
 // Whether waiting alone won't help, once nothing else is moving or being patched.
-inline bool cannot_fit(Wait wait) { return wait == Wait::kAntiAffinity || wait == Wait::kNoRoom; }
+inline bool cannot_fit(Wait wait) { return wait >= Wait::kAntiAffinity; }
 
 struct Moves {
   struct Start {

@@ -79,7 +79,7 @@ class Packing {
       const uint64_t free_pages = host.free_pages - taken_[index];
       const std::pair cost(host.rack != layout_.hosts[guest.host].rack, free_pages);
       if (index == guest.host || free_pages < guest.pages || cost >= best_cost) continue;
-      if (clashes(guest.label, index)) continue;
+      if (!guest.can_run_on(host) || clashes(guest.label, index)) continue;
       best = index;
       best_cost = cost;
     }

@@ -64,6 +64,7 @@ export interface Vm {
     | "migrating"
     | "unknown"
     | "stopped"
+    | "shut_down"
     | "unresponsive"
     | "presumed_lost"
     | "lost"
