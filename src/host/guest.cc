@@ -1,11 +1,50 @@
 #include "host/guest.h"
 
 namespace ferry::host {
+namespace {
+
+using Stage = Guest::Stage;
+
+bool may_follow(Stage next, Stage now) {
+  switch (next) {
+    case Stage::kNew:
+      return false;
+    case Stage::kFound:
+    case Stage::kLaunched:
+      return now == Stage::kNew;
+    case Stage::kAttached:
+      return now != Stage::kNew && now != Stage::kAttached && now != Stage::kGone;
+    case Stage::kVerifying:
+    case Stage::kKept:
+      return now == Stage::kAttached;
+    case Stage::kGone:
+      return now != Stage::kNew && now != Stage::kGone;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Guest::enter(Stage next) {
+  FERRY_CHECK(may_follow(next, stage_));
+  FERRY_CHECK(next != Stage::kVerifying || is_at_rest());
+  FERRY_CHECK(next != Stage::kKept || !outbound_);
+  if (stage_ == Stage::kFound && next == Stage::kAttached) {
+    // The record tells of the last arrival even once its phase has been cleared.
+    const std::string id = inbound_record().spec().id();
+    if (is_valid_name(id)) arrived_by_ = id;
+  }
+  stage_ = next;
+}
+
+bool Guest::is_at_rest() const {
+  return stage_ == Stage::kAttached && state() == wire::GuestReport::RUNNING && !outbound_;
+}
 
 wire::GuestReport::State Guest::state() const {
   using migration::DestinationPhase;
   using migration::SourcePhase;
-  if (unheard_) return wire::GuestReport::BOOTING;
+  if (stage_ == Stage::kFound) return wire::GuestReport::BOOTING;
   const DestinationPhase in = inbound_record().phase;
   const SourcePhase out = outbound_record().phase;
   if (inbound_record().orphaned) return wire::GuestReport::ORPHANED;
@@ -20,11 +59,20 @@ wire::GuestReport::State Guest::state() const {
     return wire::GuestReport::FROZEN;
   }
   if (out == SourcePhase::kKept) return wire::GuestReport::KEPT;
-  return attached_ ? wire::GuestReport::RUNNING : wire::GuestReport::BOOTING;
+  return stage_ == Stage::kLaunched ? wire::GuestReport::BOOTING : wire::GuestReport::RUNNING;
 }
 
-void Guest::report_proofs(wire::GuestReport& report) const {
-  if (unheard_) return;
+wire::GuestReport Guest::report() const {
+  wire::GuestReport report;
+  *report.mutable_spec() = spec_;
+  report.set_generation(generation_.value);
+  report.set_state(state());
+  if (stage_ == Stage::kFound) return report;
+
+  report.set_arrived_by(arrived_by_);
+  if (const wire::GuestCondition now = condition(); now.ByteSizeLong() > 0) {
+    *report.mutable_condition() = now;
+  }
   if (report.state() == wire::GuestReport::FROZEN || report.state() == wire::GuestReport::KEPT) {
     const std::string id = outbound_record().spec().id();
     if (is_valid_name(id)) report.set_leaving_by(id);
@@ -34,11 +82,33 @@ void Guest::report_proofs(wire::GuestReport& report) const {
   for (size_t at = 0; at < proofs.size(); at += wire::kProofBytes) {
     report.add_proofs(proofs.substr(at, wire::kProofBytes));
   }
+  return report;
+}
+
+const MigrationPtr& Guest::begin_inbound() {
+  FERRY_CHECK(!inbound_ && (stage_ == Stage::kNew || stage_ == Stage::kAttached));
+  inbound_ = make_inbound();
+  arrived_by_ = inbound_->spec().id();
+  return inbound_;
+}
+
+const MigrationPtr& Guest::begin_outbound() {
+  FERRY_CHECK(!outbound_ && stage_ == Stage::kAttached);
+  return outbound_ = make_outbound();
+}
+
+bool Guest::end_migration(const MigrationPtr& migration) {
+  FERRY_CHECK(migration != nullptr);
+  MigrationPtr& own = migration->role() == wire::SOURCE ? outbound_ : inbound_;
+  if (own != migration) return false;
+  own.reset();
+  return true;
 }
 
 // None is better than the last, which could say that a guest died here that has since moved away.
-void Guest::replace_epitaph(const wire::Outcome& epitaph) {
-  if (!save_epitaph(epitaph)) erase_epitaph();
+void Guest::replace_epitaph(wire::Outcome epitaph) {
+  epitaph_ = std::move(epitaph);
+  if (!save_epitaph(epitaph_)) erase_epitaph();
 }
 
 }  // namespace ferry::host

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <utility>
 
 #include "base/result.h"
 #include "host/migration.h"
@@ -10,26 +12,62 @@ namespace ferry::host {
 
 // One copy of a VM on this host: its memory, its control block and its process, which all outlive
 // an agent. The machine supplies what can be done to it; the Host decides what is.
+//
+// Its control block says who owns the VM. Its stage says how far this agent has got with it:
+//
+//     kNew ──▶ kFound ────┬──▶ kAttached ◀──▶ kVerifying
+//       └────▶ kLaunched ─┘        ▲
+//                                  └───────▶ kKept           and from any of them, kGone
 class Guest {
  public:
   using Key = std::pair<VmId, Generation>;
   using OnVerified = std::function<void(wire::Outcome::Result, std::string reason)>;
+
+  enum class Stage {
+    kNew,       // the Host has yet to take it in
+    kFound,     // an earlier agent left it, and it has yet to hand back its control block
+    kLaunched,  // this agent started its process, which has yet to answer
+    kAttached,
+    kVerifying,
+    kKept,  // committed to a destination that is said to be dead
+    kGone,
+  };
 
   virtual ~Guest() = default;
 
   const wire::VmSpec& spec() const { return spec_; }
   Generation generation() const { return generation_; }
   Key key() const { return {VmId(spec_.vm()), generation_}; }
+  Stage stage() const { return stage_; }
+  bool is_ours() const { return stage_ != Stage::kNew && stage_ != Stage::kGone; }
+  // It has all of its pages, and is neither leaving nor being verified.
+  bool is_at_rest() const;
   wire::GuestReport::State state() const;
-  // Adds the lock that it waits under and the proofs that it carries to a report that has its
-  // state.
-  void report_proofs(wire::GuestReport& report) const;
-  // The Host has taken it in, and has not let go of it.
-  bool is_ours() const { return ours_; }
+  wire::GuestReport report() const;
 
- protected:
-  Guest(wire::VmSpec spec, Generation generation)
-      : spec_(std::move(spec)), generation_(generation) {}
+  // Only along the arrows above.
+  void enter(Stage next);
+
+  // The migrations at work on it. One may bring it here while the next takes it away.
+  const MigrationPtr& inbound() const { return inbound_; }
+  const MigrationPtr& outbound() const { return outbound_; }
+  // Each takes up the migration that the control block tells of, in whatever phase.
+  const MigrationPtr& begin_inbound();
+  const MigrationPtr& begin_outbound();
+  // False if that migration was not one of its own.
+  bool end_migration(const MigrationPtr& migration);
+
+  // The outcome that an agent is to report if it finds the process gone.
+  const wire::Outcome& epitaph() const { return epitaph_; }
+  void inherit_epitaph(wire::Outcome epitaph) { epitaph_ = std::move(epitaph); }
+  void replace_epitaph(wire::Outcome epitaph);
+
+  // Gives the condition that was current at the last call, if there was one since it attached.
+  std::optional<wire::GuestCondition> remember(const wire::GuestCondition& condition) {
+    return std::exchange(last_condition_, condition);
+  }
+
+  // The rest is the machine's to supply.
 
   // Its control block. That of a guest that was found can't be had until it has answered.
   virtual migration::DestinationRecord& inbound_record() const = 0;
@@ -48,33 +86,27 @@ class Guest {
   // Checks its memory, and answers later.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
-  // The outcome that an agent is to report if it finds the process gone.
-  [[nodiscard]] virtual bool save_epitaph(const wire::Outcome& epitaph) = 0;
-  virtual void erase_epitaph() = 0;
   // No later agent is to find it.
   virtual void erase() = 0;
-
-  // Each takes up the migration that the control block tells of, in whatever phase.
-  virtual MigrationPtr make_outbound() = 0;
-  virtual MigrationPtr make_inbound() = 0;
   // Once it has answered. The destination asks nothing of its guest before this.
   virtual void introduce_to(Migration& inbound) = 0;
 
+ protected:
+  Guest(wire::VmSpec spec, Generation generation)
+      : spec_(std::move(spec)), generation_(generation) {}
+
+  [[nodiscard]] virtual bool save_epitaph(const wire::Outcome& epitaph) = 0;
+  virtual void erase_epitaph() = 0;
+  virtual MigrationPtr make_outbound() = 0;
+  virtual MigrationPtr make_inbound() = 0;
+
  private:
-  friend class Host;
-
-  void replace_epitaph(const wire::Outcome& epitaph);
-
   const wire::VmSpec spec_;
   const Generation generation_;
+  Stage stage_ = Stage::kNew;
   std::string arrived_by_;  // the migration that made this copy, if one did
   wire::Outcome epitaph_;
-  wire::GuestCondition noted_condition_;
-  bool ours_ = false;
-  bool unheard_ = false;  // found, and yet to hand back its control block
-  bool attached_ = false;
-  bool verifying_ = false;
-  bool kept_ = false;
+  std::optional<wire::GuestCondition> last_condition_;
   MigrationPtr inbound_;
   MigrationPtr outbound_;
 };

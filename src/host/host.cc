@@ -51,16 +51,7 @@ wire::Report Host::report() {
   // A refusal that the source has yet to hear is needed too: it gives the guest back.
   if (guests_.empty() && migrations_.empty()) state_.note_empty();
   wire::Report report = state_.report();
-  for (const auto& [key, guest] : guests_) {
-    wire::GuestReport& entry = *report.add_guests();
-    *entry.mutable_spec() = guest->spec();
-    entry.set_generation(guest->generation().value);
-    entry.set_state(guest->state());
-    entry.set_arrived_by(guest->arrived_by_);
-    const wire::GuestCondition condition = guest->condition();
-    if (condition.ByteSizeLong() > 0) *entry.mutable_condition() = condition;
-    guest->report_proofs(entry);
-  }
+  for (const auto& [key, guest] : guests_) *report.add_guests() = guest->report();
   for (const auto& [id, migration] : migrations_) {
     wire::MigrationReport entry = migration->report();
     if (!entry.orphaned()) *report.add_migrations() = std::move(entry);
@@ -79,7 +70,9 @@ void Host::report_soon() {
 }
 
 void Host::tick() {
-  for (const auto& [key, guest] : guests_) supervise(guest);
+  // Supervising a guest may end it.
+  for (auto entry = guests_.begin(); entry != guests_.end();)
+    supervise(GuestPtr((entry++)->second));
   if (has_migrations() || machine_.now() - reported_at_ >= kIdleReportInterval - kTickInterval) {
     report_soon();
   }

@@ -45,6 +45,7 @@ class Host {
 
  private:
   using Level = Machine::Level;
+  using Stage = Guest::Stage;
 
   // host.cc
   void refuse_order(const std::string& reason);
@@ -57,7 +58,8 @@ class Host {
   void remove(const wire::Orders::Delete& order);
   void verify(const wire::Orders::Verify& order);
   void supervise(const GuestPtr& guest);
-  void take_in(const GuestPtr& guest);
+  void clear_away(const GuestPtr& guest, const std::string& reason);
+  void take_in(const GuestPtr& guest, Stage stage);
   wire::Outcome death_of(const std::string& vm, Generation generation, std::string reason);
   void set_epitaph(Guest& guest, const MigrationPtr& migration);
   void destroy(const GuestPtr& guest, const wire::Outcome& epitaph);

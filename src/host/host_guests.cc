@@ -16,10 +16,9 @@ constexpr Duration kReattachDelay = 1s;
 }  // namespace
 
 void Host::adopt(const GuestPtr& guest, wire::Outcome epitaph) {
-  guest->epitaph_ = std::move(epitaph);
-  guest->unheard_ = true;
+  guest->inherit_epitaph(std::move(epitaph));
   switchboard_.withhold_farewell(guest->key().first);
-  take_in(guest);
+  take_in(guest, Stage::kFound);
 }
 
 void Host::bury(const wire::Outcome& epitaph) {
@@ -58,25 +57,23 @@ void Host::create(const wire::Orders::Create& order) {
   const Result<> launched = guest ? (*guest)->launch(workload) : fail(guest.error());
   if (!launched) return add_outcome(death_of(vm, kFirstGeneration, launched.error()));
   set_epitaph(**guest, nullptr);
-  take_in(*guest);
+  take_in(*guest, Stage::kLaunched);
 }
 
-void Host::take_in(const GuestPtr& guest) {
-  guests_[guest->key()] = guest;
-  guest->ours_ = true;
+void Host::take_in(const GuestPtr& guest, Stage stage) {
+  FERRY_CHECK(guests_.emplace(guest->key(), guest).second);
+  guest->enter(stage);
   report_soon();
   guest->attach();
 }
 
 void Host::on_attached(const GuestPtr& guest) {
-  if (!guest->ours_) return;
-  const bool found = std::exchange(guest->unheard_, false);
-  guest->attached_ = true;
-  const std::string arrived_by = guest->inbound_record().spec().id();
-  if (is_valid_name(arrived_by)) guest->arrived_by_ = arrived_by;
+  const bool found = guest->stage() == Stage::kFound;
+  if (!found && guest->stage() != Stage::kLaunched) return;
+  guest->enter(Stage::kAttached);
   if (guest->inbound_record().phase != migration::DestinationPhase::kNone) {
     if (found) begin_inbound(*guest);
-    guest->introduce_to(*guest->inbound_);
+    guest->introduce_to(*guest->inbound());
   }
   if (found && guest->outbound_record().phase != migration::SourcePhase::kNone) {
     begin_outbound(*guest);
@@ -90,26 +87,62 @@ void Host::on_attached(const GuestPtr& guest) {
 void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
   machine_.after(kReattachDelay, [this, weak = std::move(weak), reason = std::move(reason)] {
     const GuestPtr guest = weak.lock();
-    if (!guest || !guest->ours_) return;
+    if (!guest || !guest->is_ours()) return;
     machine_.note(Level::kError, "guest_unreachable",
                   {{"vm", wire::name_of(guest->spec())}, {"reason", reason}});
-    if (guest->inbound_) return guest->inbound_->refuse(reason);
+    if (guest->inbound()) return guest->inbound()->refuse(reason);
     guest->attach();  // we may only have been short of descriptors
   });
 }
 
 void Host::supervise(const GuestPtr& guest) {
+  using Condition = wire::GuestCondition;
+  if (guest->stage() == Stage::kFound || guest->stage() == Stage::kLaunched) return;
   guest->supervise();
-  const wire::GuestCondition now = guest->condition();
-  const wire::GuestCondition before = std::exchange(guest->noted_condition_, now);
-  if (now.trouble() == before.trouble()) return;
-  if (now.trouble() == wire::GuestCondition::NONE) {
-    machine_.note(Level::kInfo, "guest_recovered", {{"vm", wire::name_of(guest->spec())}});
-  } else {
-    machine_.note(Level::kError, "guest_trouble",
-                  {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
+  const Condition now = guest->condition();
+  const std::optional<Condition> before = guest->remember(now);
+  const auto note = [&](Level level, std::string_view event) {
+    machine_.note(level, event, {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
+    report_soon();
+  };
+  // A guest that arrives brings its count with it.
+  const bool was_here =
+      before && guest->state() != wire::GuestReport::INCOMING && !guest->inbound();
+  if (was_here && now.reboots() > before->reboots()) note(Level::kInfo, "guest_rebooted");
+  if (now.trouble() != before.value_or(Condition()).trouble()) {
+    if (now.trouble() == Condition::NONE) {
+      note(Level::kInfo, "guest_recovered");
+    } else if (now.trouble() == Condition::SHUT_DOWN) {
+      note(Level::kInfo, "guest_shut_down");
+    } else {
+      note(Level::kError, "guest_trouble");
+    }
   }
-  report_soon();
+  if (now.trouble() == Condition::SHUT_DOWN) clear_away(guest, now.reason());
+}
+
+// A guest that has shut down is ended only at rest, and once the leader has heard how its last
+// move ended. So a move that has committed simply finishes, and no shutdown looks like a loss.
+void Host::clear_away(const GuestPtr& guest, const std::string& reason) {
+  if (guest->outbound()) {
+    wire::Orders::Verdict abort;
+    abort.set_kind(wire::Orders::Verdict::ABORT);
+    abort.set_reason(reason);
+    guest->outbound()->on_verdict(abort);
+  }
+  const auto concerns_it = [&](const auto& entry) {
+    return entry.second.vm() == guest->spec().vm();
+  };
+  if (!guest->is_at_rest() || guest->inbound() ||
+      std::ranges::any_of(outcomes_.unacknowledged(), concerns_it)) {
+    return;
+  }
+  wire::Outcome outcome = death_of(guest->spec().vm(), guest->generation(), reason);
+  outcome.set_shut_down(true);
+  guest->replace_epitaph(outcome);
+  guest->kill();
+  add_outcome(outcome);
+  let_go(guest);
 }
 
 wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::string reason) {
@@ -124,31 +157,32 @@ wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::
 
 // From now on its death is that migration's business; or nobody's, if there is none.
 void Host::set_epitaph(Guest& guest, const MigrationPtr& migration) {
-  wire::Outcome& epitaph = guest.epitaph_;
-  epitaph = death_of(guest.spec().vm(), guest.generation(), "the guest's process ended");
+  wire::Outcome epitaph =
+      death_of(guest.spec().vm(), guest.generation(), "the guest's process ended");
   if (migration) {
     epitaph.set_id(migration->spec().id());
     *epitaph.mutable_migration() = migration->spec();
     epitaph.set_role(migration->role());
   }
-  guest.replace_epitaph(epitaph);
+  guest.replace_epitaph(std::move(epitaph));
 }
 
 void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
-  if (!guest->ours_) return;
+  if (!guest->is_ours()) return;
   machine_.note(Level::kWarning, "guest_died",
                 {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
 
   // A migration that has ended, but whose outcome we have yet to take, gets no say.
   const wire::GuestReport::State state = guest->state();
   const bool had_all = state == wire::GuestReport::RUNNING || state == wire::GuestReport::BOOTING;
-  if (guest->inbound_) guest->inbound_->refuse(cause);
-  if (guest->inbound_) guest->inbound_->on_guest_died();
-  if (guest->outbound_) guest->outbound_->on_guest_died();
-  if (had_all || (!guest->inbound_ && !guest->outbound_)) {
-    if (!guest->unheard_) set_epitaph(*guest, nullptr);
-    guest->epitaph_.set_reason(cause);
-    bury(guest->epitaph_);
+  if (guest->inbound()) guest->inbound()->refuse(cause);
+  if (guest->inbound()) guest->inbound()->on_guest_died();
+  if (guest->outbound()) guest->outbound()->on_guest_died();
+  if (had_all || (!guest->inbound() && !guest->outbound())) {
+    if (guest->stage() != Stage::kFound) set_epitaph(*guest, nullptr);
+    wire::Outcome epitaph = guest->epitaph();
+    epitaph.set_reason(cause);
+    bury(epitaph);
   }
   let_go(guest);
 }
@@ -157,16 +191,17 @@ void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
 void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
   guest->replace_epitaph(epitaph);
   guest->kill();
-  if (guest->inbound_) guest->inbound_->on_guest_died();
-  if (guest->outbound_) guest->outbound_->on_guest_died();
+  if (guest->inbound()) guest->inbound()->on_guest_died();
+  if (guest->outbound()) guest->outbound()->on_guest_died();
   let_go(guest);
 }
 
 void Host::let_go(const GuestPtr& guest) {
-  if (guest->unheard_) switchboard_.allow_farewell(guest->key().first);
-  if (guest->kept_) switchboard_.drop_image_for(guest->outbound_record().receiver);
+  if (guest->stage() == Stage::kFound) switchboard_.allow_farewell(guest->key().first);
+  if (guest->stage() == Stage::kKept)
+    switchboard_.drop_image_for(guest->outbound_record().receiver);
   guest->erase();
-  guest->ours_ = false;
+  guest->enter(Stage::kGone);
   guests_.erase(guest->key());
   report_soon();
 }
@@ -174,7 +209,7 @@ void Host::let_go(const GuestPtr& guest) {
 void Host::remove(const wire::Orders::Delete& order) {
   const GuestPtr guest = find_guest(order.vm(), order.generation());
   if (!guest) return;
-  if (guest->unheard_ || guest->state() == wire::GuestReport::FROZEN) {
+  if (guest->stage() == Stage::kFound || guest->state() == wire::GuestReport::FROZEN) {
     return refuse_order("an image that a destination may need can't be deleted");
   }
   machine_.note(Level::kInfo, "guest_deleted", {{"vm", wire::name_of(guest->spec())}});
@@ -196,9 +231,7 @@ void Host::verify(const wire::Orders::Verify& order) {
   };
 
   const auto found = std::ranges::find_if(guests_, [&](const auto& entry) {
-    const Guest& guest = *entry.second;
-    return guest.spec().vm() == order.vm() && guest.state() == wire::GuestReport::RUNNING &&
-           !guest.outbound_ && !guest.verifying_;
+    return entry.second->spec().vm() == order.vm() && entry.second->is_at_rest();
   });
   if (found == guests_.end()) {
     return answer(0, wire::Outcome::UNVERIFIED, "it is not at rest on this host");
@@ -209,12 +242,12 @@ void Host::verify(const wire::Orders::Verify& order) {
   }
   const Result<> begun = guest->verify(
       [this, guest, answer, id = order.id()](wire::Outcome::Result result, std::string reason) {
-        guest->verifying_ = false;
+        if (guest->is_ours()) guest->enter(Stage::kAttached);
         verifications_.erase(id);
         answer(guest->generation().value, result, std::move(reason));
       });
   if (!begun) return answer(0, wire::Outcome::UNVERIFIED, begun.error());
-  guest->verifying_ = true;
+  guest->enter(Stage::kVerifying);
   verifications_.insert(order.id());
 }
 

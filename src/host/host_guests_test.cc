@@ -32,14 +32,14 @@ TEST_F(HostGuests, ADeletionIsNoDeath) {
   const auto guest = create("vm");
   remove_vm();
   host->on_exit(guest, "it was killed");
-  host->bury(guest->epitaph);
+  host->bury(guest->saved_epitaph);
   EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "erase"));
 }
 
 TEST_F(HostGuests, AnImageThatADestinationMayNeedIsNotDeleted) {
   const auto guest = create("vm");
   host->obey(move("m", wire::SOURCE));
-  guest->outbound.phase = migration::SourcePhase::kCommitted;
+  guest->outbound_block.phase = migration::SourcePhase::kCommitted;
   remove_vm();
   EXPECT_THAT(deeds, testing::IsEmpty());
 }
@@ -60,6 +60,26 @@ TEST_F(HostGuests, OneThatCannotBeReachedIsLeftRunningAndTriedAgain) {
   EXPECT_EQ(guest->state(), wire::GuestReport::BOOTING);
   host->on_attached(guest);
   EXPECT_EQ(guest->state(), wire::GuestReport::RUNNING);
+}
+
+TEST_F(HostGuests, OneThatShutsDownInAMoveIsEndedOnceTheLeaderKnowsThatTheMoveIsOver) {
+  const auto guest = create("vm");
+  host->obey(move("m", wire::SOURCE));
+  guest->says.set_trouble(wire::GuestCondition::SHUT_DOWN);
+  deeds.clear();
+  host->tick();
+  EXPECT_THAT(deeds, testing::ElementsAre("verdict"));
+  end("m", wire::SOURCE, wire::Outcome::ABORTED);
+  host->tick();
+  EXPECT_TRUE(guest->is_ours());
+
+  wire::Orders orders;
+  orders.add_acknowledged_outcomes("m");
+  host->obey(orders);
+  deeds.clear();
+  host->tick();
+  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "outcome", "erase"));
+  EXPECT_TRUE(host->report().outcomes(0).shut_down());
 }
 
 TEST_F(HostGuests, OneThatIsBeingVerifiedStaysWhereItIs) {

@@ -33,16 +33,14 @@ void Host::migrate(const wire::Orders::Migrate& order) {
   }
 
   const GuestPtr guest = is_source ? find_guest(spec.vm().vm(), spec.generation()) : nullptr;
-  if (guest && guest->outbound_ && guest->outbound_->spec().id() == spec.id() && !order.wait()) {
-    guest->outbound_->allow_handover();
+  if (guest && guest->outbound() && guest->outbound()->spec().id() == spec.id() && !order.wait()) {
+    guest->outbound()->allow_handover();
   }
 }
 
 Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& spec) {
   if (!guest) return fail("the guest is not on this host");
-  if (guest->state() != wire::GuestReport::RUNNING || guest->outbound_ || guest->verifying_) {
-    return fail("the guest is not at rest");
-  }
+  if (!guest->is_at_rest()) return fail("the guest is not at rest");
   if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
     return fail("the guest can't be moved: " + obstacle);
   }
@@ -58,7 +56,7 @@ void Host::offer(const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
   const GuestPtr guest = find_guest(spec.vm().vm(), spec.generation());
   // It may have this very migration in its control block; the order will be repeated.
-  if (guest && guest->unheard_) return;
+  if (guest && guest->stage() == Stage::kFound) return;
 
   if (const Result<> movable = check_movable(guest, spec); !movable) {
     wire::Outcome outcome;
@@ -74,21 +72,22 @@ void Host::offer(const wire::Orders::Migrate& order) {
   guest->clear_copied();
   migration::Source::offer(guest->outbound_record(), order, guest->inbound_record().proofs());
   begin_outbound(*guest);
-  machine_.note(Level::kInfo, "offered", guest->outbound_->log_fields());
+  machine_.note(Level::kInfo, "offered", guest->outbound()->log_fields());
 }
 
 void Host::begin_outbound(Guest& guest) {
-  guest.outbound_ = guest.make_outbound();
-  migrations_[MigrationId(guest.outbound_->spec().id())] = guest.outbound_;
-  set_epitaph(guest, guest.outbound_);
-  switchboard_.add(guest.outbound_);
-  guest.outbound_->begin(migrations_.size() - 1);
+  const MigrationPtr& outbound = guest.begin_outbound();
+  migrations_[MigrationId(outbound->spec().id())] = outbound;
+  set_epitaph(guest, outbound);
+  switchboard_.add(outbound);
+  outbound->begin(migrations_.size() - 1);
   report_soon();
 }
 
 void Host::judge(const wire::Orders::Verdict& verdict) {
   for (const auto& [key, guest] : guests_) {
-    if (guest->kept_ && wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {
+    if (guest->stage() == Stage::kKept &&
+        wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {
       reopen(*guest);
     }
   }
@@ -97,7 +96,7 @@ void Host::judge(const wire::Orders::Verdict& verdict) {
 }
 
 void Host::keep(const GuestPtr& guest) {
-  guest->kept_ = true;
+  guest->enter(Stage::kKept);
   switchboard_.keep_image_for(guest->outbound_record().receiver,
                               [this, weak = std::weak_ptr(guest)] {
                                 machine_.after(0s, [this, weak] {
@@ -108,12 +107,13 @@ void Host::keep(const GuestPtr& guest) {
 
 // Its destination has dialled or has given its proof, so the move can go on to its true end.
 void Host::reopen(Guest& guest) {
-  if (!guest.ours_ || !std::exchange(guest.kept_, false)) return;
+  if (guest.stage() != Stage::kKept) return;
+  guest.enter(Stage::kAttached);
   migration::SourceRecord& record = guest.outbound_record();
   migration::Source::reopen(record);
   begin_outbound(guest);
   switchboard_.drop_image_for(record.receiver);
-  machine_.note(Level::kInfo, "reopened", guest.outbound_->log_fields());
+  machine_.note(Level::kInfo, "reopened", guest.outbound()->log_fields());
 }
 
 void Host::prepare(const wire::Orders::Migrate& order) {
@@ -128,17 +128,16 @@ void Host::prepare(const wire::Orders::Migrate& order) {
   const GuestPtr& guest = *made;
   migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name(),
                                   draw_secret(machine_));
-  guest->arrived_by_ = order.spec().id();
   begin_inbound(*guest);
   const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
-  if (!launched) return guest->inbound_->refuse(launched.error());
-  set_epitaph(*guest, guest->inbound_);
-  take_in(guest);
+  if (!launched) return guest->inbound()->refuse(launched.error());
+  set_epitaph(*guest, guest->inbound());
+  take_in(guest, Stage::kLaunched);
 }
 
 void Host::begin_inbound(Guest& guest) {
-  guest.inbound_ = guest.make_inbound();
-  migrations_[MigrationId(guest.inbound_->spec().id())] = guest.inbound_;
+  const MigrationPtr& inbound = guest.begin_inbound();
+  migrations_[MigrationId(inbound->spec().id())] = inbound;
   report_soon();
 }
 
@@ -154,8 +153,7 @@ void Host::on_end(const wire::Outcome& outcome) {
   add_outcome(outcome);
 
   const GuestPtr guest = find_guest(outcome.vm(), outcome.generation());
-  if (guest && (guest->outbound_ == migration || guest->inbound_ == migration)) {
-    is_source ? guest->outbound_.reset() : guest->inbound_.reset();
+  if (guest && guest->end_migration(migration)) {
     if (is_source == completed) {
       destroy(guest, outcome);
     } else if (outcome.result() == wire::Outcome::LOST) {
@@ -164,7 +162,7 @@ void Host::on_end(const wire::Outcome& outcome) {
       // The guest runs here. With the outcome saved, the block need not tell of it again.
       if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
       if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
-      set_epitaph(*guest, guest->outbound_);
+      set_epitaph(*guest, guest->outbound());
     }
   }
   is_source ? switchboard_.remove(MigrationId(outcome.id())) : migration->retire();

@@ -13,8 +13,8 @@ class HostMigrations : public Rig {
   std::shared_ptr<NotedGuest> commit() {
     const auto guest = create("vm");
     host->obey(move("m", wire::SOURCE));
-    guest->outbound.receiver = kReceiver;
-    guest->outbound.phase = SourcePhase::kCommitted;
+    guest->outbound_block.receiver = kReceiver;
+    guest->outbound_block.phase = SourcePhase::kCommitted;
     return guest;
   }
 
@@ -53,8 +53,7 @@ TEST_F(HostMigrations, OneThatHasEndedDoesNotBeginAgainEvenIfTheDiskForgotIt) {
   end("m", wire::SOURCE, wire::Outcome::ABORTED);
   saved_outcomes.clear();
   start_agent();
-  host->adopt(guest, guest->epitaph);
-  host->on_attached(guest);
+  host->on_attached(find(*guest));
   host->obey(move("m", wire::SOURCE));
   EXPECT_EQ(saved_outcomes.at("m").reason(), "it has ended here before");
 }
@@ -63,7 +62,7 @@ TEST_F(HostMigrations, ACompletionIsSavedBeforeTheImageGoes) {
   const auto guest = commit();
   end("m", wire::SOURCE, wire::Outcome::COMPLETED);
   EXPECT_THAT(deeds, ElementsAre("outcome", "epitaph", "kill", "erase"));
-  EXPECT_EQ(guest->epitaph.result(), wire::Outcome::COMPLETED);
+  EXPECT_EQ(guest->saved_epitaph.result(), wire::Outcome::COMPLETED);
   EXPECT_EQ(answer_to_a_lane(), "farewell");
 }
 
@@ -72,14 +71,14 @@ TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
   guest->disk_is_full = true;
   host->obey(move("m", wire::SOURCE));
   start_agent();
-  host->bury(guest->epitaph);
+  host->bury(guest->saved_epitaph);
   EXPECT_EQ(host->report().outcomes_size(), 0);
 }
 
 TEST_F(HostMigrations, NoFarewellIsSaidAboutAGuestThatHasYetToAnswer) {
-  const auto guest = commit();
+  const auto left = commit();
   start_agent();
-  host->adopt(guest, guest->epitaph);
+  const auto guest = find(*left);
   host->obey(move("m", wire::SOURCE));
   EXPECT_EQ(answer_to_a_lane(), "none");
   EXPECT_TRUE(saved_outcomes.empty());
@@ -89,7 +88,7 @@ TEST_F(HostMigrations, NoFarewellIsSaidAboutAGuestThatHasYetToAnswer) {
 
 TEST_F(HostMigrations, AKeptImageIsServedAgainIfItsDestinationDials) {
   const auto guest = commit();
-  guest->outbound.phase = SourcePhase::kKept;
+  guest->outbound_block.phase = SourcePhase::kKept;
   end("m", wire::SOURCE, wire::Outcome::LOST);
   EXPECT_EQ(answer_to_a_lane(), "none");
   run_for(1ms);
@@ -112,12 +111,12 @@ TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
   end("m", wire::DESTINATION, wire::Outcome::COMPLETED);
   EXPECT_EQ(newest->state(), wire::GuestReport::RUNNING);
   EXPECT_EQ(host->report().guests(0).arrived_by(), "m");
-  EXPECT_FALSE(newest->epitaph.has_migration());
+  EXPECT_FALSE(newest->saved_epitaph.has_migration());
 }
 
 TEST_F(HostMigrations, TheDeathOfASplitGuestIsItsMigrationsToTell) {
   host->obey(move("m", wire::DESTINATION));
-  newest->inbound.phase = migration::DestinationPhase::kStarted;
+  newest->inbound_block.phase = migration::DestinationPhase::kStarted;
   deeds.clear();
   host->on_exit(newest, "it fell over");
   EXPECT_THAT(deeds, ElementsAre("refuse: it fell over", "guest died", "erase"));

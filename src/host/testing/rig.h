@@ -27,8 +27,8 @@ struct NotedGuest final : Guest {
   NotedGuest(Deeds& deeds, wire::VmSpec spec, Generation generation)
       : Guest(std::move(spec), generation), deeds(deeds) {}
 
-  migration::DestinationRecord& inbound_record() const override { return inbound; }
-  migration::SourceRecord& outbound_record() const override { return outbound; }
+  migration::DestinationRecord& inbound_record() const override { return inbound_block; }
+  migration::SourceRecord& outbound_record() const override { return outbound_block; }
   void clear_copied() override {}
   Result<> launch(const std::string&) override { return {}; }
   void attach() override { deeds.push_back("attach"); }
@@ -41,24 +41,24 @@ struct NotedGuest final : Guest {
   void kill() override { deeds.push_back("kill"); }
   bool save_epitaph(const wire::Outcome& outcome) override {
     if (disk_is_full) return false;
-    epitaph = outcome;
+    saved_epitaph = outcome;
     deeds.push_back("epitaph");
     return true;
   }
-  void erase_epitaph() override { epitaph.Clear(); }
+  void erase_epitaph() override { saved_epitaph.Clear(); }
   void erase() override { deeds.push_back("erase"); }
   MigrationPtr make_outbound() override {
-    return std::make_shared<NotedMigration>(deeds, outbound, wire::SOURCE);
+    return std::make_shared<NotedMigration>(deeds, outbound_block, wire::SOURCE);
   }
   MigrationPtr make_inbound() override {
-    return std::make_shared<NotedMigration>(deeds, inbound, wire::DESTINATION);
+    return std::make_shared<NotedMigration>(deeds, inbound_block, wire::DESTINATION);
   }
   void introduce_to(Migration&) override { deeds.push_back("introduce"); }
 
   Deeds& deeds;
-  mutable migration::DestinationRecord inbound{};
-  mutable migration::SourceRecord outbound{};
-  wire::Outcome epitaph;
+  mutable migration::DestinationRecord inbound_block{};
+  mutable migration::SourceRecord outbound_block{};
+  wire::Outcome saved_epitaph;
   wire::GuestCondition says;
   bool disk_is_full = false;
   OnVerified on_verified;
@@ -104,6 +104,15 @@ class Rig : public testing::Test, public Machine {
     host->on_attached(newest);
     deeds.clear();
     return newest;
+  }
+
+  // The present agent finds a source that an earlier one left. It has yet to answer.
+  std::shared_ptr<NotedGuest> find(const NotedGuest& left) {
+    const auto guest = std::make_shared<NotedGuest>(deeds, left.spec(), left.generation());
+    static_cast<migration::Record&>(guest->outbound_block) = left.outbound_block;
+    guest->outbound_block.phase = left.outbound_block.phase.load();
+    host->adopt(guest, left.saved_epitaph);
+    return guest;
   }
 
   // Of the first generation of "vm".
