@@ -32,6 +32,7 @@ add_subdirectory(src/controller)
 add_subdirectory(src/cli)
 add_subdirectory(src/guest)
 
+add_subdirectory(lab/network/delay_line)
 add_subdirectory(bench/bare_fault)
 add_subdirectory(bench/control_plane)
 add_subdirectory(sim)

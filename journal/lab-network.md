@@ -32,6 +32,37 @@ count as open unless their SYN is seen after the hang begins, which needs no rac
 
 **Corruption** flips two bits that cancel in TCP's checksum, so it would pass a real network card too.
 
+## Delay, priorities and other tenants
+The first network had no delay and no other traffic, which flattered the pacer. The kernel here has no netem, `prio` or
+`fq`, and the lab may not need root.
+
+**Delay is a program.** Packets wait in the ring of a packet socket, still in batches, and go back out when they are due.
+Each thread sleeps, and spins only for the last 25 µs. A socket's ordinary queue was no option, since its size is capped
+for users and a late thread would lose packets. Taps need root here.
+
+**Priority is `htb`, with a bucket of their own for marked packets.** `pfifo_fast` limits its queues in packets, so a
+queue that holds 19 batches would also hold only 19 acknowledgements. Any scheduler below the `tbf` that sets the rate
+has already been asked for its next packet, so a marked one would wait behind a batch: 260 µs at 2 Gbit/s. Both were argued, not built.
+
+Single runs on the 32-core machine, with a load average of about 20. The round trip is between two Python sockets.
+
+| cap, Mbit/s | settings | round trip, µs: median, p99 | one CUBIC stream, Mbit/s |
+| --- | --- | --- | --- |
+| 2,000 | none | 49, 117 | 1,871 |
+| 2,000 | priorities | 64, 205 | 1,911 |
+| 2,000 | 200 µs | 289, 421 | 1,867 |
+| 2,000 | 200 µs, jitter 50 | 341, 436 | 1,871 |
+| 2,000 | 2,000 µs | 2,234, 2,468 | 1,835 |
+| 10,000 | none; priorities; 200 µs | 69, 201; 74, 230; 282, 498 | 8,689; 8,757; 9,192 |
+| none | 200 µs | 325, 431 | 19,552 |
+
+**The share comes from sockets' counters,** read at the edges of each burst. A link's counter less the cross flow's bytes
+would count that flow's headers as migration, which is as much as the share to be measured. With the pacer of `d9a3d6e`,
+busy-network gave 0.04 and busy-network-priority 0.02, and neither job ended within its 180 s.
+
+**A black hole must judge segments.** A filter sees the length of a whole batch, so it would drop small segments too, and no
+smaller segment size could get round it. For as long as the fault lasts, the target's link splits its batches.
+
 ## What was wrong
 - **`slow` killed the link.** In storm-giants all 8 migrations resumed 20.0 to 20.7 s after the heal,
   which was just when the `slow` ended. A batch of segments that was queued before the change was

@@ -25,6 +25,7 @@ DEMO = Path(__file__).with_name("demo.json")
 CHAOS = Path(__file__).with_name("chaos") / "fleet.json"
 _FAULT_OPTIONS = {
     "for_s": float,
+    "network": str,
     "one_way": str,
     "down_s": float,
     "up_s": float,

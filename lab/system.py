@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import shutil
 import subprocess
@@ -45,6 +46,22 @@ def program(name):
     if not path.exists():
         raise LabError(f"{path} is not built: run ./dev build")
     return str(path)
+
+
+def lab_program(name):
+    """The path of one of the lab's own programs. $FERRY_BIN may be an older build that lacks it."""
+    own = REPOSITORY / "build" / os.environ.get("PRESET", "release") / "bin" / name
+    return str(own) if own.exists() else program(name)
+
+
+def known_flags(name, flags):
+    """Those that this program takes, since the benchmarks also run older versions."""
+    return {flag: value for flag, value in flags.items() if f"--{flag} " in _help(program(name))}
+
+
+@functools.cache
+def _help(path):
+    return run(path, "--help")
 
 
 def run(name, *arguments, script=None):

@@ -1,70 +1,13 @@
 """The lab's links and faults do what the scenario format says, seen through plain sockets."""
 
-import contextlib
 import os
 import socket
 import threading
-import time
 
 import pytest
 
-from lab import sandbox, system
-from lab.fleet.testbed import Testbed
-from lab.plan.scenario import Fleet
-from lab.plan.topology import LANE_PORT
-
-
-def on_testbed(check, **fleet):
-    two_racks = Fleet(racks=2, hosts_per_rack=2, host_memory_mib=64, **fleet)
-    return sandbox.run(lambda: check(Testbed(two_racks)))
-
-
-def connect(bed, near, far, timeout_s=2, segment_bytes=1460):
-    """Both ends of a new connection to the lanes' port."""
-    address = (bed.hosts[far].place.address, LANE_PORT)
-    with system.inside(far):
-        listener = socket.create_server(address)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
-    with listener:
-        with system.inside(near):
-            dialled = socket.create_connection(address, timeout_s)
-        return dialled, listener.accept()[0]
-
-
-def arrives(receiver, timeout_s):
-    receiver.settimeout(timeout_s)
-    try:
-        return receiver.recv(1 << 20)
-    except TimeoutError:
-        return None
-
-
-def reaches(bed, near, far, size=1):
-    """Whether one datagram gets through."""
-    address = (bed.hosts[far].place.address, 9)
-    with system.inside(far):
-        receiver = socket.socket(type=socket.SOCK_DGRAM)
-    with receiver, system.inside(near), socket.socket(type=socket.SOCK_DGRAM) as sender:
-        receiver.bind(address)
-        sender.sendto(bytes(size), address)
-        return arrives(receiver, 0.3) is not None
-
-
-def mbit_between(bed, near, far, seconds=1, **options):
-    sender, receiver = connect(bed, near, far, **options)
-    receiver.settimeout(5)
-
-    def flood():
-        with contextlib.suppress(OSError):
-            while True:
-                sender.sendall(bytes(1 << 20))
-
-    threading.Thread(target=flood, daemon=True).start()
-    began, received, buffer = time.monotonic(), 0, bytearray(1 << 20)
-    while time.monotonic() < began + seconds:
-        received += receiver.recv_into(buffer)
-    receiver.close()
-    return received * 8e-6 / (time.monotonic() - began)
+from lab import system
+from tests.rigs.plain_sockets import arrives, connect, mbit_between, on_testbed, reaches
 
 
 def test_links_and_uplinks_are_capped_and_slowed():

@@ -13,7 +13,7 @@ SPREADS = (
 NUMBERS = (
     "job_s link_bound_s time_over_bound moves_per_guest peak_in_flight peak_paused pauses"
     " false_pauses stale_frames_rejected duplicate_pages_dropped page_bytes wire_bytes"
-    " agent_cpu_s_per_gib agent_rss_mib controller_rss_mib"
+    " agent_cpu_s_per_gib agent_rss_mib controller_rss_mib cross_traffic_share cross_flow_mbit"
 ).split()
 GUEST_COUNTS = ("total", "moved", "verified", "lost", "stranded")
 PATHS = {

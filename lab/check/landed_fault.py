@@ -2,6 +2,9 @@
 
 import math
 
+from lab.plan.scenario import NETWORK_FAULTS
+from lab.plan.topology import FALLBACK, MAIN
+
 
 class LandedFault:
     """It took hold between `began` and `landed`, and let go between `ending` and `ended`."""
@@ -13,6 +16,10 @@ class LandedFault:
         self.landed = line["done"]
         self.ending = end_line["time"] if end_line else math.inf
         self.ended = end_line["done"] if end_line else math.inf
+        named = line.get("network") if self.do in NETWORK_FAULTS else "both"
+        self.networks = set(topology.networks_named(named))
+        self.leaves_a_network = len(self.networks) < len(topology.networks)
+        self._fallback_mbit = topology.rated_mbit[FALLBACK]
         self.mbit = line.get("mbit")
         self.loss_percent = line.get("loss_percent") or 0
         self.hides_counters = self.do == "pause" or (
@@ -38,6 +45,12 @@ class LandedFault:
 
     def rate_mbit(self, link):
         """What it leaves of a host's link or a rack's uplink; infinity if it is elsewhere."""
+        if MAIN not in self.networks:
+            return math.inf
+        other_mbit = (self._fallback_mbit[link] or math.inf) if self.leaves_a_network else 0
+        return max(self._own_rate_mbit(link), other_mbit)
+
+    def _own_rate_mbit(self, link):
         if self.do == "switch_reboot":
             return 0 if link in self.racks or link in self.machines else math.inf
         if self.do == "slow" and self.mbit and link in map(_slowed_link, self.targets):

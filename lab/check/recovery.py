@@ -1,11 +1,16 @@
 """What the faults did to each migration, and how soon it recovered."""
 
+import itertools
 import math
 from dataclasses import dataclass
+
+from lab.plan.topology import FALLBACK, MAIN
 
 RESUME_LIMIT_S = 10
 # Silence that a fault caused may be noticed this long after the fault itself is over.
 _NOTICE_S = 3
+# Pages that were on their way as a fault landed have been installed by this long afterwards.
+_DRAIN_S = 0.5
 
 
 @dataclass
@@ -35,7 +40,8 @@ class Recovery:
             if fault.ended >= offered and fault.began <= closed
             if fault.on_path_of(migration)
         ]
-        self.disturbed += [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]
+        lasting = [f for f in faults if _only_slows(f) or _breaks_one_network(f)]
+        self.disturbed += [(fault.began, fault.ended) for fault in lasting]
         outages = self._outages(faults)
         for outage, following in zip(outages, outages[1:] + [None]):
             self._measure(outage, following.began if following else math.inf)
@@ -59,7 +65,36 @@ class Recovery:
         return slow + [(outage.began, outage.over) for outage in self._outages(faults)]
 
     def _outages(self, faults):
-        return _merged([self._outage(fault) for fault in faults if not _only_slows(fault)])
+        faults = [fault for fault in faults if not _only_slows(fault)]
+        outages = [self._outage(fault) for fault in faults if not self._passed_by(fault)]
+        on_main, on_fallback = (
+            [fault for fault in faults if _breaks_one_network(fault) and network in fault.networks]
+            for network in (MAIN, FALLBACK)
+        )
+        for one, other in itertools.product(on_main, on_fallback):
+            began, over = max(one.began, other.began), min(one.ended, other.ended)
+            if began < over:  # the path has neither network
+                outages.append(
+                    Outage(began, max(began, min(one.ending, other.ending)), over, False)
+                )
+        return _merged(outages)
+
+    def _passed_by(self, fault):
+        """Whether it hit one of two networks, and the migration's channel was on the other."""
+        if not fault.leaves_a_network:
+            return False
+        used = self.migration.of("started", "flowing", "reconciled")
+        epoch = max((line["epoch"] for line in used if line["time"] <= fault.began), default=None)
+        until = math.inf if fault.do == "reset" else fault.ending
+        return any(
+            line["epoch"] == epoch and fault.landed + _DRAIN_S < line["time"] < until
+            for line in self.migration.of("flowing", "progress", "finished")
+        )
+
+    def _must_go_round(self, fault):
+        """A path that still has a network is whole, but an uncommitted move needs the main one."""
+        committed = self.migration.first("committed", "started") < fault.ending
+        return fault.leaves_a_network and (committed or MAIN not in fault.networks)
 
     def _blackout(self):
         """From the last access on the source to the release on the destination."""
@@ -70,8 +105,8 @@ class Recovery:
         return None
 
     def _outage(self, fault):
-        if fault.do in ("hang", "reset"):
-            thaws = fault.ending if fault.do == "hang" else math.inf
+        if fault.do in ("hang", "reset") or self._must_go_round(fault):
+            thaws = math.inf if fault.do == "reset" else fault.ending
             return Outage(fault.began, fault.began, fault.landed, True, thaws)
         healed = fault.ending
         if fault.do in ("power_off", "kill_guest"):
@@ -167,6 +202,10 @@ def longest_gap_s(start, end, spans):
 
 def _only_slows(fault):
     return fault.do == "slow" and fault.loss_percent < 100
+
+
+def _breaks_one_network(fault):
+    return fault.leaves_a_network and fault.do not in ("hang", "reset")
 
 
 def _merged(outages):

@@ -1,18 +1,11 @@
 """A machine that runs a controller, and beside it a member of the store, whose disk it has."""
 
-import functools
 import subprocess
 
 from lab import system
 from lab.fleet import credentials
 from lab.fleet.machine import POWER_DIR, Machine
 from lab.plan.topology import API_PORT, CONTROL_PORT, METRICS_PORT, STORE_PORT
-
-
-@functools.cache
-def _takes_hosts_file():
-    """The benchmarks also run the first working version, which does not."""
-    return "--hosts-file" in system.run(system.program("ferry-controller"), "--help")
 
 
 class Controller(Machine):
@@ -24,7 +17,6 @@ class Controller(Machine):
         self.flags = {
             "tls-dir": credentials.tls_dir("controllers", self.name),
             "tokens": credentials.TOKENS,
-            "hosts-file": credentials.HOSTS_FILE if _takes_hosts_file() else None,
             "revoked-keys": credentials.REVOKED_KEYS if credentials.REVOKED_KEYS.exists() else None,
             "store": ",".join(f"{member.address}:{STORE_PORT}" for member in self._members),
             "listen": f"{place.address}:{CONTROL_PORT}",
@@ -32,6 +24,10 @@ class Controller(Machine):
             "metrics-listen": f"{place.address}:{METRICS_PORT}",
             "power-probe": f"cd {POWER_DIR} && cat" if power_probe else None,
         }
+        newer = {"hosts-file": credentials.HOSTS_FILE}
+        if place.fallback_address:
+            newer["fallback-listen"] = f"{place.fallback_address}:{CONTROL_PORT}"
+        self.flags |= system.known_flags("ferry-controller", newer)
 
     def command(self):
         return self.command_line("ferry-controller")

@@ -8,7 +8,7 @@ from lab.fleet.api import Api
 from lab.fleet.controller import Controller
 from lab.fleet.migrations import Migrations
 from lab.fleet.testbed import Testbed
-from lab.plan.topology import CONTROL_PORT
+from lab.plan.topology import CONTROL_PORT, FALLBACK, MAIN
 
 
 class Deployment(Testbed):
@@ -19,9 +19,12 @@ class Deployment(Testbed):
             for name, place in self.topology.controllers.items()
         }
         self.machines |= self.controllers
-        addresses = [f"{p.address}:{CONTROL_PORT}" for p in self.topology.controllers.values()]
+        flags = {"controllers": self._control_addresses(MAIN)}
+        if FALLBACK in self.topology.networks:
+            others = {"fallback-controllers": self._control_addresses(FALLBACK)}
+            flags |= system.known_flags("ferry-agent", others)
         for host in self.hosts.values():
-            host.flags["controllers"] = ",".join(addresses)
+            host.flags |= flags
         self.api = Api(self.controllers.values(), self.records)
         self.migrations = Migrations()
         self.feed.listeners.append(self.migrations.observe)
@@ -52,6 +55,10 @@ class Deployment(Testbed):
         for machine in self.machines.values():
             machine.watch()
         return [machine for machine in self.machines.values() if machine.died]
+
+    def _control_addresses(self, network):
+        places = self.topology.controllers.values()
+        return ",".join(f"{place.address_on(network)}:{CONTROL_PORT}" for place in places)
 
     def _wait_for(self, condition, what, timeout_s, every_s=0.2):
         def alive_and_so():

@@ -3,6 +3,7 @@
 A target is the name of a machine or a rack, or a (source, destination) pair of hosts.
 """
 
+import collections
 import itertools
 import random
 import threading
@@ -11,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lab.network import siding
 from lab.network.siding import Siding
+from lab.plan.scenario import NETWORK_FAULTS
 
-_RECORDED_KEYS = ("one_way", "mbit", "mtu", "loss_percent", "disk")
+_RECORDED_KEYS = ("network", "one_way", "mbit", "mtu", "loss_percent", "disk")
 
 
 def _links(targets):
@@ -52,7 +54,7 @@ class Injector:
         self._random = random.Random(f"{seed}/bits")
         self._numbers = itertools.count()
         self._rates_lock = threading.Lock()
-        self._slowed = {}  # link -> the rates that faults have asked for
+        self._slowed = {}  # (link, network) -> the rates that faults have asked for
 
     def inject(self, fault, targets, vms=None):
         """Returns once the fault has landed. `vms` are the guests that kill_guest aims at."""
@@ -73,6 +75,8 @@ class Injector:
         facts = {key: getattr(fault, key) for key in _RECORDED_KEYS}
         if kind == "kill_guest":
             facts["killed"], undo = self._kill_guests(targets, vms), lambda: None
+        elif kind in NETWORK_FAULTS:
+            undo = self._on_networks(getattr(self, f"_{kind}"), fault, targets)
         else:
             undo = getattr(self, f"_{kind}")(fault, targets)
         add = self._testbed.records.add
@@ -84,6 +88,18 @@ class Injector:
             add("fault_ends", id=number, time=ending, done=time.time(), **facts)
 
         return end
+
+    def _on_networks(self, act, fault, targets):
+        networks = self._topology.networks_named(fault.network)
+        undos = [act(fault, targets, network) for network in networks]
+
+        def undo():
+            counts = collections.Counter()
+            for each in undos:
+                counts.update(each())
+            return counts
+
+        return undo
 
     def _flap(self, fault, targets):
         stop = threading.Event()
@@ -101,12 +117,12 @@ class Injector:
         thread.start()
         return Landed(lambda: (stop.set(), thread.join()), fault.for_s)
 
-    def _cut(self, fault, targets):
-        return self._filters.cut(targets, fault.one_way)
+    def _cut(self, fault, targets, network):
+        return self._filters.cut(targets, network, fault.one_way)
 
-    def _black_hole(self, fault, targets):
-        stop_splitting = self._testbed.network.split_batches(_links(targets))
-        stop_dropping = self._filters.drop_large(targets, fault.mtu, fault.one_way)
+    def _black_hole(self, fault, targets, network):
+        stop_splitting = self._testbed.network.split_batches(_links(targets), network)
+        stop_dropping = self._filters.drop_large(targets, network, fault.mtu, fault.one_way)
 
         def heal():
             stop_dropping()
@@ -114,29 +130,23 @@ class Injector:
 
         return heal
 
-    def _switch_reboot(self, _, targets):
+    def _switch_reboot(self, _, targets, network):
         racks = {machine.place.rack for machine in self._machines(targets)}
-        return self._filters.unplug(sorted(racks))
+        return self._filters.unplug(sorted(racks), [network])
 
-    def _reset(self, _, targets):
-        machines = self._testbed.machines
-        resets = []
+    def _reset(self, _, targets, network):
+        ends = []  # (a machine, the one peer whose connections it loses, if not all)
         for target in targets:
-            if isinstance(target, str):
-                resets += [machine.reset_connections for machine in self._machines([target])]
-            else:
-                ends = [machines[name] for name in target]
-                resets += [
-                    lambda near=near, far=far: near.reset_connections(far.place)
-                    for near, far in (ends, ends[::-1])
-                ]
-        _at_once(resets)
+            machines = self._machines([target])
+            peers = [None] * len(machines) if isinstance(target, str) else machines[::-1]
+            ends += zip(machines, peers)
+        _at_once([lambda m=near, p=far: m.reset_connections(p, network) for near, far in ends])
         return lambda: None
 
-    def _hang(self, _, targets):
+    def _hang(self, _, targets, network):
         held = []
         track = Siding(self._topology, lambda _, packet: held.append(packet))
-        stop_diverting = self._filters.divert_open_streams(targets, track.device)
+        stop_diverting = self._filters.divert_open_streams(targets, network, track.device)
 
         def deliver():
             stop_diverting()
@@ -148,7 +158,7 @@ class Injector:
 
         return deliver
 
-    def _corrupt(self, _, targets):
+    def _corrupt(self, _, targets, network):
         flips = 0
 
         def damage(track, packet):
@@ -162,7 +172,7 @@ class Injector:
             track.send_on(packet)
 
         track = Siding(self._topology, damage)
-        stop_diverting = self._filters.divert_all_streams(targets, track.device)
+        stop_diverting = self._filters.divert_all_streams(targets, network, track.device)
 
         def stop():
             stop_diverting()
@@ -172,17 +182,19 @@ class Injector:
 
         return stop
 
-    def _slow(self, fault, targets):
+    def _slow(self, fault, targets, network):
         links = _links(targets) if fault.mbit else ()
-        stop_losing = fault.loss_percent and self._filters.lose(targets, fault.loss_percent)
+        stop_losing = fault.loss_percent and self._filters.lose(
+            targets, network, fault.loss_percent
+        )
 
         def change(edit):
             with self._rates_lock:
                 for link in links:
-                    rates = self._slowed.setdefault(link, [])
+                    rates = self._slowed.setdefault((link, network), [])
                     edit(rates, fault.mbit)
-                    caps = filter(None, [self._testbed.network.rated_mbit[link], *rates])
-                    self._testbed.network.set_rate(link, min(caps, default=0))
+                    caps = filter(None, [self._topology.rated_mbit[network][link], *rates])
+                    self._testbed.network.set_rate(link, min(caps, default=0), network)
 
         def heal():
             change(list.remove)

@@ -10,6 +10,7 @@ import threading
 from pathlib import Path
 
 from lab import sandbox, system
+from lab.plan.topology import MAIN
 
 # A file for each machine that says `on` or `off`, as its management processor would.
 POWER_DIR = sandbox.ROOT / "power"
@@ -135,8 +136,11 @@ class Machine:
         """The processes that write to the data folder."""
         return [self.process and self.process.pid]
 
-    def reset_connections(self, peer=None):
-        towards = ["dst", peer.address] if peer else []
+    def reset_connections(self, peer=None, network=None):
+        """Those to that machine, or all; on that network, or on any."""
+        towards = ["dst", peer.place.address_on(network or MAIN)] if peer else []
+        if network and self.place.fallback_address:
+            towards += ["src", self.place.address_on(network)]
         with system.inside(self.name):
             system.run("ss", "--kill", "--tcp", "--numeric", "state", "connected", *towards)
 

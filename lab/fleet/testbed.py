@@ -1,5 +1,6 @@
 """Hosts on a network, with their agents, and faults to do to them. Make one in a sandbox."""
 
+import math
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +13,7 @@ from lab.fleet.host import GUEST_RECORD_DIR, HUGE_DIR, Host
 from lab.network.filters import Filters
 from lab.network.wiring import Network
 from lab.plan.scenario import Fault
-from lab.plan.topology import Topology
+from lab.plan.topology import LANE_PORT, Topology
 from lab.records import Records
 
 
@@ -24,6 +25,16 @@ def agent_flags(fleet):
     }
 
 
+def _fallback_flags(fleet, place):
+    """As an operator might, the lab lets bulk transfer have half of the management network."""
+    flags = {
+        "fallback-listen": f"{place.fallback_address}:{LANE_PORT}",
+        "fallback-bulk-mbit": math.ceil(fleet.fallback_mbit / 2) or None,
+        "fallback-rack-bulk-mbit": math.ceil(fleet.fallback_uplink_mbit / 2) or None,
+    }
+    return system.known_flags("ferry-agent", flags)
+
+
 class Testbed:
     __test__ = False  # for pytest, which goes by the name
 
@@ -32,8 +43,8 @@ class Testbed:
         self.fleet = fleet
         self.topology = Topology(fleet)
         self.records = Records(keep or sandbox.ROOT / "records")
-        self.network = Network(self.topology, fleet)
-        self.network.build()
+        self.network = Network(self.topology, fleet, seed)
+        self.network.build(self.records.log_path("delay-line"))
         self.filters = Filters(self.topology, self.network)
         self.injector = Injector(self, seed)
         self.holds = holds.HoldServer()
@@ -46,6 +57,8 @@ class Testbed:
         self.hosts = {}
         for name, place in self.topology.hosts.items():
             own_flags = flags | {"tls-dir": credentials.tls_dir("hosts", name)}
+            if place.fallback_address:
+                own_flags |= _fallback_flags(fleet, place)
             self.hosts[name] = Host(place, self.filters, self.records, own_flags)
         self.machines = dict(self.hosts)
         self.feed = EventFeed({name: host.log_path for name, host in self.hosts.items()})

@@ -7,7 +7,7 @@ import threading
 
 from lab import system
 from lab.network.filters import REINJECTED_MARK
-from lab.network.wiring import edge
+from lab.network.wiring import device
 
 _ETH_P_IP = 0x0800
 _SOL_PACKET = 263
@@ -50,7 +50,10 @@ class Siding:
 
     def __init__(self, topology, on_packet):
         self.device = f"siding{next(_numbers)}"
-        self._receivers = {socket.inet_aton(p.address): p.name for p in topology.hosts.values()}
+        self._edges = {
+            socket.inet_aton(address): device("edge", *whose)
+            for address, whose in topology.names.items()
+        }
         self._on_packet = on_packet
         far_end = f"{self.device}-b"
         pair = f"link add {self.device} up type veth peer name {far_end}"
@@ -68,8 +71,8 @@ class Siding:
 
     def send_on(self, packet):
         """Puts a packet back after the last queue, where other faults still see it."""
-        receiver = self._receivers[packet[_IP_OFFSET + 16 : _IP_OFFSET + 20]]
-        self._out.sendto(packet, (edge(receiver), _ETH_P_IP))
+        edge = self._edges[packet[_IP_OFFSET + 16 : _IP_OFFSET + 20]]
+        self._out.sendto(packet, (edge, _ETH_P_IP))
 
     def drain(self):
         """Returns once every packet that came has been handled."""

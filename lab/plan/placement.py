@@ -10,6 +10,7 @@ from lab.plan.scenario import Group
 MIB = 1 << 20
 # What a process takes beside guest memory, with some slack.
 _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
+_DELAY_LINE_MIB = 80
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,7 @@ def memory_needed_mib(scenario, topology, guests):
         sum(guest.resident_mib + _GUEST_MIB for guest in guests.values())
         + sum(mib + _GUEST_MIB for mib in sorted(moving)[::-1][: scenario.job.max_in_flight])
         + _AGENT_MIB * len(topology.hosts)
+        + _DELAY_LINE_MIB * min(len(topology.hosts), 16) * scenario.fleet.delays
         + _CONTROLLER_AND_STORE_MIB * len(topology.controllers)
     )
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from lab.plan import schema
 from lab.plan.schema import flag, key, list_of, number, one_of, record, refuse, text, whole
-from lab.plan.topology import MAX_HOSTS_PER_RACK, Topology
+from lab.plan.topology import FALLBACK, MAIN, MAX_HOSTS_PER_RACK, Topology
 
 PHASES = ("prepare", "handover", "postcopy", "paused", "reconcile", "finish")
 MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")
@@ -26,6 +26,8 @@ FAULT_KEYS = {
     "kill_guest": (set(), {"for_s"}),
     "power_off": (set(), {"for_s", "disk"}),
 }
+# These may also have a `network`. The rest happen to a machine, whatever it is plugged into.
+NETWORK_FAULTS = ("cut", "black_hole", "reset", "flap", "hang", "switch_reboot", "slow", "corrupt")
 TRIGGER_KEYS = (
     {"at_s"},
     {"progress_percent"},
@@ -40,6 +42,15 @@ duration = number(0.001)
 
 
 @dataclass(frozen=True, kw_only=True)
+class CrossTraffic:
+    from_: str = key(text)
+    to: str = key(text)
+    flows: int = key(whole(1, 256), 1)
+    on_s: float | None = key(duration, None)
+    off_s: float | None = key(number(), None)
+
+
+@dataclass(frozen=True, kw_only=True)
 class Fleet:
     racks: int = key(whole(1, 4000))
     hosts_per_rack: int = key(whole(1, MAX_HOSTS_PER_RACK))
@@ -47,9 +58,19 @@ class Fleet:
     host_link_mbit: float = key(number(), 0)
     rack_uplink_mbit: float = key(number(), 0)
     queue_ms: float = key(duration, 5)
+    round_trip_us: float = key(number(0, 1e6), 0)
+    jitter_us: float = key(number(0, 1e6), 0)
+    priorities: bool = key(flag, False)
+    cross_traffic: tuple = key(list_of(record(CrossTraffic)), ())
+    fallback_mbit: float = key(number(), 0)
+    fallback_uplink_mbit: float = key(number(), 0)
     controllers: int = key(whole(1, 9), 1)
     racks_per_cell: int | None = key(whole(1), None)
     power_probe: bool = key(flag, True)
+
+    @property
+    def delays(self):
+        return bool(self.round_trip_us or self.jitter_us)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -120,6 +141,7 @@ class Fault:
     when: Trigger = key(record(Trigger), None)
     target: str | Share = key(_target, None)
     for_s: float | None = key(number(), None)
+    network: str | None = key(one_of(MAIN, FALLBACK, "both"), None)
     one_way: str | None = key(one_of("in", "out"), None)
     down_s: float | None = key(duration, None)
     up_s: float | None = key(duration, None)
@@ -159,6 +181,12 @@ def parse(document):
     topology = Topology(scenario.fleet)
     if not topology.expand(scenario.job.hosts):
         refuse("scenario.job.hosts", "is empty")
+    for index, entry in enumerate(scenario.fleet.cross_traffic):
+        where = f"scenario.fleet.cross_traffic[{index}]"
+        if len({entry.from_, entry.to} & topology.hosts.keys()) != 2:
+            refuse(where, "'from' and 'to' must be two hosts")
+        if entry.off_s and not entry.on_s:
+            refuse(where, "'off_s' needs 'on_s'")
     for index, fault in enumerate(scenario.faults):
         where = f"scenario.faults[{index}]"
         if fault.when is None or set(schema.given(fault.when)) not in TRIGGER_KEYS:
@@ -170,6 +198,8 @@ def parse(document):
 def check_fault(fault, topology, where):
     """Refuses a fault whose keys or target don't go with what it does."""
     needed, optional = FAULT_KEYS[fault.do]
+    if fault.do in NETWORK_FAULTS:
+        optional = optional | {"network"}
     present = set(schema.given(fault)) - {"do", "when"}
     for name in sorted((needed | {"target"}) - present):
         refuse(where, f"{fault.do} needs '{name}'")
@@ -177,6 +207,8 @@ def check_fault(fault, topology, where):
         refuse(where, f"{fault.do} takes no '{name}'")
     if fault.do == "slow" and not (fault.mbit or fault.loss_percent):
         refuse(where, "slow needs 'mbit' or 'loss_percent'")
+    if fault.network == FALLBACK and FALLBACK not in topology.networks:
+        refuse(where, "the fleet has no fallback network")
     target = fault.target
     on_controller = target in CONTROLLER_TARGETS or target in topology.controllers
     on_hosts = target in topology.racks or target in topology.hosts or target == "all"

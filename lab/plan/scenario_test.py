@@ -26,6 +26,11 @@ def with_fault(**keys):
     return document(faults=[{"when": {"at_s": 1}, "do": "cut", "target": "r0", "for_s": 1} | keys])
 
 
+def with_cross_traffic(**keys):
+    entry = {"from": "r0h0", "to": "r1h0"} | keys
+    return document(fleet=document()["fleet"] | {"cross_traffic": [entry]})
+
+
 @pytest.mark.parametrize("path", SHIPPED, ids=lambda path: path.stem)
 def test_shipped_scenarios_are_accepted(path):
     report.require_known_paths(Plan(json.loads(path.read_text())).scenario.expect)
@@ -46,6 +51,10 @@ def test_shipped_scenarios_are_accepted(path):
         (with_fault(target="c1"), "no target 'c1'"),
         (with_fault(do="flap"), "flap needs 'down_s'"),
         (with_fault(do="black_hole"), "black_hole needs 'mtu'"),
+        (with_fault(network="fallback"), "no fallback network"),
+        (with_fault(do="pause", network="both"), "pause takes no 'network'"),
+        (with_cross_traffic(to="r1"), "must be two hosts"),
+        (with_cross_traffic(off_s=1), "'off_s' needs 'on_s'"),
         (with_fault(disk="old"), "cut takes no 'disk'"),
     ],
 )

@@ -67,13 +67,15 @@ def list_of(check_item):
 
 def record(kind):
     def check(value, where):
-        fields = {field.name: field for field in dataclasses.fields(kind)}
+        # A key that is one of Python's own words, such as `from`, has a field that ends in `_`.
+        fields = {field.name.removesuffix("_"): field for field in dataclasses.fields(kind)}
         for name in sorted(mapping(value, where).keys() - fields.keys()):
             refuse(where, f"unknown key '{name}'")
         for name, field in fields.items():
             if name not in value and field.default_factory is dataclasses.MISSING:
                 refuse(where, f"'{name}' is missing")
-        return kind(**{k: fields[k].metadata["check"](v, f"{where}.{k}") for k, v in value.items()})
+        checked = {k: fields[k].metadata["check"](v, f"{where}.{k}") for k, v in value.items()}
+        return kind(**{fields[name].name: kept for name, kept in checked.items()})
 
     return check
 

@@ -77,14 +77,15 @@ class _HostView:
             self._folders = folders if len(guests) == len(folders) else set()
 
     def _busy_peers(self):
-        peers, marks = set(), {}
+        addresses, marks = set(), {}
         for connection, count in self._sockets.received(LANE_PORT).items():
             marks[connection] = self._received.get(connection, 0)
             if count >= marks[connection] + _PAGE_BYTES:
                 marks[connection] = count
-                peers.add(self._topology.names.get(connection[0]))
+                addresses.add(connection[0])
         self._received = marks
-        return peers
+        names = self._topology.names
+        return {names[address][0] for address in addresses if address in names}
 
 
 class _Process:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from lab.chores import Chores
 from lab.fleet import credentials
 from lab.fleet.deployment import Deployment
+from lab.network.cross_traffic import CrossTraffic
 from lab.run import director
 from lab.run.kernel_view import KernelView
 from lab.run.mappings import HugeMappings
@@ -49,6 +50,7 @@ class BaseRunner:
 
     def _mark(self, moment, **facts):
         self._fleet.watch()
+        self._fleet.network.check()
         self.records.add("moments", moment=moment, sent=self._fleet.network.bytes_sent(), **facts)
 
     def _wait(self, condition, timeout_s):
@@ -108,9 +110,12 @@ class Runner(BaseRunner):
         self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
         mappings = HugeMappings(self._fleet, self._plan.to_move)
         self._chores.every(0.5, mappings.step)
+        tenants = self._plan.scenario.fleet.cross_traffic and CrossTraffic(self.records)
         self._begin_job()
         went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
         self._mark("job_end", job_ended=went_well)
+        if tenants:
+            tenants.stop()
         self._director.job_ended()
         if went_well:
             self._narrator.say("the job has ended")

@@ -29,7 +29,8 @@ class Layout:
                 hosts_on[index] += 1
         for places in (topology.hosts, topology.controllers, topology.places):
             for name, place in places.items():
-                places[name] = dataclasses.replace(place, address=addresses[self.machine_of[name]])
+                address = addresses[self.machine_of[name]]
+                places[name] = dataclasses.replace(place, address=address, fallback_address=None)
 
     def on(self, indexes):
         """The names of the hosts and controllers on these machines."""
