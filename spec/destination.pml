@@ -15,6 +15,7 @@ typedef Destination {
   byte connection;
   mtype channel = DOWN;
   mtype told;
+  bool has_state;
   byte asked_warm;
   byte asked_final;
   bool reviewing;
@@ -34,6 +35,8 @@ Destination destination;
                                   source.receiver == destination.receiver)
 #define gate_is_idle (destination.install[0] == 0 && destination.install[1] == 0)
 #define is_agreed (destination.channel != DOWN && destination.channel != DIALING)
+#define is_loading (destination.phase == PREPARED && destination.has_state)
+#define pulls_final_pages (destination.phase == STARTED || is_loading)
 #define holds_everything (destination.phase == STARTED && destination.held == ALL)
 #define may_claim(p) (p < PAGES && !has(destination.held, p) && destination.install[p] == 0)
 
@@ -97,8 +100,7 @@ inline destination_takes_a_message() {
      destination.channel = PROCEEDING;
      destination.may_be_committed = true
   :: kind == Start && destination.phase == PREPARED && !destination.source_gone ->
-     destination.phase = STARTED;
-     ever_started = true
+     destination.has_state = true
   :: kind == Good -> keep_if_good(0); keep_if_good(1); destination.reviewed = true
   :: kind == Farewell -> destination.source_gone = true
   :: kind == Warm -> remove(destination.asked_warm, page); claim(true)
@@ -109,12 +111,12 @@ inline destination_takes_a_message() {
 
 inline page_step(p) {
   if
-  :: WARM && destination.phase == PREPARED && destination.channel == PROCEEDING && may_claim(p) &&
-     !has(destination.provisional | destination.asked_warm, p) ->
+  :: WARM && destination.phase == PREPARED && !is_loading && destination.channel == PROCEEDING &&
+     may_claim(p) && !has(destination.provisional | destination.asked_warm, p) ->
      add(destination.asked_warm, p);
      send(to_source, destination.connection, FetchWarm, p, 0)
   /* For a fault or in bulk: at any moment, even before the review. */
-  :: destination.phase == STARTED && is_agreed && may_claim(p) &&
+  :: pulls_final_pages && is_agreed && may_claim(p) &&
      !has(destination.asked_final, p) ->
      add(destination.asked_final, p);
      send(to_source, destination.connection, FetchFinal, p, 0)
@@ -185,15 +187,19 @@ inline destination_step() {
   :: is_agreed && destination.told != destination.phase ->
      destination.told = destination.phase;
      send(to_source, destination.connection, Word, 0, destination.phase)
-  :: destination.phase == PREPARED && destination.channel == PROCEEDING &&
+  :: destination.phase == PREPARED && !is_loading && destination.channel == PROCEEDING &&
      (!WARM || destination.provisional == ALL) ->
      destination.channel = READY;
      send(to_source, destination.connection, Ready, 0, 0)
-  :: destination.phase == STARTED && is_agreed && !destination.reviewed && !destination.reviewing &&
+  :: pulls_final_pages && is_agreed && !destination.reviewed && !destination.reviewing &&
      (destination.asked_warm | destination.installing_warm) == 0 ->
      destination.reviewing = true;
      send(to_source, destination.connection, Review, 0, 0)
-  :: destination.guest == EMPTY && destination.phase != PREPARED && destination.phase != REFUSED ->
+  :: is_loading && destination.guest == LOADED ->
+     destination.phase = STARTED;
+     destination.has_state = false;
+     ever_started = true
+  :: destination.guest == LOADED && destination.phase != PREPARED && destination.phase != REFUSED ->
      destination.guest = RUNNING;
      check(runs_in_one_place, source.guest != RUNNING)
   :: holds_everything -> destination.phase = FINISHED; ever_finished = true
@@ -207,6 +213,7 @@ inline destination_step() {
 
 inline restart_destination_agent() {
   close_destination_channel();
+  destination.has_state = false;
   destination.reviewed = !WARM;
   destination.source_gone = false;
   destination.source_called_dead = false;

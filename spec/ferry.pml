@@ -6,7 +6,7 @@
 
 mtype = { NONE, OFFERED, COMMITTED, KEPT, PREPARED, STARTED, FINISHED, REFUSED, COMPLETED, ABORTED,
           LOST };                                               /* phases */
-mtype = { GONE, EMPTY, RUNNING, STOPPED };                      /* a guest's process */
+mtype = { GONE, EMPTY, LOADING, LOADED, RUNNING, STOPPED };     /* a guest's process */
 mtype = { DOWN, DIALING, AGREED, PROCEEDING, READY };           /* a channel */
 mtype = { CLAIMED, WRITTEN };                                   /* an install */
 mtype = { Hello, Word, Ready, FetchWarm, FetchFinal, Review,    /* to the source */

@@ -30,9 +30,35 @@ BUGS = [
     ),
     Bug(
         "a late start overrides a refusal",
-        "kind == Start && destination.phase == PREPARED",
-        "kind == Start && destination.guest == EMPTY",
+        ":: is_loading && destination.guest == LOADED",
+        ":: destination.has_state && destination.guest == LOADED",
+        "never_resumes_after_the_start",
+    ),
+    Bug(
+        "the guest runs as soon as it has loaded, though the destination may yet refuse",
+        "LOADED && destination.phase != PREPARED && destination.phase != REFUSED",
+        "LOADED",
         "runs_in_one_place",
+    ),
+    Bug(
+        "faults are not served until the guest has loaded",
+        "(destination.phase == STARTED || is_loading)",
+        "(destination.phase == STARTED)",
+        "both_sides_end",
+        faults=0,
+    ),
+    Bug(
+        "the source commits without waiting for the answer to its Stop",
+        ":: source.stopping && !source.stop_unread ->",
+        ":: source.stopping ->",
+        "runs_in_one_place",
+        faults=0,
+    ),
+    Bug(
+        "a guest obeys a dead agent's Run after the next agent's Stop",
+        "     source.run_unread = false;\n     source.guest = STOPPED",
+        "     source.guest = STOPPED",
+        "never_resumes_after_the_start",
     ),
     Bug(
         "the start is sent only once",
@@ -91,9 +117,9 @@ BUGS = [
         "lost_only_with_cause",
     ),
     Bug(
-        "a new agent forgets that its guest is stopped",
+        "a guest that stops after its move was aborted is left stopped",
         "(source.phase == OFFERED || source.phase == ABORTED)",
-        "false",
+        "source.phase == OFFERED",
         "runs_if_it_can",
     ),
     Bug(
@@ -126,7 +152,7 @@ BUGS = [
     ),
     Bug(
         "the guest is stopped between a write and its dirty bit",
-        "half_written == 0 &&",
+        " && half_written == 0",
         "",
         "sees_only_its_last_write",
         faults=0,

@@ -3,6 +3,8 @@
 typedef Source {
   /* The guest and its control block. */
   mtype guest = RUNNING;
+  bool stop_unread; /* commands in its socket, which outlast the agent that sent them */
+  bool run_unread;
   byte memory[MAX_PAGES] = 1;
   byte dirty;
   byte copied;
@@ -13,8 +15,7 @@ typedef Source {
   byte connection;
   mtype channel = DOWN;
   bool stopping;
-  bool start_sent;
-  bool resume_due
+  bool start_sent
 }
 Source source;
 bool source_host_answers = true;
@@ -42,7 +43,7 @@ inline end_source(next) {
 
 inline abort_source() {
   end_source(ABORTED);
-  source.resume_due = true
+  source.stopping = false
 }
 
 inline complete_source() {
@@ -142,32 +143,29 @@ inline source_step() {
      source.channel = PROCEEDING;
      send(to_destination, source.connection, Proceed, 0, 0)
   /* A warm pass may be cut short at any moment after its first page. */
-  :: source.phase == OFFERED && source.guest == RUNNING && !source.resume_due &&
-     half_written == 0 &&
+  :: source.phase == OFFERED && !source.stopping &&
      (source.channel == READY || (source.copied != 0 && source.channel == PROCEEDING)) ->
-     source.guest = STOPPED;
+     source.stop_unread = true;
      source.stopping = true
-  :: source.stopping ->
+  :: source.stopping && !source.stop_unread ->
      source.stopping = false;
      if
      :: source.phase == OFFERED && (source.channel == PROCEEDING || source.channel == READY) ->
         source.phase = COMMITTED;
         ever_committed = true
-     :: else -> source.resume_due = true
+     :: else
      fi
   :: source.phase == COMMITTED && source.channel != DOWN && !source.start_sent ->
      source.start_sent = true;
      send(to_destination, source.connection, Start, 0, 0)
-  :: source.resume_due ->
-     source.resume_due = false;
-     source.guest = RUNNING;
-     check(never_resumes_after_the_start, !ever_started)
+  /* The supervisor goes by the record and the guest's status, and remembers nothing. */
+  :: source.guest == STOPPED && !source.run_unread && !source.stopping &&
+     (source.phase == OFFERED || source.phase == ABORTED) -> source.run_unread = true
   :: source.channel != DOWN && has(broken, source.connection) -> close_source_channel()
   fi
 }
 
 inline restart_source_agent() {
   close_source_channel();
-  source.stopping = false;
-  source.resume_due = (source.phase == OFFERED || source.phase == ABORTED)
+  source.stopping = false
 }

@@ -27,6 +27,22 @@ inline guest_step() {
   if
   :: guest_page_step(0)
   :: guest_page_step(1)
+  /* A Stop voids any Run that an earlier agent left unread. */
+  :: source.stop_unread && half_written == 0 ->
+     source.stop_unread = false;
+     source.run_unread = false;
+     source.guest = STOPPED
+  :: source.run_unread ->
+     source.run_unread = false;
+     source.guest = RUNNING;
+     check(never_resumes_after_the_start, !ever_started)
+  /* Loading its state may or may not need a page. */
+  :: destination.guest == EMPTY && is_loading -> destination.guest = LOADED
+  :: destination.guest == EMPTY && is_loading && !has(destination.held, 0) ->
+     destination.guest = LOADING
+  :: destination.guest == LOADING && destination.phase == PREPARED && has(destination.held, 0) ->
+     check(sees_only_its_last_write, destination.memory[0] == latest[0]);
+     destination.guest = LOADED
   fi
 }
 
@@ -80,7 +96,8 @@ inline fault_step() {
      fi;
      source.guest = GONE;
      source.stopping = false;
-     source.resume_due = false;
+     source.stop_unread = false;
+     source.run_unread = false;
      source_died = true
   /* The destination's empty guest is killed. Its agent still has the block. */
   :: fault(destination.phase == PREPARED);
@@ -98,8 +115,13 @@ inline fault_step() {
         destination.guest = EMPTY
      :: skip
      fi
+  /* A cancel; or a Stop that is overdue, and may yet take effect; or a state that won't load. */
   :: fault(source.phase == OFFERED); abort_source(); cancelled = true
   :: fault(destination.phase == PREPARED); refuse(); cancelled = true
+  :: fault(source.stopping && source.stop_unread); /* the guest refuses to stop */
+     source.stop_unread = false;
+     abort_source();
+     cancelled = true
   /* A controller gives any verdict at all: it has a bug, or an operator or a host has lied to it. */
   :: fault(source_is_active); hear_destination_dead()
   :: fault(destination_is_active); destination.source_called_dead = true
