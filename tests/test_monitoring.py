@@ -92,6 +92,12 @@ def test_prometheus_follows_a_pause_and_a_loss(fleet):
     for metric in set(re.findall(r"ferry_\w+", (RULES / "alerts.yml").read_text())):
         assert query(metric), f"a rule uses {metric}, which nothing exports"
 
+    for panel in json.loads((ROOT / "deploy/grafana/ferry.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            assert query(target["expr"].replace("$cell", ".*")), f"{panel['title']} is empty"
+    assert query("sum(ferry_job_moved_bytes)")[0] > 0
+    wait_until(lambda: query("max(ferry_longest_pause_seconds)")[0] > 1, "the pause's length")
+
     fleet.hosts["r0h0"].power_off()
     lost = 'ALERTS{alertname="FerryGuestLost", alertstate="firing"}'
     wait_until(lambda: query(lost), "the loss pages someone")

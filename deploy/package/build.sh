@@ -47,7 +47,8 @@ put deploy/systemd/tmpfiles.conf usr/lib/tmpfiles.d/ferry.conf
 put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
-put_in $DOC docs/{cli,agent,controller,deployment,runbook}.md docs/openapi.yaml
+put deploy/grafana/ferry.json usr/share/ferry/grafana.json
+put_in $DOC docs/{cli,agent,controller,deployment,runbook,security}.md docs/openapi.yaml
 put deploy/package/copyright $DOC/copyright
 
 { cat docs/cli.md && printf '\n## Reference\n' && command_reference; } |

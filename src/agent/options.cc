@@ -20,7 +20,7 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
     return checked ? "" : checked.error();
   };
   const auto name = [](const std::string& text) -> std::string {
-    return is_valid_name(text) ? "" : "use letters, digits, '-' and '_' only";
+    return is_valid_name(text) ? "" : "use letters, digits, '-', '_' and '.' only";
   };
 
   CLI::App app("Runs one host's guests, and moves them to and from other hosts.", "ferry-agent");

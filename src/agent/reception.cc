@@ -1,6 +1,7 @@
 #include "agent/reception.h"
 
 #include "agent/outbound.h"
+#include "base/clock.h"
 
 namespace ferry::agent {
 
@@ -21,6 +22,11 @@ void Reception::on_first_frame(const std::shared_ptr<net::Lane>& lane, const wir
     lane->close();
   };
   if (lane->peer().kind != "host") return refuse("not a host's certificate");
+  if (frame.message.has_echo()) {
+    if (!lane->peer_validity().covers(unix_time())) return refuse("a certificate is out of date");
+    lane->send({wire::encode_frame_head(frame.epoch, frame.message, 0)});
+    return runtime_.drain.take(runtime_.handshakes, lane, [](Epoch) {});
+  }
   if (!frame.message.has_hello()) return refuse("the first frame is not a hello");
   const wire::Hello& hello = frame.message.hello();
 

@@ -34,7 +34,8 @@ using PageIndex = Id<struct PageTag, uint64_t>;
 
 constexpr size_t kMaxNameBytes = 63;
 
-// Names become file names and store keys: letters, digits, '-' and '_' only.
+// Names become file names, store keys and commands' arguments: letters, digits, '-', '_' and '.'
+// only, and neither '-' nor '.' first.
 bool is_valid_name(std::string_view name);
 
 }  // namespace ferry

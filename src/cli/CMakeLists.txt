@@ -7,7 +7,7 @@ ferry_library(ferry_cli config_file.cc json.cc server.cc
   text/console.cc text/explain.cc text/format.cc text/live_view.cc text/wording.cc
   client/api.cc client/client.cc client/http.cc
   setup/authorities.cc setup/checkup.cc setup/fleet_folder.cc
-  LINKS ferry_net Boost::json CURL::libcurl tomlplusplus::tomlplusplus)
+  LINKS ferry_net ferry_wire Boost::json CURL::libcurl tomlplusplus::tomlplusplus)
 
 ferry_test(cli_test text/console_test.cc text/explain_test.cc text/format_test.cc LINKS ferry_cli)
 

@@ -38,6 +38,7 @@ Exit run_program(int argc, char** argv) {
   add_vm_commands(program, client);
   add_events_command(program, client);
   add_doctor_command(program, client);
+  add_inventory_command(program, client);
   add_plan_command(program, client);
   add_init_command(program);
   add_key_commands(program);

@@ -1,5 +1,6 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
 find_package(CLI11 REQUIRED)
+find_package(CURL REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 ferry_protos(ferry_controller_messages controller.proto)
@@ -17,10 +18,10 @@ ferry_library(ferry_controller
   services/metrics.cc services/patch_locks.cc
   cells/answers.cc cells/cell_desk.cc cells/desks.cc cells/fleet_port.cc cells/job_sampler.cc
   cells/leaders.cc cells/paging.cc cells/reign.cc cells/turns.cc
-  api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc api/jobs.cc
-  api/router.cc api/submit_job.cc api/tokens.cc api/views.cc
+  api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc
+  api/jobs.cc api/router.cc api/submit_job.cc api/tokens.cc api/views.cc api/webhooks.cc
   LINKS ferry_controller_messages ferry_control_net ferry_dashboard ferry_fleet ferry_requests
-        ferry_store PkgConfig::prometheus)
+        ferry_store CURL::libcurl PkgConfig::prometheus)
 
 ferry_program(ferry-controller main.cc options.cc LINKS ferry_controller CLI11::CLI11)
 target_compile_definitions(ferry-controller PRIVATE FERRY_VERSION="${PROJECT_VERSION}")

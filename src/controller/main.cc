@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "controller/api/router.h"
+#include "controller/api/webhooks.h"
 #include "controller/cells/fleet_port.h"
 #include "controller/cells/job_sampler.h"
 #include "controller/cells/turns.h"
@@ -101,6 +102,8 @@ net::Monitoring monitoring_of(const Services& services) {
   const Services services{options, name,        *credentials,  *store,      election,   events,
                           metrics, power_probe, patch_command, patch_locks, hosts_file, host_keys};
   Housekeeping housekeeping(*store, election, name);
+  Webhooks webhooks(services);
+  or_exit(webhooks.load(options.webhooks));
   Desks desks(services);
   FleetPort port(services, desks);
   or_exit(port.listen());
@@ -130,6 +133,7 @@ net::Monitoring monitoring_of(const Services& services) {
     if (reloaded) reloaded = tokens.load(options.tokens);
     if (reloaded) reloaded = hosts_file.load(options.hosts_file);
     if (reloaded) reloaded = host_keys.load(options.tls_dir, options.revoked_keys);
+    if (reloaded) reloaded = webhooks.load(options.webhooks);
     reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});
   }
   election.withdraw();

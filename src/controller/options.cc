@@ -24,6 +24,7 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--tokens", options.tokens, "The API's tokens")->required();
   app.add_option("--hosts-file", options.hosts_file, "Every host, with its rack and cell");
   app.add_option("--revoked-keys", options.revoked_keys, "The list that 'ferry revoke' keeps");
+  app.add_option("--webhooks", options.webhooks, "URLs to post events to, with their secrets");
   app.add_option("--store", options.store, "etcd's client ports")->required()->delimiter(',');
   app.add_option("--listen", options.listen, "For agents and other controllers")->check(address);
   app.add_option("--advertise", options.advertise, "That port as they reach it")->check(address);

@@ -13,6 +13,7 @@ struct Options {
   std::filesystem::path tokens;
   std::filesystem::path hosts_file;
   std::filesystem::path revoked_keys;
+  std::filesystem::path webhooks;
   std::vector<std::string> store;
   std::string listen = "0.0.0.0:7400";
   std::string advertise;

@@ -215,7 +215,7 @@ std::string example_objection(const Inventory& inventory, const wire::VmSpec& sp
 
 Reply create(Inventory& inventory, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
-    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-' or '_'");
+    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
   }
   if (request.memory_mib() == 0 || request.memory_mib() > kMaxMemoryMib ||
       request.vcpus() > kMaxVcpus || request.anti_affinity().size() > kMaxNameBytes) {

@@ -11,8 +11,9 @@ inline const std::string kElection = "ferry/election/";
 inline const std::string kControllers = kElection + "controllers/";  // NAME: its heartbeat
 inline const std::string kLeaders = kElection + "leaders/";          // CELL: who, and the term
 inline const std::string kEvents = "ferry/events/";                  // NUMBER: a batch
-inline const std::string kNewVms = "ferry/new-vms/";                 // NAME: the cell creating it
-inline const std::string kPatches = "ferry/patches/";  // HOST: the controller patching it
+inline const std::string kWebhooks = "ferry/webhooks/";  // NAME: the last event that it took
+inline const std::string kNewVms = "ferry/new-vms/";     // NAME: the cell creating it
+inline const std::string kPatches = "ferry/patches/";    // HOST: the controller patching it
 
 inline std::string fence(const CellId& cell) { return "ferry/cells/" + cell.value + "/fence"; }
 inline std::string records(const CellId& cell) { return "ferry/cells/" + cell.value + "/records/"; }

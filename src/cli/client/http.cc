@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <thread>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -43,7 +45,26 @@ int give_up_if_silent(Transfer* transfer, curl_off_t, curl_off_t, curl_off_t, cu
   return now() - transfer->heard > transfer->request.silence_limit;
 }
 
-Result<HttpResponse> perform(CURL* curl, const HttpRequest& request) {
+bool is_echoed(CURL* curl, std::string_view bytes, Duration patience) {
+  std::string_view unsent = bytes;
+  std::string answer(bytes.size(), '\0');
+  size_t received = 0;
+  const auto is_alive = [](CURLcode code) { return code == CURLE_OK || code == CURLE_AGAIN; };
+  for (const Time deadline = now() + patience; received < answer.size() && now() < deadline;) {
+    size_t count = 0;
+    if (!unsent.empty() && !is_alive(curl_easy_send(curl, unsent.data(), unsent.size(), &count)))
+      break;
+    unsent.remove_prefix(std::exchange(count, 0));
+    if (!is_alive(curl_easy_recv(curl, &answer[received], answer.size() - received, &count))) break;
+    received += count;
+    if (count == 0) std::this_thread::sleep_for(1ms);
+  }
+  return answer == bytes;
+}
+
+// `on_success` runs while the handle still has its options and its connection.
+Result<HttpResponse> perform(
+    CURL* curl, const HttpRequest& request, const std::function<void()>& on_success = [] {}) {
   Transfer transfer{request, curl};
   std::array<char, CURL_ERROR_SIZE> detail{};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
@@ -76,6 +97,7 @@ Result<HttpResponse> perform(CURL* curl, const HttpRequest& request) {
 
   const CURLcode code = curl_easy_perform(curl);
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &transfer.response.status);
+  if (code == CURLE_OK) on_success();
   curl_easy_reset(curl);
   switch (code) {
     case CURLE_OK:
@@ -95,14 +117,18 @@ Result<HttpResponse> perform(CURL* curl, const HttpRequest& request) {
 
 Result<HttpResponse> fetch(const HttpRequest& request) { return perform(fresh_handle(), request); }
 
-Result<> shake_hands(const std::string& address, const std::filesystem::path& tls_dir) {
+Result<bool> shake_hands(const std::string& address, const std::filesystem::path& tls_dir,
+                         std::string_view bytes) {
   CURL* curl = fresh_handle();
   curl_easy_setopt(curl, CURLOPT_CONNECT_ONLY, 1L);
   curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
-  const auto done = perform(
-      curl, {.url = "https://" + address, .ca_file = tls_dir / "ca.pem", .identity = tls_dir});
+  const HttpRequest request{
+      .url = "https://" + address, .ca_file = tls_dir / "ca.pem", .identity = tls_dir};
+  bool echoed = false;
+  const auto done =
+      perform(curl, request, [&] { echoed = is_echoed(curl, bytes, request.silence_limit); });
   if (!done) return fail(done.error());
-  return {};
+  return echoed;
 }
 
 std::string url_escaped(std::string_view text) {

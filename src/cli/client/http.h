@@ -33,8 +33,10 @@ constexpr std::string_view kUntrusted = "its certificate is not trusted";
 // Blocks. Fails only if no whole answer arrived.
 Result<HttpResponse> fetch(const HttpRequest& request);
 
-// Only the TLS handshake, with a server that is known by its authority and not by its address.
-Result<> shake_hands(const std::string& address, const std::filesystem::path& tls_dir);
+// The TLS handshake, with a server that is known by its authority and not by its address.
+// It then sends `bytes`, and gives whether the same came back.
+Result<bool> shake_hands(const std::string& address, const std::filesystem::path& tls_dir,
+                         std::string_view bytes = "");
 
 std::string url_escaped(std::string_view text);
 

@@ -14,6 +14,7 @@ void add_job_commands(CLI::App& program, Client& client);
 void add_submit_commands(CLI::App& program, Client& client);
 void add_events_command(CLI::App& program, Client& client);
 void add_doctor_command(CLI::App& program, Client& client);
+void add_inventory_command(CLI::App& program, Client& client);
 void add_plan_command(CLI::App& program, Client& client);
 void add_init_command(CLI::App& program);
 void add_key_commands(CLI::App& program);

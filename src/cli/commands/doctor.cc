@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "cli/commands/commands.h"
 #include "cli/config_file.h"
 #include "cli/setup/checkup.h"
@@ -10,9 +13,39 @@ namespace {
 struct DoctorOptions {
   std::string agent_config;
   std::vector<std::string> tls_dirs;
+  std::vector<std::string> peers;
 };
 
 constexpr const char* kUsualAgentConfig = "/etc/ferry/agent.toml";
+
+// By name. Unless the operator chose them, they are a host in each rack of our cell.
+std::map<std::string, std::string> peer_addresses(Client& client, const DoctorOptions& options,
+                                                  const ConfigFile& agent) {
+  std::map<std::string, std::string> addresses;
+  for (const std::string& peer : options.peers) {
+    const bool is_address = peer.find(':') != std::string::npos;
+    addresses[peer] = is_address ? peer : text(client.api().get(path_of("hosts", peer)), "address");
+  }
+  if (!options.peers.empty() || !client.is_configured()) return addresses;
+  const std::string cell = agent.text("cell").empty() ? "default" : agent.text("cell");
+  std::set<std::string> racks;
+  for (const Json& host : client.api().list("/v1/hosts", {{"cell", cell}})) {
+    if (!flag(host, "reachable") || text(host, "address") == agent.text("listen")) continue;
+    if (racks.insert(text(host, "rack")).second)
+      addresses[text(host, "id")] = text(host, "address");
+  }
+  return addresses;
+}
+
+void check_peers(Client& client, const DoctorOptions& options, const ConfigFile& agent,
+                 std::vector<Finding>& findings) try {
+  for (const auto& [name, address] : peer_addresses(client, options, agent)) {
+    findings.push_back(check_peer(name, address, agent.text("tls-dir")));
+  }
+} catch (const CommandError& error) {
+  const auto verdict = options.peers.empty() ? Finding::kWarning : Finding::kFailed;
+  findings.push_back({verdict, "peer", "can't look up other hosts: " + error.why});
+}
 
 std::vector<Finding> examine(Client& client, DoctorOptions options) {
   if (options.agent_config.empty() && std::filesystem::exists(kUsualAgentConfig)) {
@@ -39,6 +72,11 @@ std::vector<Finding> examine(Client& client, DoctorOptions options) {
     for (const auto& url : client.api().settings().controllers) {
       findings.push_back(check_api(client.api(), url));
     }
+  }
+  if (!agent.text("tls-dir").empty()) {
+    check_peers(client, options, agent, findings);
+  } else if (!options.peers.empty()) {
+    throw CommandError{Exit::kUsage, "--peer needs a host's certificate: give --agent-config"};
   }
   return findings;
 }
@@ -68,6 +106,10 @@ void add_doctor_command(CLI::App& program, Client& client) {
       ->type_name("FILE");
   command.add_option("--tls-dir", options->tls_dirs, "More certificates to check")
       ->type_name("DIR");
+  command
+      .add_option("--peer", options->peers,
+                  "Hosts to test the path to; by default one in each rack")
+      ->type_name("HOST|IP:PORT");
   on_run(command, [&client, options] { return report(client, examine(client, *options)); });
 }
 

@@ -33,8 +33,8 @@ Result<std::vector<std::string>> host_names(const InitOptions& options) {
   }
   for (const auto& name : names) {
     if (is_valid_name(name)) continue;
-    return fail(fmt::format("'{}' is not a name: use up to {} letters, digits, '-' and '_'", name,
-                            kMaxNameBytes));
+    return fail(fmt::format("'{}' is not a name: use up to {} letters, digits, '-', '_' and '.'",
+                            name, kMaxNameBytes));
   }
   return std::vector(names.begin(), names.end());
 }

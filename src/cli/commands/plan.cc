@@ -66,7 +66,53 @@ std::string forecast_text(const forecast::Forecast& forecast) {
   });
 }
 
+struct InventoryOptions {
+  uint32_t host_link_mbit = 0;
+  uint32_t rack_uplink_mbit = 0;
+  double patch_s = 0;
+  double window_hours = 0;
+};
+
+Exit print_inventory(Client& client, const InventoryOptions& options) {
+  const auto list = [&](const char* path, std::vector<const char*> keys) {
+    boost::json::array kept;
+    for (const Json& item : client.api().list(path, {})) {
+      // Nobody will move such a guest.
+      if (text(item, "state") == "lost" || text(item, "state") == "failed") continue;
+      auto& entry = kept.emplace_back(boost::json::object()).get_object();
+      for (const char* key : keys) {
+        if (!field(item, key).is_null()) entry[key] = field(item, key);
+      }
+    }
+    return kept;
+  };
+  const Json inventory{
+      {"host_link_mbit", options.host_link_mbit},
+      {"rack_uplink_mbit", options.rack_uplink_mbit},
+      {"patch_s", options.patch_s},
+      {"window_hours", options.window_hours},
+      {"hosts", list("/v1/hosts", {"id", "rack", "cell", "memory_mib"})},
+      {"vms", list("/v1/vms", {"id", "host", "memory_mib", "priority", "anti_affinity"})}};
+  fmt::print("{}\n", indented(inventory));
+  return Exit::kOk;
+}
+
 }  // namespace
+
+void add_inventory_command(CLI::App& program, Client& client) {
+  CLI::App& command =
+      *program.add_subcommand("inventory", "Print the running fleet as a file for 'ferry plan'");
+  const auto options = std::make_shared<InventoryOptions>();
+  command.add_option("--host-link-mbit", options->host_link_mbit, "The speed of a host's link")
+      ->required()
+      ->check(at_least(1));
+  command.add_option("--rack-uplink-mbit", options->rack_uplink_mbit,
+                     "Of a rack's; by default no limit");
+  command.add_option("--patch-s", options->patch_s, "How long a patch takes")->check(at_least(0));
+  command.add_option("--window-hours", options->window_hours, "The time that there is")
+      ->check(at_least(0));
+  on_run(command, [&client, options] { return print_inventory(client, *options); });
+}
 
 void add_plan_command(CLI::App& program, Client& client) {
   CLI::App& command =

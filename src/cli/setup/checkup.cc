@@ -16,6 +16,7 @@
 #include "base/files.h"
 #include "cli/text/format.h"
 #include "net/certificates.h"
+#include "wire/frame.h"
 
 namespace ferry::cli {
 namespace {
@@ -126,6 +127,29 @@ Finding check_agent_port(const std::string& address, const std::filesystem::path
   const auto met = shake_hands(address, tls_dir);
   return {met ? Finding::kOk : Finding::kFailed, "controller",
           address + ": " + (met ? "answers, with a certificate of our authority" : met.error())};
+}
+
+Finding check_peer(const std::string& name, const std::string& address,
+                   const std::filesystem::path& tls_dir) {
+  const auto finding = [&](Finding::Verdict verdict, const std::string& detail) {
+    return Finding{verdict, "peer",
+                   fmt::format("{}: {}", name == address ? name : name + " at " + address, detail)};
+  };
+  // The long one needs several packets, even with jumbo frames.
+  const std::array<std::pair<size_t, const char*>, 2> trials{{
+      {1, "it does not accept our certificate, or is not an agent of this version"},
+      {32 * kKiB, "small packets cross and full-sized ones vanish; check the MTU along the path"},
+  }};
+  for (const auto& [bytes, trouble] : trials) {
+    wire::LaneMessage message;
+    message.mutable_echo()->mutable_padding()->resize(bytes);
+    const auto echoed =
+        shake_hands(address, tls_dir, wire::encode_frame_head(Epoch(0), message, 0));
+    if (!echoed)
+      return finding(Finding::kFailed, echoed.error() + "; check the firewall, and the MTU");
+    if (!*echoed) return finding(Finding::kFailed, trouble);
+  }
+  return finding(Finding::kOk, "its lane port answers, and full-sized packets cross both ways");
 }
 
 Finding check_api(const Api& api, const std::string& url) {

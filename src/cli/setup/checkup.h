@@ -23,6 +23,9 @@ Finding check_tasks();
 Finding check_memory(const std::string& promised_mib);
 Finding check_certificate(const std::filesystem::path& tls_dir);
 Finding check_agent_port(const std::string& address, const std::filesystem::path& tls_dir);
+// Whether another host's lane port answers, and carries full-sized packets both ways.
+Finding check_peer(const std::string& name, const std::string& address,
+                   const std::filesystem::path& tls_dir);
 Finding check_api(const Api& api, const std::string& url);
 
 }  // namespace ferry::cli

@@ -13,7 +13,7 @@ constexpr size_t kLongestWorkload = 4 * kKiB;
 constexpr size_t kLongestPatchLevel = 200;
 
 Failure not_a_name(const std::string& key) {
-  return fail("'" + key + "' must be 1 to 63 letters, digits, '-' or '_'");
+  return fail("'" + key + "' must be 1 to 63 letters, digits, '-', '_' or '.'");
 }
 
 // In the messages zero means "not given", which is not what someone who writes 0 intends.

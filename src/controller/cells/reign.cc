@@ -82,7 +82,8 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
   metrics_timer_.every(kMetricsInterval, [this] {
     api::CellStatus status = mind_->status();
     services_.host_keys.add_concerns(status);
-    services_.metrics.show_cell(status);
+    services_.metrics.show_cell({std::move(status), mind_->jobs({.active = true}),
+                                 mind_->migrations({.states = {"paused"}, .active = true})});
   });
   hooks_.on_loaded();
 }

@@ -50,6 +50,10 @@ void EventLog::add(api::Event event) {
   if (unsent_.size() > events_kept_) unsent_.pop_front();
 }
 
+std::string EventLog::cursor_at(double unix_seconds) {
+  return fmt::format("{:014}", static_cast<uint64_t>(unix_seconds * 1000));
+}
+
 bool EventLog::is_id(const std::string& text) {
   static const std::regex pattern("[0-9]{14}-[0-9]{5}");
   return text.size() < 32 && std::regex_match(text, pattern);

@@ -35,6 +35,8 @@ class EventLog {
   Found after(const std::string& id, size_t limit, const Filter& filter) const;
   Found newest(size_t limit, const Filter& filter) const;
 
+  // Events that are stored from that moment on come after it.
+  static std::string cursor_at(double unix_seconds);
   static bool is_id(const std::string& text);
 
  private:

@@ -58,6 +58,33 @@ void show_concerns(Family<Gauge>& gauges, const api::CellStatus& status) {
   for (const api::Concern& concern : status.concerns()) gauge(concern.kind()).Set(concern.count());
 }
 
+// `job` is a label that Prometheus gives every series.
+void show_job(Registry& registry, const std::string& cell, const api::Job& job) {
+  const auto show = [&](const char* name, const char* help, double value, const char* state = "") {
+    prometheus::Labels labels{{"cell", cell}, {"job_id", job.id()}};
+    if (*state != '\0') labels["state"] = state;
+    family<Gauge>(registry, std::string("job_") + name, help).Add(labels).Set(value);
+  };
+  const api::Job::Vms& vms = job.vms();
+  for (const auto& [state, count] : {std::pair{"waiting", vms.waiting()},
+                                     {"moving", vms.moving() - vms.paused()},
+                                     {"paused", vms.paused()},
+                                     {"moved", vms.moved()},
+                                     {"lost", vms.lost()}}) {
+    show("guests", "An active job's guests.", count, state);
+  }
+  show("hosts", "Its hosts.", job.hosts().done(), "done");
+  show("hosts", "Its hosts.", job.hosts().total() - job.hosts().done(), "left");
+  show("state", "1 for the state that it is in.", 1, api::Job::State_Name(job.state()).c_str());
+  show("moved_bytes", "Memory that it has moved.", job.bytes_done());
+  show("size_bytes", "An estimate of all the memory that it must move.", job.bytes_total());
+  show("throughput_bytes_per_second", "How fast it moves memory now.", job.bytes_per_s());
+  show("time_left_seconds", "An estimate; 0 if there is none.", job.time_left_s());
+  show("stall_seconds", "How long its guests have waited for pages, in all.", job.stall_s());
+  show("stall_at_most_seconds", "The same, with the time that silent hosts leave unmeasured.",
+       job.stall_at_most_s());
+}
+
 }  // namespace
 
 struct Metrics::State {
@@ -78,9 +105,12 @@ struct Metrics::State {
                                .Add({}, kSeconds);
   Family<Counter>& events =
       family<Counter>(registry, "events_total", "Times that something entered a state, by kind.");
+  Counter& webhook_failures =
+      family<Counter>(registry, "webhook_failures_total", "Posts that will be tried again.")
+          .Add({});
 
   std::mutex mutex;
-  std::map<CellId, api::CellStatus> cells;
+  std::map<CellId, Cell> cells;
 };
 
 Metrics::Metrics() : state_(std::make_unique<State>()) {
@@ -104,14 +134,17 @@ void Metrics::count_request(const std::string& route, int status, Duration took)
 
 void Metrics::count_store_write(Duration took) { state_->write_times.Observe(to_seconds(took)); }
 
+void Metrics::count_webhook_failure() { state_->webhook_failures.Increment(); }
+
 void Metrics::count_event(const api::Event& event) {
   state_->events.Add({{"cell", event.cell()}, {"kind", event.kind()}, {"state", event.state()}})
       .Increment();
 }
 
-void Metrics::show_cell(const api::CellStatus& status) {
+void Metrics::show_cell(Cell cell) {
+  const CellId id(cell.status.id());
   const std::lock_guard lock(state_->mutex);
-  state_->cells[CellId(status.id())] = status;
+  state_->cells[id] = std::move(cell);
 }
 
 void Metrics::hide_cell(const CellId& cell) {
@@ -129,10 +162,17 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
   auto& hosts = family<Gauge>(now, "hosts", "Hosts of the cells led here.");
   auto& vms = family<Gauge>(now, "vms", "Guests of the cells led here.");
   auto& migrations = family<Gauge>(now, "migrations", "Current and recent migrations.");
+  auto& pauses =
+      family<Gauge>(now, "longest_pause_seconds", "Of the migrations that are paused now.");
   auto& concerns = family<Gauge>(now, "concerns", "Things that need attention, by kind.");
   {
     const std::lock_guard lock(state_->mutex);
-    for (const auto& [cell, status] : state_->cells) {
+    for (const auto& [cell, shown] : state_->cells) {
+      const api::CellStatus& status = shown.status;
+      for (const api::Job& job : shown.active_jobs) show_job(now, cell.value, job);
+      Gauge& longest = pauses.Add({{"cell", cell.value}});
+      for (const api::Migration& move : shown.paused)
+        longest.Set(std::max(longest.Value(), move.paused_for_s()));
       terms.Add({{"cell", cell.value}}).Set(status.term());
       show_states(hosts, cell.value, *api::HostState_descriptor(), status.hosts());
       show_states(vms, cell.value, *api::Vm::State_descriptor(), status.vms());
