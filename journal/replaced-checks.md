@@ -216,3 +216,10 @@ controller's word that the source is dead destroys the guest. That was [the faul
 the same missing pages and no further step by the guest, and now that it is kept until it is deleted, after which nothing is left.
 `a_guest_moves_on_before_its_last_source_has_heard` now gives the proof with its verdict. The simulator lets a stopped orphan of a guest that
 a fault has doomed stay at rest, as it did a kept image, and no longer lets either stay, or any needed image be destroyed, after a mere false declaration.
+
+## A fleet that had not settled
+`api: idle_connections_lock_nobody_out` once counted 4 hosts in service, not 8: one of the two cells was missing from
+the status. Its logs were not kept, so the cause is inferred. In 5 of 15 starts one controller took both cells, and it
+hands one over 5 s later, in the middle of whichever test is running; for that moment the status rightly marks the cell
+unavailable. The fixture `small_fleet` now waits until each cell has its own leader. No assertion or limit changed, and
+handovers under load have their own tests in `controller_failures`.

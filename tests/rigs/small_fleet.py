@@ -71,7 +71,9 @@ def small_fleet(flags=()):
             lambda: api.get("/v1/status")["hosts"].get("in_service") == len(HOSTS),
             "every host has reported",
         )
-        plane.leaders()
+        # One controller may have taken both cells, and would hand one over in mid-test.
+        leaders = lambda: {cell["leader"] for cell in plane.leaders().values()}
+        wait_until(lambda: len(leaders()) == 2, "each cell has a leader of its own")
         yield plane
     shutil.rmtree(folder)  # after a failure it stays, with the logs
 
