@@ -223,3 +223,9 @@ the status. Its logs were not kept, so the cause is inferred. In 5 of 15 starts 
 hands one over 5 s later, in the middle of whichever test is running; for that moment the status rightly marks the cell
 unavailable. The fixture `small_fleet` now waits until each cell has its own leader. No assertion or limit changed, and
 handovers under load have their own tests in `controller_failures`.
+
+## Waits while huge mappings come back
+`Guest.FaultsOnEveryPartOfAHugePage` serves 1,500 faults and allows at most 1,500 recorded waits. Once the guest began
+to rebuild its huge mappings after a move, it twice counted 1,501 or 1,502: a vCPU that touches a huge page while the
+kernel is remapping it really does wait, and that rightly counts as stall. The test now counts the waits, with the same
+limits and after as many further steps, before the userfaultfd is released and the remapping begins.

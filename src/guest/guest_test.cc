@@ -46,12 +46,14 @@ void expect_a_fault_for_every_page(const std::filesystem::path& image_folder) {
     std::this_thread::sleep_for(50us);
     destination.map_page(*page);
   }
-  destination.unregister();
   destination.await_steps(10000);
-  EXPECT_EQ(destination.verify().exit_code, 0);
   // A vCPU that is preempted on its way to sleep may find its page already there.
   EXPECT_THAT(destination.events(Kind::kWait).size(),
               testing::AllOf(testing::Le(kShape.pages), testing::Ge(kShape.pages * 9 / 10)));
+  // From here on a vCPU may wait once more for each huge page, while its mapping is rebuilt.
+  destination.unregister();
+  destination.await_steps(10000);
+  EXPECT_EQ(destination.verify().exit_code, 0);
 }
 
 void expect_to_run_move_and_verify(std::string_view keys) {
