@@ -67,7 +67,7 @@ def read_frames(stream, name):
 
 
 def hello(**changes):
-    return framed("ToController", hello={"version": 1, "cell": "cell0"} | changes)
+    return framed("ToController", hello={"version": 2, "cell": "cell0"} | changes)
 
 
 @sandboxed

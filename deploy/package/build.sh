@@ -61,7 +61,7 @@ manual ferry-runbook 7 "what to do when something breaks" <docs/runbook.md
 
 # dpkg-shlibdeps wants to stand in a source package.
 touch "$WORK/debian/control"
-install -D -t "$TREE/DEBIAN" deploy/package/{postinst,prerm,postrm}
+install -D -t "$TREE/DEBIAN" deploy/package/{preinst,postinst,prerm,postrm}
 libraries=$(cd "$WORK" && dpkg-shlibdeps -O "$TREE"/usr/bin/* | sed 's/^shlibs:Depends=//')
 architecture=$(dpkg --print-architecture)
 sed "s/@VERSION@/$VERSION/; s/@ARCHITECTURE@/$architecture/; s/@LIBRARIES@/$libraries/

@@ -20,6 +20,7 @@ Machine::Machine(Runtime& runtime, Publish publish)
 
 Result<> Machine::start() {
   if (const Result<> locked = lock_run_folder(); !locked) return locked;
+  if (const Result<> readable = check_format(); !readable) return readable;
   // After a restart, guests may be blocked on pages, so a disk that hangs must not hold us up.
   std::error_code ignored;
   const bool restarted = std::filesystem::exists(state_file_, ignored);
@@ -53,6 +54,19 @@ Result<> Machine::lock_run_folder() {
     std::this_thread::sleep_for(10ms);
   }
   return {};
+}
+
+// An agent that can't read its guests' control blocks would take a split guest for a broken one.
+Result<> Machine::check_format() {
+  const std::filesystem::path& folder = runtime_.options.run_dir;
+  const std::string ours = std::to_string(memory::ControlBlock::kFormatVersion) + "\n";
+  if (read_file(folder / "format") == ours) return {};
+  if (std::error_code ignored; !std::filesystem::is_empty(folder / "guests", ignored)) {
+    return fail(
+        "this host's guests were started by a version of Ferry whose formats differ. They are "
+        "unharmed: put that version back, and upgrade once the host is empty");
+  }
+  return write_file(folder / "format", ours, Readers::kEveryone);
 }
 
 Result<host::State> Machine::open_state(std::optional<std::string> patch_level) {

@@ -38,6 +38,7 @@ class Machine final : public host::Machine {
   Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 
   Result<> lock_run_folder();
+  Result<> check_format();
   Result<host::State> open_state(std::optional<std::string> patch_level);
   Result<> adopt_guests();
   void tick();

@@ -8,7 +8,7 @@
 namespace ferry::memory {
 namespace {
 
-constexpr uint64_t kFormat = 0x32'7972726566;  // "ferry2"
+constexpr uint64_t kFormat = ('0' + ControlBlock::kFormatVersion) << 40 | 0x7972726566;  // "ferryN"
 constexpr uint64_t kPageSets = 3;
 constexpr uint64_t kLastEpoch = UINT64_MAX / 2;
 

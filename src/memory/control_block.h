@@ -10,6 +10,9 @@ namespace ferry::memory {
 // outlives any agent and dies with the image that it describes.
 class ControlBlock {
  public:
+  // Raised at any change to the layout. deploy/package/preinst has the number too.
+  static constexpr uint64_t kFormatVersion = 2;
+
   static Result<ControlBlock> create(uint64_t pages);
   // From the descriptor that a guest hands back.
   static Result<ControlBlock> adopt(int read_only_fd, uint64_t pages);

@@ -11,7 +11,7 @@
 
 namespace ferry::net {
 
-constexpr uint32_t kLinkVersion = 1;
+constexpr uint32_t kLinkVersion = 2;
 
 // An agent's connection to the leader of its cell, whichever controller that is and however often
 // it changes. It starts dialling at the first report, which names the cell. Thread-safe; any number

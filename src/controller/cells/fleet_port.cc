@@ -1,5 +1,6 @@
 #include "controller/cells/fleet_port.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -71,7 +72,10 @@ class FleetPort::Call {
  private:
   void take_hello(const net::ChannelPtr& channel, const wire::ToController::Hello& hello) {
     if (hello.version() != net::kLinkVersion) {
-      return refuse(channel, Refusal::kVersion, "it speaks another version");
+      return refuse(
+          channel, Refusal::kVersion,
+          fmt::format("it speaks version {} of the link and we speak {}; upgrade the older",
+                      hello.version(), net::kLinkVersion));
     }
     if (!is_valid_name(hello.cell())) {
       return refuse(channel, Refusal::kBadFrame, "its cell has no valid name");
