@@ -286,7 +286,7 @@ BUGS = [
     Bug(
         "silence-is-death",
         "the controller takes a silent host for a dead one",
-        [fleet("watch.cc", "power != Power::kOff", "power == Power::kUnknown")],
+        [fleet("observer.cc", "power != Power::kOff", "power == Power::kUnknown")],
         "postcopy",
     ),
     Bug(
@@ -294,36 +294,38 @@ BUGS = [
         "a guest that an old record places on a dead host is lost at once",
         [
             fleet(
-                "evidence.cc",
-                "(inventory.census_done && inventory.hosts_are_listed);",
-                "inventory.ready;",
-            )
+                "judge_guests.cc",
+                "(model_.cell->resynced && model_.cell->hosts_are_listed);",
+                "model_.cell->ready;",
+            ),
+            fleet("observer.cc", "cell.resynced == before.resynced", "cell.ready == before.ready"),
         ],
     ),
     Bug(
         "census-from-memory",
         "a census of the hosts that happen to be remembered proves a loss",
-        [fleet("evidence.cc", "census_done && inventory.hosts_are_listed", "census_done")],
+        [fleet("judge_guests.cc", "resynced && model_.cell->hosts_are_listed", "resynced")],
     ),
     Bug(
         "dead-for-ever",
         "a stored declaration of death is taken to be about every boot of its host",
-        [fleet("inventory.h", "return proven_off || declared_here;", "return dead();")],
+        [fleet("observer.cc", "Liveness(RememberedDead{})", "Liveness(DeclaredDead{})")],
     ),
     Bug(
         "any-attempt",
         "a move is called completed if its guest reached its destination by any move",
-        [fleet("verdicts.cc", "vm.arrived_by != migration.spec().id()", "false")],
+        [fleet("judge_guests.cc", "place.arrived_by != migration.id", "false")],
     ),
     Bug(
         "safe-too-soon",
         "a host is called safe to reboot while it still serves pages",
         [
             fleet(
-                "views.cc",
-                "|| !host.says_safe()",
-                "|| !host.report.cordoned() || !host.vms.empty()",
-            )
+                "judge_hosts.cc",
+                "when(report.safe_to_reboot(), kSaysSafe)",
+                "when(report.cordoned() && host.vms->empty(), kSaysSafe)",
+            ),
+            fleet("reconciler.cc", "host.report->safe_to_reboot()", "true"),
         ],
         "postcopy",
     ),

@@ -85,7 +85,8 @@ void Controller::take_seat() {
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
   cell_.emplace(fleet::Reign{CellId("default"), Term(highest_term_), process.now(), unix_s,
                              [&random = world_.random] { return random.word(); }},
-                fleet::Settings{.power_probe = world_.mix.power_probe}, records);
+                fleet::Settings{.power_probe = world_.mix.power_probe, .check_invariants = true},
+                records);
   if (world_.mix.hosts_file) {
     std::vector<fleet::ListedHost> hosts;
     for (const Machine& machine : world_.machines) {

@@ -8,9 +8,11 @@ ferry_library(ferry_planner
   planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/waves.cc
   LINKS ferry_base)
 
+# Lowest layer first.
 ferry_library(ferry_fleet
-  adoption.cc cell.cc census.cc commands.cc compatibility.cc dispatch.cc events.cc evidence.cc
-  inventory.cc jobs.cc orders.cc progress.cc proofs.cc verdicts.cc views.cc watch.cc
+  compatibility.cc decisions.cc model.cc
+  observer.cc observer_claims.cc judge_guests.cc judge_hosts.cc reconciler.cc invariants.cc views.cc
+  jobs.cc dispatch.cc commands.cc orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)

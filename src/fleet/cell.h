@@ -1,54 +1,21 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
 #include "fleet/effects.h"
+#include "fleet/query.h"
 #include "fleet/settings.h"
 
 namespace ferry::fleet {
 
-struct Reign {
-  CellId cell;
-  Term term;
-  Time start;
-  double start_unix_s = 0;           // only for showing times
-  std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
-};
-
-// A line of the hosts file.
-struct ListedHost {
-  std::string name;
-  std::string rack;
-};
-
-// Which part of a list to show, in order of name. An empty filter matches everything.
-struct Query {
-  std::string after;
-  std::string through;  // the last name wanted
-  size_t limit = SIZE_MAX;
-  bool names_only = false;
-  std::vector<std::string> states;
-  bool active = false;  // migrations and jobs: only those that have not ended
-  std::string host;
-  std::string rack;
-  std::string job;
-  std::string vm;  // a name or an id
-
-  bool spans(std::string_view name) const {
-    return name > after && (through.empty() || name <= through);
-  }
-};
-
-// The mind of one cell's leader, for one term. It does no I/O and reads no clock: give it what
-// happened, then call poll() and do what that says. One thread at a time.
+// The state machine of one cell's leader, for one term. It does no I/O and reads no clock: give it
+// what happened, then call poll() and do what that says. One thread at a time.
 class Cell {
  public:
   // `records` is all that the store has for this cell, however old or empty.
@@ -75,7 +42,7 @@ class Cell {
   Effects poll(Time now);
 
   // All that may ever be given a guest. Call it before any other input, and again when it changes.
-  // Without it, a guest that this leader has never seen is at worst presumed lost (census.h).
+  // Without it, a guest that this leader has never seen is at worst presumed lost.
   void set_hosts(const std::vector<ListedHost>& hosts);
   // The cell's share of the fleet's ceiling changes as cells appear.
   void set_max_in_flight(uint32_t share);

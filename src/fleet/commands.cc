@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
-#include "fleet/adoption.h"
 #include "fleet/dispatch.h"
-#include "fleet/events.h"
-#include "fleet/evidence.h"
 #include "fleet/jobs.h"
-#include "fleet/verdicts.h"
+#include "fleet/observer.h"
+#include "fleet/reconciler.h"
 #include "fleet/views.h"
 #include "wire/machine.h"
 
@@ -18,6 +16,7 @@ namespace {
 using api::Command;
 using api::Reply;
 using Error = Reply::Error;
+using Wish = VmIntent::Wish;
 using Request = api::JobRequest;
 using google::protobuf::util::MessageDifferencer;
 
@@ -32,21 +31,25 @@ Reply refuse(Error::Code code, fmt::format_string<Args...> format, Args&&... arg
   return reply;
 }
 
-Reply show(const Inventory& inventory, const Job& job) {
+// Each shows its subject as the command has left it.
+Reply show(Model& model, const Job& job) {
+  reconcile(model);
   Reply reply;
-  *reply.mutable_job() = view_of(inventory, job, Query());
+  *reply.mutable_job() = view_of(model, job, Query());
   return reply;
 }
 
-Reply show(const Inventory& inventory, const Vm& vm) {
+Reply show(Model& model, const Vm& vm) {
+  reconcile(model);
   Reply reply;
-  *reply.mutable_vm() = view_of(inventory, vm);
+  *reply.mutable_vm() = view_of(model, vm);
   return reply;
 }
 
-Reply show(const Inventory& inventory, const Host& host) {
+Reply show(Model& model, const Host& host) {
+  reconcile(model);
   Reply reply;
-  *reply.mutable_host() = view_of(inventory, host);
+  *reply.mutable_host() = view_of(model, host);
   return reply;
 }
 
@@ -55,149 +58,147 @@ std::optional<Reply> check_unique(const Members<Vm>& found, const std::string& n
   if (found.empty()) return refuse(Error::not_found, "there is no VM '{}'", name);
   if (found.size() == 1) return std::nullopt;
   std::vector<std::string> choices;
-  for (const Vm* vm : found) choices.push_back(vm->id().value + " on " + vm->record.host());
+  for (const Vm* vm : found) choices.push_back(vm->spec->vm() + " on " + vm->host().name());
   return refuse(Error::conflict, "{} guests are called {}, so give a uid: {}", found.size(), name,
                 fmt::join(choices, ", "));
 }
 
-std::optional<Reply> check_migrate(const Inventory& inventory, const Request& request) {
+std::optional<Reply> check_migrate(const Model& model, const Request& request) {
   if (request.hosts_size() > 0) return refuse(Error::invalid, "a migrate job takes no hosts");
-  const Members<Vm> found = inventory.vms_called(request.vm());
+  const Members<Vm> found = model.vms_called(request.vm());
   if (auto refusal = check_unique(found, request.vm())) return refusal;
   const Vm* vm = *found.begin();
-  if (vm->record.life() != Life::ALIVE || !vm->migrations.empty()) {
+  if (vm->status->recorded.life != Life::ALIVE || vm->status->moving) {
     return refuse(Error::conflict, "{} is {}", request.vm(),
-                  api::Vm::State_Name(state_of(inventory, *vm)));
+                  api::Vm::State_Name(*vm->status->state));
   }
-  if (vm->record.generation() == 0) {
+  if (vm->status->recorded.generation == 0) {
     return refuse(Error::unavailable, "{} has yet to answer its host", request.vm());
   }
-  for (const auto& [id, job] : inventory.jobs) {
-    if (job.active() && job.record.vm() == vm->name) {
-      return refuse(Error::conflict, "job {} is already moving {}", id.value, request.vm());
+  for (const auto& [id, job] : model.jobs()) {
+    if (job.active() && job.record->vm() == vm->id) {
+      return refuse(Error::conflict, "job {} is already moving {}", id, request.vm());
     }
   }
   if (request.destination().empty()) return std::nullopt;
-  if (!inventory.hosts.contains(HostId(request.destination()))) {
+  if (!model.hosts().contains(request.destination())) {
     return refuse(Error::impossible, "{}'s cell has no host '{}'", request.vm(),
                   request.destination());
   }
-  if (request.destination() == vm->record.host()) {
+  if (request.destination() == vm->host().id) {
     return refuse(Error::conflict, "{} is already on {}", request.vm(), request.destination());
   }
   return std::nullopt;
 }
 
-std::optional<Reply> check_hosts(const Inventory& inventory, const Request& request) {
+std::optional<Reply> check_hosts(const Model& model, const Request& request) {
   if (request.hosts_size() == 0 || !request.vm().empty() || !request.destination().empty()) {
     return refuse(Error::invalid, "this kind of job takes hosts, and no vm or destination");
   }
   bool any = false;
-  for (const auto& [id, host] : inventory.hosts) {
+  for (const auto& [id, host] : model.hosts()) {
     if (!covers(request, host)) continue;
     any = true;
-    if (inventory.job_of(host)) {
-      return refuse(Error::conflict, "{} is part of job {}", id.value, host.record.job());
+    if (model.job_of(host)) {
+      return refuse(Error::conflict, "{} is part of job {}", id, host.status->job->id);
     }
   }
   if (!any) return refuse(Error::not_found, "none of those hosts is known");
   return std::nullopt;
 }
 
-Reply submit(Inventory& inventory, const Command::SubmitJob& command) {
+Reply submit(Model& model, const Command::SubmitJob& command) {
   const Request& request = command.request();
   if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
     return refuse(Error::invalid, "the kind or the mode is unknown");
   }
   // A repeat's rehearsal may come just after the first request, and must not clash with it.
-  if (request.dry_run() && inventory.jobs.contains(JobId(command.id()))) return {};
+  if (request.dry_run() && model.jobs().contains(command.id())) return {};
   if (!request.dry_run()) {
     if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
-    if (const Job* first = find(inventory.jobs, JobId(command.id()))) {
-      if (MessageDifferencer::Equals(first->request(), request)) return show(inventory, *first);
+    if (const Job* first = find(model.jobs(), command.id())) {
+      if (MessageDifferencer::Equals(first->request(), request)) return show(model, *first);
       return refuse(Error::conflict, "that key was used for a different request");
     }
   }
   const bool migrate = request.kind() == Request::migrate;
-  if (auto refusal =
-          migrate ? check_migrate(inventory, request) : check_hosts(inventory, request)) {
+  if (auto refusal = migrate ? check_migrate(model, request) : check_hosts(model, request)) {
     return *refusal;
   }
 
-  Job job;
-  api::Job& view = *job.record.mutable_view();
+  records::Job record;
+  api::Job& view = *record.mutable_view();
   view.set_id(command.id());
   view.set_kind(request.kind());
   *view.mutable_request() = request;
   view.set_created_by(command.created_by());
-  view.set_created_at(inventory.unix_time());
+  view.set_created_at(model.unix_time());
   *view.mutable_cells() = command.cells();
   view.set_after_cell(command.after_cell());
   const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
-  job.record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
-  job.record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
+  record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
+  record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
   if (migrate) {
-    const Vm& vm = **inventory.vms_called(request.vm()).begin();
-    job.record.set_vm(vm.id().value);
-    job.record.set_generation(vm.record.generation());
+    const Vm& vm = **model.vms_called(request.vm()).begin();
+    record.set_vm(vm.spec->vm());
+    record.set_generation(vm.status->recorded.generation);
   }
 
   if (request.dry_run()) {
     Reply reply;
-    *reply.mutable_plan() = dry_run(inventory, job);
+    *reply.mutable_plan() = dry_run(model, Model::propose(record));
     return reply;
   }
   // A store that was half written or rolled back may still tie hosts to this id.
-  for (auto& [id, host] : inventory.hosts) {
-    if (host.record.job() == command.id()) host.record.clear_job();
+  for (const auto& [id, host] : model.hosts()) {
+    if (host.intent->record.job() == command.id()) model.edit(host).record.clear_job();
   }
-  Job& stored = inventory.jobs[job.id()] = job;
-  for (auto& [id, host] : inventory.hosts) join_covering_job(inventory, host);
-  set_state(inventory, stored, api::Job::running);
-  return show(inventory, stored);
+  const Job& stored = model.add_job(record);
+  for (const auto& [id, host] : model.hosts()) join_covering_job(model, host);
+  return show(model, stored);
 }
 
-Reply steer(Inventory& inventory, const std::string& id, api::Job::State state) {
-  Job* job = find(inventory.jobs, JobId(id));
+Reply steer(Model& model, const std::string& id, api::Job::State state) {
+  const Job* job = find(model.jobs(), id);
   if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
   const bool already = job->state() == state ||
                        (state == api::Job::cancelling && job->state() == api::Job::cancelled);
   if (!already && job->state() >= api::Job::cancelling) {
     return refuse(Error::conflict, "job {} is {}", id, api::Job::State_Name(job->state()));
   }
-  if (!already) set_state(inventory, *job, state);
-  return show(inventory, *job);
+  if (!already) set_state(model, *job, state);
+  return show(model, *job);
 }
 
-Reply release(Inventory& inventory, const std::string& id) {
-  Job* job = find(inventory.jobs, JobId(id));
+Reply release(Model& model, const std::string& id) {
+  const Job* job = find(model.jobs(), id);
   if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
-  job->record.mutable_view()->clear_after_cell();
-  inventory.save(*job);
-  return show(inventory, *job);
+  model.edit(*job).mutable_view()->clear_after_cell();
+  return show(model, *job);
 }
 
 // Why a host can't take a new guest; empty if it can.
-std::string objection(const Inventory& inventory, const Host& host, const wire::VmSpec& spec) {
-  if (!inventory.reachable(host)) return "is unreachable";
-  if (!inventory.takes_guests(host)) return "is not in service";
-  if (inventory.used_pages(host) + spec.pages() > host.record.memory_pages()) return "has no room";
+std::string objection(const Host& host, const wire::VmSpec& spec) {
+  if (!host.status->reachable) return "is unreachable";
+  if (!host.status->takes_guests) return "is not in service";
+  if (host.status->used_pages + spec.pages() > host.status->recorded.memory_pages)
+    return "has no room";
   if (!spec.anti_affinity().empty() &&
-      contains(inventory.labels(host), label_of(spec.anti_affinity()))) {
+      contains(host.status->labels, label_of(spec.anti_affinity()))) {
     return "has a guest with that anti-affinity label";
   }
-  const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host.report.hypervisor());
+  const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host.report->hypervisor());
   if (!pinned) return "can't run it: " + pinned.error();
   return "";
 }
 
-Host* roomiest_host(Inventory& inventory, const wire::VmSpec& spec) {
-  Host* best = nullptr;
+const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
+  const Host* best = nullptr;
   uint64_t most = 0;
-  for (auto& [id, host] : inventory.hosts) {
-    const uint64_t memory = host.record.memory_pages();
-    const uint64_t room = memory - std::min(memory, inventory.used_pages(host));
-    if (room <= most || !objection(inventory, host, spec).empty()) continue;
+  for (const auto& [id, host] : model.hosts()) {
+    const uint64_t memory = host.status->recorded.memory_pages;
+    const uint64_t room = memory - std::min(memory, host.status->used_pages);
+    if (room <= most || !objection(host, spec).empty()) continue;
     best = &host;
     most = room;
   }
@@ -205,15 +206,15 @@ Host* roomiest_host(Inventory& inventory, const wire::VmSpec& spec) {
 }
 
 // Of the first host that is in service, in brackets.
-std::string example_objection(const Inventory& inventory, const wire::VmSpec& spec) {
-  for (const auto& [id, host] : inventory.hosts) {
-    if (!inventory.reachable(host) || !inventory.takes_guests(host)) continue;
-    return fmt::format(" ({} {})", id.value, objection(inventory, host, spec));
+std::string example_objection(const Model& model, const wire::VmSpec& spec) {
+  for (const auto& [id, host] : model.hosts()) {
+    if (!host.status->reachable || !host.status->takes_guests) continue;
+    return fmt::format(" ({} {})", id, objection(host, spec));
   }
   return "";
 }
 
-Reply create(Inventory& inventory, const api::VmRequest& request) {
+Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
     return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
   }
@@ -235,164 +236,152 @@ Reply create(Inventory& inventory, const api::VmRequest& request) {
     return refuse(Error::invalid, "{}", valid.error());
   }
 
-  const Members<Vm> earlier = inventory.vms_called(request.id());
+  const Members<Vm> earlier = model.vms_called(request.id());
   for (const Vm* first : earlier) {
-    if (first->record.life() == Life::FAILED && first->copies.empty() &&
-        first->migrations.empty()) {
+    if (first->status->recorded.life == Life::FAILED && !first->status->moving &&
+        !first->status->has_image) {
       continue;
     }
-    wire::VmSpec asked = first->record.spec();
+    wire::VmSpec asked = *first->spec;
     asked.clear_vm();
-    asked.set_name(first->label());
+    asked.set_name(first->name());
     if (asked.has_machine() && is_pinned_from(asked.machine(), spec.machine())) {
       *asked.mutable_machine() = spec.machine();
     }
-    if (earlier.size() == 1 && first->is_alive() && MessageDifferencer::Equals(asked, spec)) {
-      return show(inventory, *first);
+    if (earlier.size() == 1 && first->status->is_alive() &&
+        MessageDifferencer::Equals(asked, spec)) {
+      return show(model, *first);
     }
     return refuse(Error::conflict, "there is already a VM '{}'", request.id());
   }
 
-  Host* host = request.host().empty() ? roomiest_host(inventory, spec)
-                                      : find(inventory.hosts, HostId(request.host()));
+  const Host* host =
+      request.host().empty() ? roomiest_host(model, spec) : find(model.hosts(), request.host());
   if (host == nullptr) {
     return request.host().empty()
                ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),
-                        example_objection(inventory, spec))
+                        example_objection(model, spec))
                : refuse(Error::not_found, "there is no host '{}'", request.host());
   }
-  if (const std::string why = objection(inventory, *host, spec); !why.empty()) {
-    return refuse(inventory.reachable(*host) ? Error::impossible : Error::unavailable, "{} {}",
-                  host->record.name(), why);
+  if (const std::string why = objection(*host, spec); !why.empty()) {
+    return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",
+                  host->name(), why);
   }
-  for (Vm* failed : earlier) inventory.erase(*failed);
-  spec.set_vm(inventory.random_name("g"));
-  Vm& vm = inventory.add_vm(wire::pin_machine(spec, host->report.hypervisor()).value());
-  vm.tracked = vm.asked_here = true;
-  inventory.place(vm, *host, host->record.incarnation(), 0);
-  set_life(inventory, vm, Life::CREATING, "");
-  vm.workload = request.workload();
-  return show(inventory, vm);
+  for (const Vm* failed : earlier) model.edit(*failed).wish = Wish::kDelete;
+  spec.set_vm(model.random_id("g"));
+  const Vm& vm = Observer(model).expect_guest(
+      wire::pin_machine(spec, host->report->hypervisor()).value(), *host);
+  model.edit(vm) = {.wish = Wish::kCreate, .workload = request.workload()};
+  return show(model, vm);
 }
 
-Reply verify(Inventory& inventory, Vm& vm) {
-  if (const api::Vm::State state = state_of(inventory, vm); state != api::Vm::running) {
-    return refuse(Error::conflict, "{} is {}", vm.label(), api::Vm::State_Name(state));
+Reply verify(Model& model, const Vm& vm) {
+  if (const api::Vm::State state = *vm.status->state; state != api::Vm::running) {
+    return refuse(Error::conflict, "{} is {}", vm.name(), api::Vm::State_Name(state));
   }
-  if (vm.verification_id.empty()) {
-    vm.verification.emplace();
-    vm.verification_id = inventory.random_name("v");
-    inventory.review_orders(*vm.host);
-  }
-  return show(inventory, vm);
+  if (!vm.status->verification.pending()) model.edit(vm).verification = model.random_id("v");
+  return show(model, vm);
 }
 
-Reply destroy(Inventory& inventory, Vm& vm) {
-  if (has_vanished(inventory, vm)) {
-    count_loss(inventory, vm);
-  } else if (!vm.migrations.empty()) {
-    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.label());
+Reply destroy(Model& model, const Vm& vm) {
+  if (vm.status->moving && !vm.status->vanished) {
+    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.name());
   }
-  vm.asked_here = true;
-  set_life(inventory, vm, Life::DELETING, "");
-  for (const Copy& copy : vm.copies) inventory.review_orders(*copy.host);
-  const Reply reply = show(inventory, vm);
-  review(inventory, vm);
+  // It may be gone as soon as its status is worked out.
+  Reply reply = show(model, vm);
+  reply.mutable_vm()->set_state(api::Vm::deleting);
+  reply.mutable_vm()->clear_reason();
+  model.edit(vm).wish = vm.status->vanished ? Wish::kGiveUp : Wish::kDelete;
   return reply;
 }
 
-Reply cordon(Inventory& inventory, Host& host) {
-  host.record.set_cordoned(true);
-  host.lift_cordon = false;
-  inventory.save(host);
-  return show(inventory, host);
+Reply cordon(Model& model, const Host& host) {
+  HostIntent& intent = model.edit(host);
+  intent.record.set_cordoned(true);
+  intent.reopen = false;
+  return show(model, host);
 }
 
-Reply uncordon(Inventory& inventory, Host& host) {
-  const Job* job = inventory.job_of(host);
-  const Phase::Phase phase = host.record.phase();
-  const bool held =
-      job && (job->is(Request::evacuate) || (phase != Phase::WAITING && phase < Phase::DONE));
-  if (held && !host.record.quarantined() && !host.record.cordoned()) {
-    return refuse(Error::conflict, "job {} is emptying {}", host.record.job(), host.record.name());
+Reply uncordon(Model& model, const Host& host) {
+  const Job* job = host.status->job;
+  const bool held = job && (job->is(Request::evacuate) ||
+                            (host.phase() != Phase::WAITING && host.phase() < Phase::DONE));
+  if (held && !host.status->recorded.quarantined && !host.intent->record.cordoned()) {
+    return refuse(Error::conflict, "job {} is emptying {}", job->id, host.id);
   }
-  host.record.set_cordoned(false);
-  host.record.set_quarantined(false);
-  inventory.save(host);
-  if (!held) return_to_service(inventory, host);
-  return show(inventory, host);
+  model.edit(host).record.set_cordoned(false);
+  Observer(model).lift_quarantine(host);
+  reconcile(model);
+  if (!held) return_to_service(model, host);
+  return show(model, host);
 }
 
-Reply declare_dead(Inventory& inventory, Host& host, uint64_t incarnation) {
-  if (incarnation != 0 && incarnation != host.record.incarnation()) {
-    return refuse(Error::conflict, "that is not {}'s latest boot", host.record.name());
+Reply declare_dead(Model& model, const Host& host, uint64_t incarnation) {
+  if (incarnation != 0 && incarnation != host.status->recorded.incarnation) {
+    return refuse(Error::conflict, "that is not {}'s latest boot", host.id);
   }
-  if (inventory.reachable(host)) {
-    return refuse(Error::conflict, "{} is reporting, so it is not dead", host.record.name());
+  if (host.status->reachable) {
+    return refuse(Error::conflict, "{} is reporting, so it is not dead", host.id);
   }
-  host.record.set_declared_dead(true);
-  host.declared_here = true;
-  inventory.save(host);
-  absorb_death(inventory, host);
-  return show(inventory, host);
+  Observer(model).declare_dead(host);
+  return show(model, host);
 }
 
-Reply patched(Inventory& inventory, Host& host) {
-  const Job* job = inventory.job_of(host);
-  if (job && job->is(Request::rolling) && host.record.phase() == Phase::PATCHING) {
-    note_patch(inventory, host, "");
-  } else if (!view_of(inventory, host).patched()) {
-    return refuse(Error::conflict, "no job is waiting for {} to be patched", host.record.name());
+Reply patched(Model& model, const Host& host) {
+  if (host.status->job && host.phase() == Phase::PATCHING) {
+    note_patch(model, host, "");
+  } else if (!view_of(model, host).patched()) {
+    return refuse(Error::conflict, "no job is waiting for {} to be patched", host.id);
   }
-  return show(inventory, host);
+  return show(model, host);
 }
 
 template <typename Action>
-Reply with_vm(Inventory& inventory, const std::string& name, Action action) {
-  const Members<Vm> found = inventory.vms_called(name);
+Reply with_vm(Model& model, const std::string& name, Action action) {
+  const Members<Vm> found = model.vms_called(name);
   const std::optional<Reply> refusal = check_unique(found, name);
-  return refusal ? *refusal : action(inventory, **found.begin());
+  return refusal ? *refusal : action(model, **found.begin());
 }
 
 template <typename Action>
-Reply with_host(Inventory& inventory, const std::string& name, Action action) {
-  Host* host = find(inventory.hosts, HostId(name));
-  return host ? action(inventory, *host) : refuse(Error::not_found, "there is no host '{}'", name);
+Reply with_host(Model& model, const std::string& name, Action action) {
+  const Host* host = find(model.hosts(), name);
+  return host ? action(model, *host) : refuse(Error::not_found, "there is no host '{}'", name);
 }
 
 }  // namespace
 
-Reply carry_out(Inventory& inventory, const Command& command) {
-  if (!inventory.ready) {
+Reply carry_out(Model& model, const Command& command) {
+  if (!model.cell->ready) {
     return refuse(Error::unavailable, "cell {} has a new leader, which is waiting for its hosts",
-                  inventory.reign.cell.value);
+                  model.reign.cell.value);
   }
   switch (command.command_case()) {
     case Command::kSubmitJob:
-      return submit(inventory, command.submit_job());
+      return submit(model, command.submit_job());
     case Command::kPauseJob:
-      return steer(inventory, command.pause_job(), api::Job::paused);
+      return steer(model, command.pause_job(), api::Job::paused);
     case Command::kResumeJob:
-      return steer(inventory, command.resume_job(), api::Job::running);
+      return steer(model, command.resume_job(), api::Job::running);
     case Command::kCancelJob:
-      return steer(inventory, command.cancel_job(), api::Job::cancelling);
+      return steer(model, command.cancel_job(), api::Job::cancelling);
     case Command::kReleaseJob:
-      return release(inventory, command.release_job());
+      return release(model, command.release_job());
     case Command::kCreateVm:
-      return create(inventory, command.create_vm());
+      return create(model, command.create_vm());
     case Command::kVerifyVm:
-      return with_vm(inventory, command.verify_vm(), verify);
+      return with_vm(model, command.verify_vm(), verify);
     case Command::kDeleteVm:
-      return with_vm(inventory, command.delete_vm(), destroy);
+      return with_vm(model, command.delete_vm(), destroy);
     case Command::kCordonHost:
-      return with_host(inventory, command.cordon_host(), cordon);
+      return with_host(model, command.cordon_host(), cordon);
     case Command::kUncordonHost:
-      return with_host(inventory, command.uncordon_host(), uncordon);
+      return with_host(model, command.uncordon_host(), uncordon);
     case Command::kHostPatched:
-      return with_host(inventory, command.host_patched(), patched);
+      return with_host(model, command.host_patched(), patched);
     case Command::kDeclareDead:
-      return with_host(inventory, command.declare_dead().host(), [&](Inventory&, Host& host) {
-        return declare_dead(inventory, host, command.declare_dead().incarnation());
+      return with_host(model, command.declare_dead().host(), [&](Model&, const Host& host) {
+        return declare_dead(model, host, command.declare_dead().incarnation());
       });
     case Command::COMMAND_NOT_SET:
       break;

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "fleet/inventory.h"
+#include "fleet/model.h"
 
 namespace ferry::fleet {
 
 // A command that is refused changes nothing.
-api::Reply carry_out(Inventory& inventory, const api::Command& command);
+api::Reply carry_out(Model& model, const api::Command& command);
 
 }  // namespace ferry::fleet

@@ -1,14 +1,14 @@
-// Between the inventory and the planner.
+// Between the status and the planner.
 #pragma once
 
-#include "fleet/inventory.h"
+#include "fleet/model.h"
 
 namespace ferry::fleet {
 
 // Advances the jobs, and starts what the planner says.
-void dispatch(Inventory& inventory);
+void dispatch(Model& model);
 
 // What a job would do, if it were submitted now. Changes nothing.
-api::Plan dry_run(Inventory& inventory, const Job& job);
+api::Plan dry_run(const Model& model, const Job& job);
 
 }  // namespace ferry::fleet

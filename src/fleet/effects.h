@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "fleet/api.pb.h"
 #include "fleet/records.pb.h"
 #include "wire/control.pb.h"
@@ -23,8 +24,7 @@ struct Write {
 // Hand it back unchanged with the answer, so that the answer is about one boot of the host.
 struct Probe {
   HostId host;
-  Incarnation incarnation;
-  uint64_t asked = 0;
+  Time last_heard;
 };
 
 enum class Power { kUnknown, kOn, kOff };

@@ -1,7 +1,6 @@
 #include "fleet/orders.h"
 
-#include "fleet/proofs.h"
-#include "fleet/verdicts.h"
+#include "fleet/judge.h"
 
 namespace ferry::fleet {
 namespace {
@@ -9,106 +8,72 @@ namespace {
 using wire::Orders;
 
 constexpr Duration kResendAfter = 500ms;
-// The agents normally finish by themselves; a relay is only for when they can't.
-constexpr Duration kRelayDelay = 1s;
 
-Orders::Service service_for(const Inventory& inventory, const Host& host) {
-  const records::Host& record = host.record;
-  if (record.quarantined()) return Orders::CORDONED;
-  if (host.lift_cordon) return Orders::IN_SERVICE;
-  const Job* job = inventory.job_of(host);
-  const bool kept_empty = record.cordoned() || record.evacuated();
-  if (job == nullptr || record.phase() >= Phase::DONE) {
+Orders::Service service_for(const Host& host) {
+  const HostStatus& status = *host.status;
+  if (status.recorded.quarantined) return Orders::CORDONED;
+  if (status.reopening) return Orders::IN_SERVICE;
+  const bool kept_empty = host.intent->record.cordoned() || status.recorded.evacuated;
+  if (status.job == nullptr || host.phase() >= Phase::DONE || status.rebooted_for_patch) {
     return kept_empty ? Orders::DRAINING : Orders::UNCHANGED;
   }
-  if (job->is(api::JobRequest::evacuate)) return Orders::DRAINING;
+  if (status.job->is(api::JobRequest::evacuate)) return Orders::DRAINING;
   // A rolling job's host must not latch "safe to reboot" before its turn to go down.
-  switch (record.phase()) {
-    case Phase::WAITING:
-      return kept_empty ? Orders::CORDONED : Orders::UNCHANGED;
-    case Phase::EMPTYING:
-      return Orders::CORDONED;
-    default:
-      return Orders::DRAINING;
-  }
+  if (host.phase() == Phase::WAITING) return kept_empty ? Orders::CORDONED : Orders::UNCHANGED;
+  return host.phase() == Phase::EMPTYING ? Orders::CORDONED : Orders::DRAINING;
 }
 
-void add_guests(Inventory& inventory, const Host& host, Orders& orders) {
-  for (const Vm* vm : host.vms) {
-    // Only until the host has answered: a guest that died since must not be made again. And only to
-    // the boot that was meant, for a later one may answer orders that lacked it.
-    if (vm->record.life() == Life::CREATING && vm->asked_here && host.as_of < vm->placed_at &&
-        vm->record.incarnation() == host.record.incarnation()) {
-      Orders::Create& create = *orders.add_create();
-      *create.mutable_spec() = vm->record.spec();
-      create.set_workload(vm->workload);
-    }
-    if (!vm->verification_id.empty()) {
-      Orders::Verify& verify = *orders.add_verify();
-      verify.set_id(vm->verification_id);
-      verify.set_vm(vm->id().value);
-    }
+void add_guest(const Vm& vm, Orders& orders) {
+  if (vm.status->awaits_creation) {
+    Orders::Create& create = *orders.add_create();
+    *create.mutable_spec() = *vm.spec;
+    create.set_workload(vm.intent->workload);
   }
-  if (host.record.quarantined()) return;  // it destroys nothing until an operator has looked
-  for (const wire::GuestReport& guest : host.report.guests()) {
-    const Vm* vm = inventory.find_vm(host, guest.spec().vm());
-    if (vm == nullptr) continue;
-    if (const auto completion = completion_of(*vm, guest)) {
-      const Migration* migration = inventory.find_migration(host, guest.leaving_by());
-      if (!migration || inventory.now >= migration->ended_at + kRelayDelay) {
-        *orders.add_verdicts() = *completion;
-      }
-    }
-    if (vm->record.life() == Life::DELETING && vm->asked_here) {
-      Orders::Delete& remove = *orders.add_remove();
-      remove.set_vm(guest.spec().vm());
-      remove.set_generation(guest.generation());
-    }
+  if (vm.status->verification.pending()) {
+    Orders::Verify& verify = *orders.add_verify();
+    verify.set_id(vm.status->verification.id);
+    verify.set_vm(vm.spec->vm());
   }
 }
 
 // The ticket goes to a side only until it answers, so a late order can't bring a migration back.
-void add_migration(const Inventory& inventory, const Host& host, Migration& migration,
-                   Orders& orders) {
-  if (migration.committed() || !migration.abort_reason.empty()) return;
-  const bool is_source = migration.source.host == &host;
-  Migration::Side& side = is_source ? migration.source : migration.destination;
-  const uint64_t incarnation = is_source ? migration.spec().source_incarnation()
-                                         : migration.spec().destination_incarnation();
-  if (host.claimed.value != incarnation) return;
-  if (!is_source && side.ordered_at == 0 && !migration.ticket.empty() && migration.source.listed) {
-    side.ordered_at = inventory.stamp;
+void add_migration(const Host& host, const Migration& migration, Orders& orders) {
+  const MigrationIntent& intent = *migration.intent;
+  const MigrationStatus& status = *migration.status;
+  const bool is_source = migration.source == &host;
+  const uint64_t incarnation =
+      is_source ? migration.spec.source_incarnation() : migration.spec.destination_incarnation();
+  if (status.committed || !status.abort_reason.empty() || host.status->addressee != incarnation) {
+    return;
   }
-  const bool offer = !migration.ticket.empty() && host.as_of < side.ordered_at;
-  if (!offer && !(is_source && side.listed && migration.released)) return;
+  const Stamp ordered_at = is_source ? intent.source_ordered_at : intent.destination_ordered_at;
+  const bool offer = host.status->as_of < ordered_at && !status.source_gone;
+  if (!offer && !(is_source && migration.progress->source && intent.released)) return;
 
   Orders::Migrate& order = *orders.add_migrate();
-  *order.mutable_spec() = migration.spec();
-  if (offer) order.set_ticket(migration.ticket);
-  order.set_wait(is_source && !migration.released);
+  *order.mutable_spec() = migration.spec;
+  if (offer) order.set_ticket(intent.ticket);
+  order.set_wait(is_source && !intent.released);
 }
 
-Orders orders_for(Inventory& inventory, const Host& host) {
-  Orders orders;
-  orders.set_term(inventory.reign.term.value);
-  orders.set_incarnation(host.claimed.value);
-  // Until we know what this boot of the host has, we ask only for an echo.
-  if (!host.heard() || host.dead() || host.claimed.value != host.record.incarnation()) {
-    return orders;
-  }
+// Until we know what this boot of the host has, we ask only for an echo.
+bool is_known(const Host& host) {
+  const HostStatus& status = *host.status;
+  return status.as_of > 0 && !status.dead() && status.addressee == status.recorded.incarnation;
+}
 
-  orders.set_service(service_for(inventory, host));
-  add_guests(inventory, host, orders);
-  for (Migration* migration : host.migrations) add_migration(inventory, host, *migration, orders);
-  for (const wire::MigrationReport& report : host.report.migrations()) {
-    const Migration* migration = inventory.find_migration(host, report.spec().id());
-    if (migration == nullptr) continue;
-    const auto verdict = verdict_for(inventory, *migration, report.role());
-    if (verdict && (!host.record.quarantined() || verdict->kind() == Orders::Verdict::ABORT)) {
-      *orders.add_verdicts() = *verdict;
-    }
-  }
-  for (const wire::Outcome& outcome : host.report.outcomes()) {
+Orders orders_for(const Model& model, const Host& host) {
+  Orders orders;
+  orders.set_term(model.reign.term.value);
+  orders.set_incarnation(host.status->addressee);
+  if (!is_known(host)) return orders;
+
+  orders.set_service(service_for(host));
+  for (const Vm* vm : *host.vms) add_guest(*vm, orders);
+  for (const Migration* migration : *host.migrations) add_migration(host, *migration, orders);
+  for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
+  for (auto& verdict : Judge(model).verdicts_for(host)) *orders.add_verdicts() = std::move(verdict);
+  for (const wire::Outcome& outcome : host.report->outcomes()) {
     orders.add_acknowledged_outcomes(outcome.id());
   }
   return orders;
@@ -116,28 +81,43 @@ Orders orders_for(Inventory& inventory, const Host& host) {
 
 }  // namespace
 
-void issue_orders(Inventory& inventory) {
-  for (const HostId& id : std::exchange(inventory.orders_due, {})) {
-    Host& host = inventory.hosts.at(id);
-    if (!host.connected || host.claimed == Incarnation()) continue;
-    Orders orders = orders_for(inventory, host);
+// A source answers "gone" about a migration that it doesn't know, so it must have it first.
+void call_on_destinations(Model& model) {
+  for (size_t index = 0; index < model.orders_due.size(); ++index) {
+    const Host& host = *model.orders_due[index];
+    for (const Migration* migration : *host.migrations) {
+      const MigrationIntent& intent = *migration->intent;
+      if (migration->destination == &host && intent.ours() && intent.destination_ordered_at == 0 &&
+          migration->progress->source && migration->status->abort_reason.empty() &&
+          is_known(host)) {
+        model.edit(*migration).destination_ordered_at = model.stamp;
+      }
+    }
+  }
+}
+
+void issue_orders(Model& model) {
+  for (const Host* host : std::exchange(model.orders_due, {})) {
+    Host::Mail& mail = host->mail;
+    mail.due = false;
+    if (host->status->addressee == 0) continue;
+    Orders orders = orders_for(model, *host);
     std::string content = orders.SerializeAsString();
     // An echo is not enough: an agent that has just restarted drops what it is told about a guest
     // that has yet to answer it.
-    const bool unfinished = host.as_of < host.sent || orders.migrate_size() > 0 ||
+    const bool unfinished = host->status->as_of < mail.sent || orders.migrate_size() > 0 ||
                             orders.verdicts_size() > 0 || orders.remove_size() > 0 ||
                             orders.acknowledged_outcomes_size() > 0;
-    const bool repeat = unfinished && inventory.now - host.sent_at >= kResendAfter;
-    if (content == host.last_orders && !host.must_echo && !repeat) continue;
+    const bool repeat = unfinished && model.now() - mail.sent_at >= kResendAfter;
+    if (content == mail.orders && mail.sent >= mail.echo_wanted && !repeat) continue;
 
-    host.last_orders = std::move(content);
-    host.must_echo = false;
-    host.sent = inventory.stamp;
-    host.sent_at = inventory.now;
-    orders.set_sequence(inventory.stamp);
-    inventory.outbox.orders.emplace_back(id, std::move(orders));
+    mail.orders = std::move(content);
+    mail.sent = model.stamp;
+    mail.sent_at = model.now();
+    orders.set_sequence(model.stamp);
+    model.outbox.orders.emplace_back(HostId(host->name()), std::move(orders));
   }
-  ++inventory.stamp;
+  ++model.stamp;
 }
 
 }  // namespace ferry::fleet

@@ -1,10 +1,13 @@
 #pragma once
 
-#include "fleet/inventory.h"
+#include "fleet/model.h"
 
 namespace ferry::fleet {
 
+// Decides which destinations the next orders are to prepare.
+void call_on_destinations(Model& model);
+
 // Adds to the outbox the orders of each host whose orders have changed, or may have been lost.
-void issue_orders(Inventory& inventory);
+void issue_orders(Model& model);
 
 }  // namespace ferry::fleet

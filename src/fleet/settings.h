@@ -2,10 +2,27 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <string>
 
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace ferry::fleet {
+
+struct Reign {
+  CellId cell;
+  Term term;
+  Time start;
+  double start_unix_s = 0;           // only for showing times
+  std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
+};
+
+// A line of the hosts file.
+struct ListedHost {
+  std::string name;
+  std::string rack;
+};
 
 struct Settings {
   bool power_probe = false;    // whether anything answers Effects::probes
@@ -16,6 +33,7 @@ struct Settings {
   Duration presume_lost_after = 300s;
   Duration probe_interval = 2s;
   Duration flap_memory = 5s;  // how long a link that broke twice must hold before it is used
+  Duration own_stall = 1s;    // a longer gap between inputs means that we were frozen ourselves
 
   Duration settle_time = 2s;  // how long a new leader waits for its hosts before it plans
   Duration census_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
@@ -26,6 +44,8 @@ struct Settings {
 
   size_t ended_migrations_kept = 5000;
   size_t ended_jobs_kept = 200;
+
+  bool check_invariants = false;  // all of them, after every input: for tests and the simulator
 };
 
 }  // namespace ferry::fleet

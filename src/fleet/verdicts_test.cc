@@ -142,7 +142,6 @@ TEST_F(VerdictsWithoutProbe, ARetractionReopensAMoveThatWasLostBeforeAnotherWasH
   rig.hosts.power_on(destination);
   destination.cut = false;
   record_of(rig.store, "vm")->set_life(records::Vm::LOST);
-  record_of(rig.store, "vm")->add_lost_in(earlier.id());
   records::Migration& lost = *rig.store.at("migration/" + earlier.id()).mutable_migration();
   earlier.set_id("m-earlier");
   *rig.store["migration/m-earlier"].mutable_migration() = lost;

@@ -16,6 +16,7 @@ records::Vm* record_of(Store& store, const std::string& name) {
 
 Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, uint64_t seed)
     : random(seed), settings_(settings) {
+  settings_.check_invariants = true;
   for (int rack = 0; rack < racks; ++rack) {
     for (int host = 0; host < hosts_per_rack; ++host) {
       const ListedHost listed{fmt::format("r{}h{}", rack, host), fmt::format("r{}", rack)};
