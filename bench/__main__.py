@@ -24,7 +24,8 @@ def _parse():
     add("--systems", type=lambda text: text.split(","), help=f"only these: {','.join(SYSTEMS)}")
     add("--rounds", type=int, metavar="N", help="instead of each case's own number")
     add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
-    add("--first", default=ferry.FIRST_WORKING_VERSION, help="its commit, or its programs' folder")
+    for name, commit in ferry.OLDER_VERSIONS.items():
+        add(f"--{name}", default=commit, help="that version's commit, or its programs' folder")
     add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
     add("--touch-memory", action="store_true", help="first use most free memory once, in a new VM")
     add("--commit", help="this tree's, if it is no git checkout")
@@ -46,11 +47,11 @@ def _trials(options):
         for name in case.systems.split()
         if name in (options.systems or SYSTEMS)
     ]
-    first = None
-    if any(name == "first" for _, name, _ in chosen):
-        given = Path(options.first)
-        first = given.resolve() if given.is_dir() else ferry.build(options.first)
-    return [Trial(*choice, first) for choice in chosen]
+    programs = {}
+    for name in ferry.OLDER_VERSIONS.keys() & {name for _, name, _ in chosen}:
+        given = Path(vars(options)[name])
+        programs[name] = given.resolve() if given.is_dir() else ferry.build(str(given))
+    return [Trial(case, name, number, programs.get(name)) for case, name, number in chosen]
 
 
 def _circumstances(options):
@@ -76,7 +77,7 @@ def _touch_memory():
 
 
 def _measure(options):
-    """Returns whether every run held."""
+    """Returns whether every run held, but for those of older versions, whose faults are known."""
     trials, circumstances = _trials(options), _circumstances(options)
     if options.touch_memory:
         _touch_memory()
@@ -86,7 +87,7 @@ def _measure(options):
             named = {"case": trial.case.name, "system": trial.system, "seed": trial.seed}
             line = results.append(options.results or results.PATH, found | circumstances | named)
             print(line, end="", flush=True)
-            held = held and not found.get("violations")
+            held = held and (trial.system in ferry.OLDER_VERSIONS or not found.get("violations"))
     return held
 
 

@@ -12,7 +12,8 @@ from lab.plan import Plan
 SYSTEMS = {
     "ferry": ("Ferry", ferry.current("postcopy")),
     "warm": ("Ferry, warm", ferry.current("warm")),
-    "first": ("first version", ferry.first),
+    "first": ("first version", ferry.older),
+    "previous": ("previous version", ferry.older),
     "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
     "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
     "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
@@ -47,7 +48,7 @@ class Trial:
     case: Case
     system: str
     round: int
-    first_programs: Path | None
+    programs: Path | None  # of an older version
 
     @property
     def plan(self):
@@ -65,6 +66,10 @@ _ONE_GUEST = (
     "split_s.mean job_s fault_wait_us.p50 fault_wait_us.p99 blackout_ms.p50 agent_cpu_s_per_gib"
 )
 _STORM = "resume_s.max unblock_s.max reconcile_bytes.max job_s agent_cpu_s_per_gib agent_rss_mib"
+_BUSY = (
+    "cross_traffic_share cross_flow_mbit stall_s.mean stall_s.p99 fault_wait_us.p50"
+    " fault_wait_us.p99 job_s"
+)
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
 
 CASES = {
@@ -72,21 +77,36 @@ CASES = {
     for case in (
         Case(
             "main-job",
-            "first ferry warm",
-            "stall_s.mean outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
+            "first previous ferry warm",
+            "stall_s.mean stall_s.p99 outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
             " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib",
-            rounds=5,
+            rounds=10,
         ),
-        Case("one-guest-10g", f"first ferry warm {_RIVALS} bare-sleep bare-poll", _ONE_GUEST, 5),
-        Case("one-guest-uncapped", f"first ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
-        Case("one-guest-8gib", "first ferry warm", _ONE_GUEST),
+        Case(
+            "main-job-fallback",
+            "previous ferry",
+            "stall_s.mean stall_s.p99 calm_stall_s.mean job_s resume_s.max unblock_s.max",
+            rounds=10,
+        ),
+        Case("busy-network", "previous ferry", _BUSY),
+        Case("busy-network-priority", "previous ferry", _BUSY),
+        Case(
+            "one-guest-10g",
+            f"first previous ferry warm {_RIVALS} bare-sleep bare-poll",
+            _ONE_GUEST,
+            5,
+        ),
+        Case("one-guest-uncapped", f"first previous ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
+        Case("one-guest-8gib", "first previous ferry warm", _ONE_GUEST),
         Case("long-cut", "first ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
-        Case("storm-300", "first ferry", _STORM),
-        Case("storm-giants", "first ferry", _STORM),
+        Case("storm-300", "first previous ferry", f"{_STORM} fault_wait_us.p50"),
+        Case("storm-giants", "first previous ferry", _STORM),
+        Case("storm-thin-uplink", "previous ferry", f"{_STORM} pauses"),
         Case(
             "drain-rack",
-            "first ferry",
-            "time_over_bound job_s fault_wait_us.p99 stall_s.mean calm_stall_s.mean split_s.mean",
+            "first previous ferry",
+            "time_over_bound job_s fault_wait_us.p99 stall_s.mean stall_s.p99 calm_stall_s.mean"
+            " split_s.mean",
         ),
     )
 }

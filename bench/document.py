@@ -5,6 +5,7 @@ import statistics
 
 from bench import targets
 from bench.cases import CASES, SYSTEMS
+from bench.results import HIGHER_IS_BETTER, worst
 from lab import system
 
 PATH = system.REPOSITORY / "docs/performance.md"
@@ -43,22 +44,28 @@ def _targets(results, chosen):
             target.case,
             f"`{target.figure}`, {target.over_runs}",
             number(target.reached(results)),
-            number(max(target.values(results), default=None)),
-            number(limit) + (f" ({origin})" if origin else ""),
+            number(worst(target.figure, target.values(results))),
+            "at least " * (target.figure in HIGHER_IS_BETTER)
+            + number(limit)
+            + (f" ({origin})" if origin else ""),
             target.verdict(results),
         ]
 
-    heads = ["scenario", "figure, over the runs", "reached", "worst run", "at most", "verdict"]
+    heads = ["scenario", "figure, over the runs", "reached", "worst run", "limit", "verdict"]
     return table(heads, map(row, chosen))
 
 
 def _case(results, case):
     def cell(name, figure):
         values = results.values(case.name, name, figure)
-        return f"{number(statistics.median(values))} ({number(max(values))})" if values else ""
+        if not values:
+            return ""
+        return f"{number(statistics.median(values))} ({number(worst(figure, values))})"
 
     runs = {name: results.newest(case.name, name) for name in case.systems.split()}
     names = [name for name in runs if runs[name]]
+    if not names:
+        return "Not measured yet."
     rows = [[f"`{f}`", *(cell(name, f) for name in names)] for f in case.figures.split()]
     held = (f"{sum(not r['violations'] for r in runs[n])} of {len(runs[n])}" for n in names)
     rows.append(["runs that held", *held])

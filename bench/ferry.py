@@ -12,7 +12,8 @@ from bench import floor
 from lab import system
 from lab.records import Records
 
-FIRST_WORKING_VERSION = "9ddc473"
+# The first working version, and the last one that was tested only on quiet links.
+OLDER_VERSIONS = {"first": "9ddc473", "previous": "d9a3d6e"}
 _WORK = system.REPOSITORY / "build/bench"
 
 
@@ -31,8 +32,8 @@ def current(mode):
     return lambda trial: _run(trial, mode, os.environ)
 
 
-def first(trial):
-    return _run(trial, "postcopy", os.environ | {"FERRY_BIN": str(trial.first_programs)})
+def older(trial):
+    return _run(trial, "postcopy", os.environ | {"FERRY_BIN": str(trial.programs)})
 
 
 def _run(trial, mode, environment):

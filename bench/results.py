@@ -10,8 +10,9 @@ FIGURES = (
     "stall_s.mean stall_s.max outage_s.mean calm_stall_s.mean split_s.mean job_s time_over_bound"
     " blackout_ms.p50 blackout_ms.p99 fault_wait_us.p50 fault_wait_us.p99 resume_s.max"
     " unblock_s.max reconcile_bytes.max moves_per_guest false_pauses wire_gib agent_cpu_s_per_gib"
-    " agent_rss_mib"
+    " agent_rss_mib stall_s.p99 pauses cross_traffic_share cross_flow_mbit"
 ).split()
+HIGHER_IS_BETTER = ("cross_traffic_share", "cross_flow_mbit")
 COLUMNS = ("date", "cpu", "commit", "case", "system", "seed", "alone", *FIGURES, "violations")
 
 
@@ -25,6 +26,10 @@ def append(path, run):
     with open(path, "a") as file:
         file.write(("" if file.tell() else ",".join(COLUMNS) + "\n") + line.getvalue())
     return line.getvalue()
+
+
+def worst(figure, values):
+    return (min if figure in HIGHER_IS_BETTER else max)(values, default=None)
 
 
 def _has(run, figure):

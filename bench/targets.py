@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from bench import floor
 from bench.cases import CASES, SYSTEMS
+from bench.results import HIGHER_IS_BETTER
 
 _OVER_RUNS = {"median": statistics.median, "mean": statistics.mean, "worst": max, "best": min}
 _TEN_G, _UNCAPPED = "one-guest-10g", "one-guest-uncapped"
@@ -26,7 +27,7 @@ class Target:
     case: str
     figure: str
     over_runs: str
-    at_most: float | Times
+    bound: float | Times  # the most that it may be, or the least if higher is better
     system: str = "ferry"
 
     def values(self, results):
@@ -38,7 +39,7 @@ class Target:
 
     def limit(self, results):
         """(the number, or None if its yardstick was not measured; where it comes from)."""
-        times = self.at_most
+        times = self.bound
         if not isinstance(times, Times):
             return times, ""
         over_runs, case = times.over_runs or self.over_runs, times.case or self.case
@@ -59,7 +60,8 @@ class Target:
             return "**a run failed**"
         if reached is None or limit is None:
             return "not measured"
-        return "met" if reached <= limit else "**missed**"
+        met = reached >= limit if self.figure in HIGHER_IS_BETTER else reached <= limit
+        return "met" if met else "**missed**"
 
 
 def main_job_floor_s():
@@ -67,15 +69,21 @@ def main_job_floor_s():
 
 
 POSTCOPY = [
-    Target("main-job", "stall_s.mean", "mean", 2),
+    Target("main-job", "stall_s.mean", "mean", 0.8),
     Target("main-job", "stall_s.mean", "mean", Times(1, "first", "best")),
     Target("main-job", "calm_stall_s.mean", "mean", 0.15),
     Target("main-job", "calm_stall_s.mean", "mean", Times(1, "first", "best")),
     Target("main-job", "job_s", "worst", 120),
     Target("main-job", "job_s", "mean", Times(1, "first")),
+    Target("main-job", "job_s", "mean", Times(1, "previous")),
     Target("main-job", "moves_per_guest", "worst", 1.35),
     Target("main-job", "false_pauses", "worst", 0),
     Target("main-job", "blackout_ms.p99", "median", 10),
+    Target("main-job-fallback", "stall_s.mean", "mean", 0.4),
+    Target("main-job-fallback", "stall_s.p99", "mean", 4),
+    Target("busy-network", "cross_traffic_share", "median", 0.7),
+    Target("busy-network", "cross_flow_mbit", "median", 2000 / 3),
+    Target("busy-network-priority", "fault_wait_us.p99", "median", 1500),
     Target(_TEN_G, "split_s.mean", "median", Times(1.15, "iperf3")),
     Target(_TEN_G, "fault_wait_us.p99", "median", Times(0.25, f"qemu-tls {_PLAIN_QEMU}")),
     Target(_TEN_G, "fault_wait_us.p50", "median", Times(1.5, "bare-sleep")),
@@ -95,6 +103,10 @@ POSTCOPY = [
             ("reconcile_bytes.max", 4096),
         )
     ),
+    Target("storm-300", "resume_s.max", "worst", 0.5),
+    Target("storm-300", "fault_wait_us.p50", "median", 2000),
+    Target("storm-thin-uplink", "resume_s.max", "worst", 3),
+    Target("storm-thin-uplink", "unblock_s.max", "worst", 3),
     Target("drain-rack", "time_over_bound", "median", 1.15),
     Target("drain-rack", "fault_wait_us.p99", "median", 2000),
 ]

@@ -31,5 +31,13 @@ def test_a_missing_yardstick_meets_no_target(tmp_path):
     assert Target("c", "job_s", "median", Times(1, "first")).verdict(found) == "not measured"
 
 
+def test_a_share_must_reach_its_bound(tmp_path):
+    run = {"commit": "a", "case": "c", "system": "ferry", "cross_traffic_share": 0.5}
+    results.append(tmp_path / "bench.csv", run)
+    found = results.Results(tmp_path / "bench.csv")
+    verdicts = [Target("c", "cross_traffic_share", "median", b).verdict(found) for b in (0.4, 0.7)]
+    assert verdicts == ["met", "**missed**"]
+
+
 def test_main_jobs_floor_is_one_guest_for_each_aimed_outage():
     assert targets.main_job_floor_s() == (2 + 25 + 6 + 3) / 54
