@@ -1,5 +1,6 @@
 """Runs Ferry in this tree's lab, whichever commit its programs come from."""
 
+import copy
 import json
 import os
 import shutil
@@ -29,18 +30,24 @@ def build(commit):
 
 
 def current(mode):
-    return lambda trial: _run(trial, mode, os.environ)
+    return lambda trial: _run(trial, trial.plan.document, mode, os.environ)
 
 
 def older(trial):
-    return _run(trial, "postcopy", os.environ | {"FERRY_BIN": str(trial.programs)})
+    """Older guests can't clear pages, so they make ordinary writes instead."""
+    document = copy.deepcopy(trial.plan.document)
+    for group in document["guests"]:
+        group.get("workload", {}).pop("zeroing_percent", None)
+    return _run(trial, document, "postcopy", os.environ | {"FERRY_BIN": str(trial.programs)})
 
 
-def _run(trial, mode, environment):
+def _run(trial, document, mode, environment):
     # The logs go to memory, as they do in a run that doesn't keep them.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         report_path, kept = Path(folder, "report.json"), Path(folder, "records")
-        command = [sys.executable, "-m", "lab", "run", trial.case.path, f"--seed={trial.seed}"]
+        scenario = Path(folder, "scenario.json")
+        scenario.write_text(json.dumps(document))
+        command = [sys.executable, "-m", "lab", "run", scenario, f"--seed={trial.seed}"]
         command += [f"--mode={mode}", f"--report={report_path}", f"--keep={kept}"]
         done = subprocess.run(command, env=environment, capture_output=True, text=True)
         if done.returncode != 0 and kept.exists():

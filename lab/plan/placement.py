@@ -11,6 +11,8 @@ MIB = 1 << 20
 # What a process takes beside guest memory, with some slack.
 _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
 _DELAY_LINE_MIB = 80
+# Older guests refuse these, so they are left out while they have these, their default values.
+NEWER_KEYS = {"accessed_bits": "page", "zeroing_percent": 0}
 
 
 @dataclass(frozen=True)
@@ -22,10 +24,9 @@ class Guest:
 
     @property
     def workload(self):
-        # The default is left out, so that older programs can run the same scenario.
-        bits = {"accessed_bits": self.group.accessed_bits}
-        given = {key: value for key, value in bits.items() if value != "page"}
-        return vars(self.group.workload) | given | {"seed": self.seed}
+        keys = vars(self.group.workload) | {"accessed_bits": self.group.accessed_bits}
+        given = {key: value for key, value in keys.items() if value != NEWER_KEYS.get(key)}
+        return given | {"seed": self.seed}
 
     @property
     def request(self):
