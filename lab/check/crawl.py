@@ -49,7 +49,7 @@ def _most_pages(migration, began, ended):
 
 
 def _fair_mbit(history, migration, began, ended):
-    """As if every migration that touches either of its racks shared its narrowest link."""
+    """As if every migration and cross flow at either of its racks shared its narrowest link."""
     fleet, places = history.plan.scenario.fleet, history.plan.topology.hosts
     racks = {places[host].rack for host in migration.pair}
     crowd = sum(
@@ -57,5 +57,7 @@ def _fair_mbit(history, migration, began, ended):
         for took_off, landed, pair in history.spans
         if took_off < ended and landed > began
     )
+    for entry in fleet.cross_traffic:
+        crowd += entry.flows * any(places[host].rack in racks for host in (entry.from_, entry.to))
     link_mbit = min(filter(None, [fleet.host_link_mbit, fleet.rack_uplink_mbit, _FASTEST_MBIT]))
     return min(link_mbit / crowd, history.plan.scenario.job.bandwidth_mbit or math.inf)

@@ -6,7 +6,7 @@ _EXPEDITED = "ip dsfield 0xb8 0xfc"  # DSCP EF, whatever the two bits of ECN say
 
 
 def batch_bytes(mbit):
-    """A batch of segments that doesn't fit a link's bucket would be split, at many times the cost."""
+    """A batch of segments that doesn't fit a link's bucket is split, at many times the cost."""
     fitting = int(_burst_bytes(mbit) / 1.09)
     return min(_LARGEST_BATCH_BYTES, fitting) if mbit else _LARGEST_BATCH_BYTES
 
@@ -14,7 +14,7 @@ def batch_bytes(mbit):
 def shape(device, mbit, fleet, handle):
     """`handle` must differ from the last one for this device.
 
-    That makes the queue new, since a waiting batch that is too big for the new bucket would block it.
+    That makes the queue new: a waiting batch that is too big for the new bucket would block it.
     """
     limit = int(max(mbit * 125 * fleet.queue_ms, 3 * _FRAME_BYTES))
     burst = min(_burst_bytes(mbit), limit)
