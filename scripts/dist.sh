@@ -20,7 +20,7 @@ copy_without_caches() {
 
 rm -rf "$OUT"
 mkdir -p "$OUT/bin" "$OUT/lib"
-cp "$PROGRAMS"/ferry* "$OUT/bin"
+cp "$PROGRAMS"/ferry* "$PROGRAMS"/libferry-qemu.so "$OUT/bin"
 for tool in "${TOOLS[@]}"; do
   cp "$(PATH=/usr/bin:/usr/sbin:/bin:/sbin command -v "$tool")" "$OUT/bin"
 done

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 from lab import sandbox, system
 from lab.fleet.machine import Machine
@@ -20,6 +21,15 @@ def guest_in(folder):
     """The name and the generation of the guest in NAME.GENERATION or NAME@ID.GENERATION."""
     guest, _, generation = folder.name.rpartition(".")
     return guest.partition("@")[0], int(generation)
+
+
+def image_holder(pid):
+    """The process that maps a guest's image: a model itself, or the QEMU that ferry-qemu started."""
+    with contextlib.suppress(OSError):
+        if Path(f"/proc/{pid}/comm").read_text() == "ferry-qemu\n":
+            children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+            return int(children[-1]) if children else None
+    return pid
 
 
 class Host(Machine):

@@ -10,6 +10,7 @@ import contextlib
 import os
 import time
 
+from lab.fleet.host import image_holder
 from lab.network.sockets import Sockets
 from lab.plan.topology import LANE_PORT
 
@@ -68,8 +69,9 @@ class _HostView:
         except FileNotFoundError:
             return
         if folders != self._folders:
-            guests = self.host.guests()
-            for vm, _, pid in guests:
+            holders = ((vm, image_holder(pid)) for vm, _, pid in self.host.guests())
+            guests = [(vm, pid) for vm, pid in holders if pid]
+            for vm, pid in guests:
                 if pid not in self._guests:
                     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                         self._guests[pid] = _Process(vm, pid)

@@ -4,13 +4,15 @@ import contextlib
 import time
 from pathlib import Path
 
+from lab.fleet.host import image_holder
+
 ALLOWED_S = 2
 
 
 def huge_mapped_kib(pid):
     """None if the process is gone."""
     with contextlib.suppress(OSError):
-        for line in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines():
+        for line in Path(f"/proc/{image_holder(pid)}/smaps_rollup").read_text().splitlines():
             if line.startswith("ShmemPmdMapped:"):
                 return int(line.split()[1])
     return None

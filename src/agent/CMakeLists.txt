@@ -5,8 +5,8 @@ ferry_library(ferry_outcome_files outcome_files.cc LINKS ferry_base ferry_messag
 
 ferry_program(ferry-agent
   admin_socket.cc counters.cc disk.cc drain.cc guest.cc guest_link.cc guest_memory.cc hold_socket.cc
-  inbound.cc key_folder.cc line_socket.cc machine.cc main.cc migration.cc options.cc outbound.cc process.cc
+  hypervisor_probe.cc inbound.cc key_folder.cc line_socket.cc machine.cc main.cc migration.cc options.cc outbound.cc process.cc
   reception.cc runtime.cc vigil.cc
-  LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files CLI11::CLI11
+  LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_qemu_settings CLI11::CLI11
         prometheus-cpp::core)
 target_compile_definitions(ferry-agent PRIVATE FERRY_VERSION="${PROJECT_VERSION}")

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
 
 #include "base/files.h"
 #include "migration/orders.h"
@@ -75,17 +76,17 @@ Result<Process> Guest::spawn(const std::string& workload) const {
   const Fd pid_file = create_file("pid");
   if (!output || !pid_file) return fail_with_errno("can't write the guest's folder");
 
-  std::vector<std::string> arguments = {options.guest_program,
-                                        "--vm",
-                                        wire::name_of(spec()),
-                                        "--generation",
-                                        std::to_string(generation().value),
-                                        "--host",
-                                        runtime_.name.value,
-                                        "--pages",
-                                        std::to_string(spec().pages()),
-                                        "--vcpus",
-                                        std::to_string(spec().vcpus())};
+  std::vector<std::string> arguments{options.guest_program};
+  if (spec().has_machine()) {
+    std::string machine;
+    std::ignore = google::protobuf::util::MessageToJsonString(spec().machine(), &machine);
+    arguments = options.qemu_command("run");
+    arguments.insert(arguments.end(), {"--machine", machine, "--console", folder_ / "console"});
+  }
+  arguments.insert(arguments.end(),
+                   {"--vm", wire::name_of(spec()), "--generation",
+                    std::to_string(generation().value), "--host", runtime_.name.value, "--pages",
+                    std::to_string(spec().pages()), "--vcpus", std::to_string(spec().vcpus())});
   if (workload.empty()) {
     arguments.emplace_back("--incoming");
   } else {

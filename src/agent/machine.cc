@@ -6,6 +6,7 @@
 #include <random>
 
 #include "agent/guest.h"
+#include "agent/hypervisor_probe.h"
 #include "agent/outcome_files.h"
 #include "base/files.h"
 
@@ -36,6 +37,10 @@ Result<> Machine::start() {
   host_.emplace(*this, std::move(*state), outcomes);
   holds_.emplace(runtime_);
   if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
+  if (!runtime_.options.real_vms.folders.empty()) {
+    probe_hypervisor(runtime_,
+                     [this](const wire::Hypervisor& found) { host_->set_hypervisor(found); });
+  }
   tick();
   return {};
 }
@@ -85,6 +90,9 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
   description.set_cell(options.cell);
   description.set_address(options.listen);
   description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
+  if (!options.real_vms.folders.empty()) {
+    description.mutable_hypervisor()->set_unavailable("the host has yet to hear from its QEMU");
+  }
   description.set_link_mbit(options.link_mbit);
   description.set_rack_uplink_mbit(options.rack_uplink_mbit);
   description.set_patch_level(patch_level.value_or(saved ? saved->patch_level() : ""));

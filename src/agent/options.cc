@@ -7,6 +7,12 @@
 
 namespace ferry::agent {
 
+std::vector<std::string> Options::qemu_command(const std::string& command) const {
+  std::vector<std::string> arguments{guest_program.parent_path() / "ferry-qemu", command};
+  std::ranges::move(real_vms.to_arguments(), std::back_inserter(arguments));
+  return arguments;
+}
+
 std::variant<Options, int> parse_options(int argc, char** argv) {
   Options options;
   options.guest_program =
@@ -45,8 +51,9 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   app.add_option("--huge-dir", options.huge_dir, "A tmpfs mounted with huge=always, for images");
   app.add_option("--record-dir", options.record_dir, "Where guests write their own records");
   app.add_option("--guest-program", options.guest_program,
-                 "ferry-guest, with ferry-verify beside it")
+                 "ferry-guest, with ferry-verify and ferry-qemu beside it")
       ->check(CLI::ExistingFile);
+  options.real_vms.declare_options(app);
   app.add_option("--link-mbit", options.link_mbit, "The host's link, as a hint for the planner");
   app.add_option("--rack-uplink-mbit", options.rack_uplink_mbit, "The rack's uplink, likewise");
   app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "migration/side.h"
+#include "qemu/host_settings.h"
 
 namespace ferry::agent {
 
@@ -22,6 +23,7 @@ struct Options {
   std::filesystem::path huge_dir;
   std::filesystem::path record_dir;
   std::filesystem::path guest_program;
+  qemu::HostSettings real_vms;
   uint32_t link_mbit = 0;
   uint32_t rack_uplink_mbit = 0;
   std::filesystem::path patch_level_file;
@@ -29,6 +31,9 @@ struct Options {
   bool fast_cipher = true;
   std::filesystem::path hold_socket;
   migration::Settings protocol;
+
+  // One of ferry-qemu's commands, with what the host allows.
+  std::vector<std::string> qemu_command(const std::string& command) const;
 };
 
 // The options, or the exit code after printing help or one line about a mistake.

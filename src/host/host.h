@@ -30,6 +30,9 @@ class Host {
   void obey(const wire::Orders& orders);
   wire::Report report();
 
+  // What the host offers to real VMs, whenever the agent has looked.
+  void set_hypervisor(const wire::Hypervisor& hypervisor);
+
   void on_attached(const GuestPtr& guest);
   void on_exit(const GuestPtr& guest, const std::string& cause);
   void on_end(const wire::Outcome& outcome);

@@ -5,6 +5,7 @@
 
 #include "host/host.h"
 #include "migration/orders.h"
+#include "wire/machine.h"
 
 namespace ferry::host {
 namespace {
@@ -25,6 +26,14 @@ void Host::bury(const wire::Outcome& epitaph) {
   if (is_valid_name(epitaph.id())) add_outcome(epitaph);
 }
 
+void Host::set_hypervisor(const wire::Hypervisor& hypervisor) {
+  if (!state_.set_hypervisor(hypervisor)) return;
+  if (!hypervisor.unavailable().empty()) {
+    machine_.note(Level::kError, "no_real_vms", {{"reason", hypervisor.unavailable()}});
+  }
+  report_soon();
+}
+
 GuestPtr Host::find_guest(const std::string& vm, uint64_t generation) const {
   const auto found = guests_.find({VmId(vm), Generation(generation)});
   return found == guests_.end() ? nullptr : found->second;
@@ -32,6 +41,9 @@ GuestPtr Host::find_guest(const std::string& vm, uint64_t generation) const {
 
 Result<GuestPtr> Host::reserve(const wire::VmSpec& spec, Generation generation) {
   if (state_.cordoned()) return fail("the host is cordoned");
+  if (const Result<> fits = wire::can_run(state_.hypervisor(), spec); !fits) {
+    return fail(fits.error());
+  }
   uint64_t free_pages = state_.memory_pages();
   for (const auto& [key, guest] : guests_)
     free_pages -= std::min(free_pages, guest->spec().pages());
@@ -52,7 +64,8 @@ void Host::create(const wire::Orders::Create& order) {
     return;
   }
 
-  const Result<GuestPtr> guest = reserve(order.spec(), kFirstGeneration);
+  const Result<wire::VmSpec> spec = wire::pin_machine(order.spec(), state_.hypervisor());
+  const Result<GuestPtr> guest = spec ? reserve(*spec, kFirstGeneration) : fail(spec.error());
   const std::string workload = order.workload().empty() ? "{}" : order.workload();
   const Result<> launched = guest ? (*guest)->launch(workload) : fail(guest.error());
   if (!launched) return add_outcome(death_of(vm, kFirstGeneration, launched.error()));

@@ -16,8 +16,12 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   state.set_link_mbit(description.link_mbit());
   state.set_rack_uplink_mbit(description.rack_uplink_mbit());
   state.set_patch_level(description.patch_level());
-  state.clear_hypervisor();
-  if (description.has_hypervisor()) *state.mutable_hypervisor() = description.hypervisor();
+  // What the last agent found serves until this one has looked for itself.
+  if (!description.has_hypervisor()) {
+    state.clear_hypervisor();
+  } else if (!state.has_hypervisor()) {
+    *state.mutable_hypervisor() = description.hypervisor();
+  }
   // After a mere restart nothing needs recording, so a full disk strands no guest.
   if (rebooted && !machine.save_state(state)) return fail("can't record the host's incarnation");
   return State(machine, std::move(state));
@@ -71,6 +75,13 @@ void State::record_service() {
     state.set_cordoned(cordoned);
     state.set_safe_to_reboot(false);
   });
+}
+
+bool State::set_hypervisor(const wire::Hypervisor& hypervisor) {
+  if (hypervisor.SerializeAsString() == state_.hypervisor().SerializeAsString()) return false;
+  *state_.mutable_hypervisor() = hypervisor;
+  std::ignore = machine_.save_state(state_);  // the next agent can find it out again
+  return true;
 }
 
 void State::note_empty() {

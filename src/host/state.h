@@ -21,9 +21,12 @@ class State {
   void record_service();
   // Nothing here is needed. If the host is draining, it is safe to reboot from now on.
   void note_empty();
+  // Says whether that is news.
+  bool set_hypervisor(const wire::Hypervisor& hypervisor);
 
   const std::string& name() const { return state_.host(); }
   bool cordoned() const { return state_.cordoned(); }
+  const wire::Hypervisor& hypervisor() const { return state_.hypervisor(); }
   uint64_t memory_pages() const { return state_.memory_pages(); }
   // The part of a report that this knows.
   wire::Report report() const;

@@ -49,8 +49,11 @@ constexpr unsigned long kPagemapScan = _IOWR('f', 16, ScanRequest);
 constexpr uint64_t kBytesPerCall = 64 * kMiB;
 
 void set_bits(std::span<uint64_t> bits, migration::PageRange range) {
-  migration::for_each_word(
-      range, [&](uint64_t i, uint64_t mask) { std::atomic_ref(bits[i]).fetch_or(mask); });
+  migration::for_each_word(range, [&](uint64_t i, uint64_t mask) {
+    // Whoever clears a bit after this look reads the page later still, and so sees the write.
+    const std::atomic_ref word(bits[i]);
+    if ((word.load() & mask) != mask) word.fetch_or(mask);
+  });
 }
 
 Fd open_userfaultfd() {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <string>
+
+#include "base/fd.h"
+
+namespace ferry::qemu {
+
+// What the VM writes to its serial port. The file keeps only the latest output, so a VM can't fill
+// the host's run folder, and a full folder costs nothing but that output. Thread-safe.
+class Console {
+ public:
+  // `record` gets all of this copy's output, unless it is empty.
+  Console(Fd socket, std::filesystem::path file, const std::filesystem::path& record);
+
+  int fd() const { return socket_.get(); }
+  // Takes what has come. False once QEMU has closed the socket.
+  bool read();
+
+  // The last lines travel with the VM, so that its console reads on after a move.
+  std::string tail();
+  void continue_from(const std::string& tail);
+
+ private:
+  void append(std::string_view text);
+
+  const Fd socket_;
+  const std::filesystem::path path_;
+  const Fd record_;
+  std::mutex mutex_;
+  std::string text_;  // what the file should hold
+  Fd file_;           // closed if it may hold something else
+};
+
+}  // namespace ferry::qemu

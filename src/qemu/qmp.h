@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ferry::qemu {
+
+using Json = boost::json::value;
+
+// `pointer` is a JSON pointer, such as "/data/status". What is absent or of another type reads as
+// null, "", 0, false or [].
+const Json& json_at(const Json& json, std::string_view pointer);
+std::string text_at(const Json& json, std::string_view pointer);
+int64_t number_at(const Json& json, std::string_view pointer);
+bool flag_at(const Json& json, std::string_view pointer);
+const boost::json::array& items_at(const Json& json, std::string_view pointer);
+
+// A client of QEMU's monitor, or of the guest agent, which speaks the same language. The peer is
+// not trusted: what can't be parsed is skipped. For one thread at a time.
+class Qmp {
+ public:
+  using OnEvent = std::function<void(const Json& event)>;
+
+  // A command fails if its answer takes longer than `patience`. There is no limit by default,
+  // because QEMU may be blocked on a page for as long as the network is down.
+  explicit Qmp(Fd socket, std::optional<Duration> patience = {});
+
+  int fd() const { return socket_.get(); }
+  void set_on_event(OnEvent on_event) { on_event_ = std::move(on_event); }
+
+  // The command's "return", or the peer's reason. Events that come first are handled meanwhile.
+  Result<Json> call(std::string_view command, boost::json::object arguments = {});
+  // Gives QEMU a descriptor, which one later command may use as "fd:NAME".
+  Result<> give_fd(std::string_view name, int fd);
+  Result<> set_migration_capability(std::string_view name, bool on);
+
+  // Handles events until the condition holds.
+  Result<> wait_until(const std::function<bool()>& condition);
+  // Handles the events that have already come.
+  Result<> read_events();
+
+ private:
+  Result<Json> exchange(std::string_view command, boost::json::object arguments, int passed_fd);
+  // The next message that has come whole, after handling it if it is an event.
+  std::optional<Json> take_message();
+  // Waits for more bytes. Says whether any came in time.
+  Result<bool> fill(std::optional<Time> deadline);
+
+  Fd socket_;
+  std::optional<Duration> patience_;
+  OnEvent on_event_;
+  std::string unread_;
+  int64_t last_id_;
+};
+
+}  // namespace ferry::qemu

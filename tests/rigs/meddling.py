@@ -1,0 +1,137 @@
+"""Two ways in which tests get at a real VM, so that the shipped programs need no hook for them.
+
+`qemu_with` gives a host's QEMU more arguments. `meddling_programs` puts this file, run as a
+program, between a host's agent and its ferry-qemu.
+"""
+
+import ctypes
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+# The first byte of a GuestCommand, and the first two of a GuestStatus.
+_RUN, _LOAD, _QUERY = b"\x1a", b"\x22", b"\x32\x00"
+_IS_RUNNING, _IS_LOADED = b"\x08\x01", b"\x08\x04"
+
+# Static, so that the library is preloaded only into QEMU. Only a VM's QEMU gets "-S".
+_WRAPPER = """
+#include <string.h>
+#include <unistd.h>
+int main(int count, char** given) {
+  const char* more[] = {%s 0};
+  const char* all[256] = {"/usr/bin/qemu-system-x86_64"};
+  int is_vm = 0;
+  for (int i = 1; i < count; ++i) is_vm |= !strcmp(all[i] = given[i], "-S");
+  if (is_vm) memcpy(all + count, more, sizeof more);
+  return execv(all[0], (char**)all);
+}
+"""
+
+
+def qemu_with(folder, *arguments):
+    """Agent flags for a QEMU that is also given these arguments."""
+    folder.mkdir()
+    source = _WRAPPER % "".join(f"{json.dumps(argument)}, " for argument in arguments)
+    command = ["gcc", "-static", "-x", "c", "-", "-o", folder / "qemu"]
+    subprocess.run(command, input=source.encode(), check=True)
+    return {"qemu": folder / "qemu"}
+
+
+class Monitor:
+    """A QMP client of a QEMU's socket."""
+
+    def __init__(self, address):
+        self._socket = socket.socket(socket.AF_UNIX)
+        self._socket.connect(address)
+        self._lines = self._socket.makefile()
+        self("qmp_capabilities")
+
+    def __call__(self, command, **arguments):
+        self._socket.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
+        for line in map(json.loads, self._lines):
+            assert "error" not in line, line
+            if "return" in line:
+                return line["return"]
+
+    def close(self):
+        self._lines.close()
+        self._socket.close()
+
+
+def meddling_programs(folder, guest_program, how):
+    """Agent flags. `how` is one of:
+
+    never_run    the VM is loaded and never runs, but its agent is told that it does
+    late_load    a Load waits, once it has made the file `folder/loading`, until that is removed
+    old_kernel   the kernel refuses to track writes, as before Linux 6.7
+    """
+    folder.mkdir()
+    (folder / "ferry-guest").symlink_to(guest_program)
+    real = Path(guest_program).with_name("ferry-qemu")
+    script = f'#!/bin/sh\nexec {sys.executable} {__file__} {how} {folder} {real} "$@"\n'
+    (folder / "ferry-qemu").write_text(script)
+    (folder / "ferry-qemu").chmod(0o755)
+    return {"guest-program": folder / "ferry-guest"}
+
+
+def _refuse_userfaultfd_features():
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    allow, einval, ioctl, equal, uffdio_api = 0x7FFF0000, 0x50016, 16, 4, 0xC018AA3F
+    rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
+    seccomp.seccomp_rule_add_array(
+        rules, einval, ioctl, 1, struct.pack("IIQQ", 1, equal, uffdio_api, 0)
+    )
+    assert seccomp.seccomp_load(rules) == 0
+
+
+def _relay(agent, inner_path, how, folder, told_to_run):
+    with agent, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as guest:
+        guest.connect(inner_path)
+        while (command := socket.recv_fds(agent, 1 << 16, 8))[0]:
+            packet, fds = command[:2]
+            if how == "never_run" and packet.startswith(_RUN):
+                packet = _QUERY
+                told_to_run.set()
+            if how == "late_load" and packet.startswith(_LOAD) and not told_to_run.is_set():
+                told_to_run.set()
+                (folder / "loading").touch()
+                while (folder / "loading").exists():
+                    time.sleep(0.005)
+            socket.send_fds(guest, [packet], fds)
+            status, fds = socket.recv_fds(guest, 1 << 16, 8)[:2]
+            if how == "never_run" and told_to_run.is_set():
+                status = status.replace(_IS_LOADED, _IS_RUNNING, 1)
+            socket.send_fds(agent, [status], fds)
+
+
+def _stand_between(how, folder):
+    """Returns in the parent, with another listener as descriptor 3."""
+    inner_path = f"\0meddling-{os.getpid()}"
+    inner = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    inner.bind(inner_path)
+    inner.listen()
+    if os.fork() != 0:
+        return os.dup2(inner.fileno(), 3)
+    os.closerange(4, 7)
+    inner.close()
+    outer, once = socket.socket(fileno=3), threading.Event()
+    outer.setblocking(True)
+    while True:
+        arguments = (outer.accept()[0], inner_path, how, folder, once)
+        threading.Thread(target=_relay, args=arguments).start()
+
+
+if __name__ == "__main__":
+    how, folder, *command = sys.argv[1:]
+    if how == "old_kernel":
+        _refuse_userfaultfd_features()
+    elif "--incoming" in command:
+        _stand_between(how, Path(folder))
+    os.execv(command[0], command)
