@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from lab.linux.image import missing_rights
 from tests.rigs.programs import BIN, ROOT, ferry
 
 pytestmark = pytest.mark.xdist_group("package")  # they share one build of it
@@ -33,6 +34,12 @@ def test_an_example_configuration_lacks_only_its_certificate(tree, tmp_path, par
     command = ["ferry", "store", "run"] if part == "store" else [f"ferry-{part}"]
     done = run(tree / "usr/bin" / command[0], *command[1:], "--config", tmp_path / "example.toml")
     assert "/nonexistent/" in done.stderr
+
+
+def test_ferry_qemu_finds_its_library(tree):
+    if reason := missing_rights():
+        pytest.skip(reason)
+    assert "unavailable" not in run(tree / "usr/bin/ferry-qemu", "describe-host", check=True).stdout
 
 
 def test_the_manual_covers_every_command(tree):

@@ -3,6 +3,7 @@
 import json
 import os
 import pwd
+import re
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ from lab import sandbox, system
 from lab.linux import image
 from tests.rigs.agents import until
 from tests.rigs.meddling import Monitor, qemu_with
+from tests.rigs.programs import ferry
 from tests.rigs.real_vms import STORAGE, LinuxAgents, with_linux
 
 # Prints "OK" on the serial port, and halts.
@@ -57,7 +59,9 @@ def test_no_file_outside_the_hosts_folders_can_be_reached():
 
 @with_linux
 def test_a_host_that_cannot_run_the_vm_refuses_it_before_it_stops():
-    bed = LinuxAgents(hosts_per_rack=4, flags={"r0h1": {"vm-bridges": "absent"}, "r0h2": {"vm-folders": None}})
+    bed = LinuxAgents(
+        hosts_per_rack=4, flags={"r0h1": {"vm-bridges": "absent"}, "r0h2": {"vm-folders": None}}
+    )
     vm = bed.create(bootable(STORAGE / "disk") | {"nics": [{"bridge": "tenants"}]}, mib=32)
     bed.move(vm, to=bed.b).aborts("bridge 'tenants'")
     bed.move(vm, to=bed.c).aborts("not set up for real VMs")
@@ -76,7 +80,12 @@ def test_a_missing_right_is_named_in_one_line_and_may_be_granted_later(device):
     reason = bed.create(machine)
     assert reason == bed.hypervisor(bed.a)["unavailable"]
     assert f"{device}" in reason and "let the agent's user read and write" in reason
+    config = sandbox.ROOT / "agent.toml"
+    config.write_text(f'vm-folders = ["{STORAGE}"]\nvm-bridges = ["lo"]\naccelerator = "tcg"')
+    doctor = lambda: ferry("doctor", "--agent-config", config, code=None).stdout
+    assert re.search(f"FAILED +real VMs +{re.escape(reason)}, as with 'setfacl", doctor())
     system.run("umount", device)
+    assert re.search("real VMs +QEMU .* under TCG", doctor())
     until(lambda: not bed.hypervisor(bed.a).get("unavailable"), "the agent to look again")
     assert bed.create(machine, mib=32).state(bed.a) == "RUNNING"
 

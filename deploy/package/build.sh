@@ -39,7 +39,8 @@ manual() {
   put "$WORK/page" "usr/share/man/man$2/$1.$2.gz"
 }
 
-install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-guest,-verify}
+install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-guest,-qemu,-verify}
+install -D --strip -m 644 -t "$TREE/usr/lib/ferry" "$PROGRAMS/libferry-qemu.so"
 install -d "$TREE/etc/ferry"
 put_in lib/systemd/system deploy/systemd/*.{service,mount}
 put deploy/systemd/sysusers.conf usr/lib/sysusers.d/ferry.conf
@@ -57,6 +58,7 @@ manual ferry-agent 8 "move a host's guests" <docs/agent.md
 manual ferry-controller 8 "plan migrations, and serve the API" <docs/controller.md
 manual ferry-guest 8 "the model VM, and its verifier" <docs/guest.md
 ln -s ferry-guest.8.gz "$TREE/usr/share/man/man8/ferry-verify.8.gz"
+manual ferry-qemu 8 "run real VMs under QEMU" <docs/hypervisor.md
 manual ferry-runbook 7 "what to do when something breaks" <docs/runbook.md
 
 # dpkg-shlibdeps wants to stand in a source package.

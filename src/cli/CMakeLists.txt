@@ -3,10 +3,10 @@ find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
-ferry_library(ferry_cli config_file.cc json.cc server.cc
+ferry_library(ferry_cli child.cc config_file.cc json.cc server.cc
   text/console.cc text/explain.cc text/format.cc text/live_view.cc text/wording.cc
   client/api.cc client/client.cc client/http.cc
-  setup/authorities.cc setup/checkup.cc setup/fleet_folder.cc
+  setup/authorities.cc setup/checkup.cc setup/ferry_qemu.cc setup/fleet_folder.cc
   LINKS ferry_net ferry_wire Boost::json CURL::libcurl tomlplusplus::tomlplusplus)
 
 ferry_test(cli_test text/console_test.cc text/explain_test.cc text/format_test.cc LINKS ferry_cli)

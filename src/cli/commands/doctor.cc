@@ -61,6 +61,7 @@ std::vector<Finding> examine(Client& client, DoctorOptions options) {
   std::vector findings{check_userfaultfd(), check_huge_pages(agent.text("huge-dir")),
                        check_open_files(), check_tasks()};
   if (!agent.text("memory-mib").empty()) findings.push_back(check_memory(agent.text("memory-mib")));
+  if (!agent.list("vm-folders").empty()) findings.push_back(check_real_vms(agent));
   if (!agent.text("tls-dir").empty()) options.tls_dirs.push_back(agent.text("tls-dir"));
   for (const auto& folder : options.tls_dirs) findings.push_back(check_certificate(folder));
   for (const auto& addresses : agent.list("controllers")) {

@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/units.h"
 #include "cli/commands/commands.h"
+#include "cli/setup/ferry_qemu.h"
 #include "cli/text/console.h"
 #include "cli/text/wording.h"
 
@@ -20,6 +22,7 @@ struct CreateOptions {
   std::string anti_affinity;
   std::vector<std::string> workload;
   std::string machine_file;
+  std::string qmp_socket;  // of a QEMU to adopt
   bool small_pages = false;
   bool detach = false;
 };
@@ -82,6 +85,17 @@ Json read_machine(const std::string& path) {
   return *machine;
 }
 
+// The running QEMU is asked what it is made of, and its host's agent then takes the VM over.
+void add_adoption(boost::json::object& request, const std::string& qmp_socket) {
+  const std::string socket = std::filesystem::absolute(qmp_socket).lexically_normal();
+  const Result<Json> found = ask_ferry_qemu({"describe-vm", socket});
+  if (!found) throw CommandError{Exit::kFailed, "can't adopt it: " + found.error()};
+  request["memory_mib"] = std::stoull("0" + text(*found, "pages")) * kPageBytes / kMiB;
+  request["vcpus"] = field(*found, "vcpus");
+  request["machine"] = field(*found, "machine");
+  request["workload"] = {{"adopt", socket}};
+}
+
 Exit create(Client& client, const std::string& id, const CreateOptions& options) {
   boost::json::object request{{"id", id},
                               {"memory_mib", options.memory_mib},
@@ -93,6 +107,7 @@ Exit create(Client& client, const std::string& id, const CreateOptions& options)
   if (!options.anti_affinity.empty()) request["anti_affinity"] = options.anti_affinity;
   if (!options.workload.empty()) request["workload"] = workload_from(options.workload);
   if (!options.machine_file.empty()) request["machine"] = read_machine(options.machine_file);
+  if (!options.qmp_socket.empty()) add_adoption(request, options.qmp_socket);
 
   Json vm = client.api().post("/v1/vms", request);
   const auto has_run = [](const Json& now) {
@@ -151,6 +166,14 @@ void add_console_command(CLI::App& vms, Client& client) {
       .add_flag("-f,--follow", *follow, "Go on showing it, wherever the VM moves");
 }
 
+void add_common_options(CLI::App& command, CreateOptions& options) {
+  command.add_option("--priority", options.priority, "Higher moves first")->capture_default_str();
+  command.add_option("--anti-affinity", options.anti_affinity, "Guests of a group share no host")
+      ->type_name("GROUP");
+  command.add_flag("--small-pages", options.small_pages, "Don't use huge pages");
+  command.add_flag("-d,--detach", options.detach, "Don't wait");
+}
+
 CLI::App& add_create_command(CLI::App& vms, Client& client) {
   const auto options = std::make_shared<CreateOptions>();
   auto& command =
@@ -164,9 +187,6 @@ CLI::App& add_create_command(CLI::App& vms, Client& client) {
   command.add_option("--vcpus", options->vcpus)->check(at_least(1))->capture_default_str();
   command.add_option("--host", options->host, "By default one with room")->type_name("HOST");
   command.add_option("--cell", options->cell, "Where to look for that host")->type_name("CELL");
-  command.add_option("--priority", options->priority, "Higher moves first")->capture_default_str();
-  command.add_option("--anti-affinity", options->anti_affinity, "Guests of a group share no host")
-      ->type_name("GROUP");
   command.add_option("--workload", options->workload, "Such as pattern=uniform,write_percent=50")
       ->type_name("KEY=VALUE")
       ->delimiter(',')
@@ -177,8 +197,20 @@ CLI::App& add_create_command(CLI::App& vms, Client& client) {
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""))
       ->excludes("--workload");
-  command.add_flag("--small-pages", options->small_pages, "Don't use huge pages");
-  command.add_flag("-d,--detach", options->detach, "Don't wait");
+  add_common_options(command, *options);
+  return command;
+}
+
+CLI::App& add_adopt_command(CLI::App& vms, Client& client) {
+  const auto options = std::make_shared<CreateOptions>();
+  auto& command =
+      add_command_on("NAME", vms, "adopt", "Take over the VM of a QEMU that runs on this machine",
+                     [&client, options](const auto& id) { return create(client, id, *options); });
+  command.add_option("--qmp", options->qmp_socket, "Its QMP socket, under one of vm-folders")
+      ->type_name("PATH")
+      ->required();
+  command.add_option("--host", options->host, "This machine")->type_name("HOST")->required();
+  add_common_options(command, *options);
   return command;
 }
 
@@ -194,6 +226,7 @@ void add_vm_commands(CLI::App& program, Client& client) {
                       vm_row,
                       vm_details});
   add_timeout_flag(add_create_command(vms, client), client);
+  add_timeout_flag(add_adopt_command(vms, client), client);
   add_console_command(vms, client);
   add_timeout_flag(
       add_command_on("VM", vms, "verify", "Check its memory against a replay of its run",

@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
+#include "cli/setup/ferry_qemu.h"
 #include "cli/text/format.h"
 #include "net/certificates.h"
 #include "wire/frame.h"
@@ -87,6 +88,43 @@ Finding check_huge_pages(const std::string& huge_dir) {
     return {Finding::kFailed, check, huge_dir + " is not a tmpfs mounted with huge=always"};
   }
   return {Finding::kOk, check, "in " + huge_dir};
+}
+
+Finding check_real_vms(const ConfigFile& agent) {
+  const std::string check = "real VMs";
+  std::vector<std::string> arguments{"describe-host"};
+  for (const char* key : {"vm-folders", "vm-bridges", "vm-user", "accelerator", "qemu"}) {
+    for (const auto& value : agent.list(key))
+      arguments.push_back(fmt::format("--{}={}", key, value));
+  }
+  const Result<Json> host = ask_ferry_qemu(arguments);
+  if (!host) return {Finding::kFailed, check, host.error()};
+  if (std::string why = text(*host, "unavailable"); !why.empty()) {
+    if (why.find("read and write") != std::string::npos) {
+      why += ", as with 'setfacl -m u:USER:rw DEVICE'";
+    } else if (why.ends_with("CAP_NET_ADMIN")) {
+      why += ", as the package's unit does with 'AmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW'";
+    }
+    return {Finding::kFailed, check, why};
+  }
+  for (const auto& folder : items(*host, "folders")) {
+    if (::access(folder.as_string().c_str(), X_OK) == 0) continue;
+    return {Finding::kFailed, check,
+            fail_with_errno("can't use " + std::string(folder.as_string())).value()};
+  }
+  const auto detail =
+      fmt::format("QEMU {} under {}", text(*host, "qemu_version"), text(*host, "accelerator"));
+  if (items(*host, "bridges").size() < agent.list("vm-bridges").size()) {
+    return {Finding::kWarning, check, detail + ", but a bridge in vm-bridges does not exist"};
+  }
+  if (const std::string why = text(*host, "no_hybrid"); !why.empty()) {
+    return {Finding::kWarning, check, detail + ", in post-copy only: " + why};
+  }
+  if (text(*host, "accelerator") == "TCG" && agent.text("accelerator") != "tcg") {
+    return {Finding::kWarning, check,
+            detail + ", which is slow; KVM needs VT-x or AMD-V, and a user in the group kvm"};
+  }
+  return {Finding::kOk, check, detail};
 }
 
 Finding check_open_files() {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/client/api.h"
+#include "cli/config_file.h"
 
 // The checks of `ferry doctor`. Each tries the real thing, as the user who runs it.
 namespace ferry::cli {
@@ -18,6 +19,8 @@ struct Finding {
 
 Finding check_userfaultfd();
 Finding check_huge_pages(const std::string& huge_dir);
+// What the agent with this configuration would offer to real VMs.
+Finding check_real_vms(const ConfigFile& agent);
 Finding check_open_files();
 Finding check_tasks();
 Finding check_memory(const std::string& promised_mib);

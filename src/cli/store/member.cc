@@ -8,7 +8,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/units.h"
-#include "cli/store/child.h"
+#include "cli/child.h"
 #include "cli/store/disk.h"
 #include "cli/store/etcd.h"
 #include "cli/store/raft_log.h"

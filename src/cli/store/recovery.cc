@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/files.h"
-#include "cli/store/child.h"
+#include "cli/child.h"
 #include "cli/store/disk.h"
 #include "cli/store/etcd.h"
 #include "cli/store/member.h"

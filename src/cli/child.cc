@@ -1,4 +1,4 @@
-#include "cli/store/child.h"
+#include "cli/child.h"
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
