@@ -229,3 +229,18 @@ handovers under load have their own tests in `controller_failures`.
 to rebuild its huge mappings after a move, it twice counted 1,501 or 1,502: a vCPU that touches a huge page while the
 kernel is remapping it really does wait, and that rightly counts as stall. The test now counts the waits, with the same
 limits and after as many further steps, before the userfaultfd is released and the remapping begins.
+## The pacer's tests, eased without review
+`2dd0f07` rewrote the pacer's tests on a model of a shared queue, and nobody checked that they were as strict. A reader who
+had no part in that change has now compared them. The model is a better one, and it added five tests, but four checks were eased:
+
+| test | before | after `2dd0f07` |
+| --- | --- | --- |
+| a link that stays slow is believed | 200 kB/s, and a rate under 400 kB/s | 2 MB/s, and under 4 MB/s: it no longer reached the slow end, where rounds are long |
+| a latecomer backs off on loss | under twice the link's rate within 1 s | a mean queue under twice the buffer, after more than 3 s |
+| a short stall is not a slow link | half the rate back within 200 ms | four fifths, but from 500 to 700 ms after the stall began |
+| a slow flow whose answers come in pairs | the regression test of a move that crawled for minutes | dropped |
+
+The test of climbing back also lost its false queues of up to 200 ms. All five are back in `pacer_rate_test.cc`, with their own link,
+limits, times and seeds; only the calls to the pacer differ. The later tests stay too, with their limits and seeds.
+The restored slow-link test earned its place at once: it failed two drafts of the [new pacer](congestion.md) that passed the eased
+one, and in which a link that had slowed was taken for other traffic.

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "migration/budget.h"
 #include "sim/guest.h"
 
 namespace ferry::sim {
@@ -64,6 +65,7 @@ class Machine {
   uint32_t failing_installs = 0;
   uint32_t disk_fillers = 0;
   Process process;  // the agent's
+  migration::Budget budget;
   std::unique_ptr<Agent> agent;
 
   // The run folder, which a power loss wipes.

@@ -57,7 +57,7 @@ class Outbound final : public Migration {
   Outbound(World& world, Machine& machine, Guest& guest);
 
   migration::Source& side() override { return core_; }
-  void begin(size_t others) override;
+  void begin() override;
   void allow_handover() override;
   void greet(Socket& socket, const wire::Frame& hello);
 

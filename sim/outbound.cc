@@ -11,12 +11,12 @@ Outbound::Outbound(World& world, Machine& machine, Guest& guest)
     : Migration(world, machine, guest.block.outbound, wire::SOURCE),
       guest_(guest),
       core_(guest.block.outbound, guest.block.copied.set(), guest, {.state_part_bytes = 32},
-            machine.process.now()),
+            machine.process.now(), &machine.budget),
       last_phase_(guest.block.outbound.phase) {}
 
-void Outbound::begin(size_t others) {
+void Outbound::begin() {
   guest_.wake();
-  step([&](Time) { core_.expect_company(others); });
+  step();
   world_.nemesis.on_milestone(spec());
 }
 
@@ -61,11 +61,11 @@ void Outbound::greet(Socket& socket, const wire::Frame& frame) {
 void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) {
   // Links have no queue, so the pacer is shown one now and then.
   const Duration queue = world_.random.percent(20) ? world_.random.scale(10us, 500ms) : 0ns;
-  const migration::Pacer::Path path{.delivered_bytes = world_.random.below(64 * kPageBytes),
-                                    .round_trips = 1,
-                                    .quickest = world_.mix.latency + queue,
-                                    .average = world_.mix.latency + queue,
-                                    .quickest_ever = world_.mix.latency};
+  const migration::LaneSample path{.delivered_bytes = world_.random.below(64 * kPageBytes),
+                                   .round_trips = 1,
+                                   .quickest = world_.mix.latency + queue,
+                                   .average = world_.mix.latency + queue,
+                                   .quickest_ever = world_.mix.latency};
   if (admit(lane, socket, [&](Time now) { core_.on_frame(lane, parcel.frame, now, path); })) {
     world_.reach("stale frame at the source");
   }

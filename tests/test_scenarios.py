@@ -22,9 +22,6 @@ ROOMY = CORES >= 16  # then all should run, and the time only guards against a c
 BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 8))
 # These are skipped aloud. `./dev bench` runs them, and checks every promise as it does.
 LEFT_OUT = {
-    "busy-network": "can't pass yet: beside another flow, a migration gets too little of the link",
-    "busy-network-priority": "can't pass yet, for the same reason as busy-network",
-    "storm-thin-uplink": "can't pass yet: the crowd takes congestion for silence",
     "main-job-fallback": "would add as much time as main-job takes",
 }
 

@@ -109,7 +109,12 @@ void Inbound::dial(LaneId id) {
                  {.address = spec().source_address(),
                   .peer = {"host", spec().source()},
                   .still_wanted = [self = self(), id] { return self->is_current(id.epoch); },
-                  .on_done = on_done});
+                  .on_connected =
+                      [self = self(), id] {
+                        self->step([&](Time now) { self->core_.on_lane_connected(id, now); });
+                      },
+                  .on_done = on_done,
+                  .is_urgent = id.index == migration::kUrgentLane});
 }
 
 // A lane that comes too late is not kept, and so closes.

@@ -135,7 +135,7 @@ void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
   if (found == lanes_.end()) return;
   net::Reactor& reactor = reactor_for(send.lane.index);
   Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
-    if (send.pace_bytes_per_s != 0) lane->pace(send.pace_bytes_per_s);
+    if (send.pace) lane->pace(send.pace->bytes_per_s, send.pace->through_losses);
     lane->send(self->encode(send));
   };
   if (reactor.is_current()) {

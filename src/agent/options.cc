@@ -56,6 +56,15 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   options.real_vms.declare_options(app);
   app.add_option("--link-mbit", options.link_mbit, "The host's link, as a hint for the planner");
   app.add_option("--rack-uplink-mbit", options.rack_uplink_mbit, "The rack's uplink, likewise");
+  const std::map<std::string, migration::Priorities> priorities = {
+      {"detect", migration::Priorities::kDetect},
+      {"honoured", migration::Priorities::kHonoured},
+      {"ignored", migration::Priorities::kIgnored}};
+  app.add_option_function<std::string>(
+         "--priority-marks",
+         [&](const std::string& word) { options.priorities = priorities.at(word); },
+         "Whether switches send DSCP EF first; by default, detect")
+      ->check(CLI::IsMember(priorities));
   app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");
   app.add_option("--metrics-listen", options.metrics_listen, "IP:PORT for metrics and health")
       ->check(address);

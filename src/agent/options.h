@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "migration/budget.h"
 #include "migration/side.h"
 #include "qemu/host_settings.h"
 
@@ -26,6 +27,7 @@ struct Options {
   qemu::HostSettings real_vms;
   uint32_t link_mbit = 0;
   uint32_t rack_uplink_mbit = 0;
+  migration::Priorities priorities = migration::Priorities::kDetect;
   std::filesystem::path patch_level_file;
   std::string metrics_listen;
   bool fast_cipher = true;

@@ -12,12 +12,12 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
                 std::move(listener)),
       memory_(std::move(memory)),
       core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
-            runtime.options.protocol, net::now()) {
+            runtime.options.protocol, net::now(), &runtime.budget) {
   link_ = std::move(link);
 }
 
-void Outbound::begin(size_t others) {
-  step([&](Time) { core_.expect_company(others); });
+void Outbound::begin() {
+  runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
   runtime_.chores.post([self = self()] {
     self->memory_->survey();
     if (!self->memory_->image().damaged()) return self->meet_condition(self->surveyed_);
@@ -80,17 +80,26 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
 }
 
 void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& frame) {
-  migration::Pacer::Path path;
-  if (lane.index != migration::kUrgentLane) {
+  std::optional<migration::LaneSample> sample;
+  if (frame.message.has_fetch() &&
+      (lane.index != migration::kUrgentLane || urgent_sample_is_due())) {
     const net::Lane::Statistics tcp = connection.statistics();
-    path = {.delivered_bytes = tcp.acknowledged_bytes,
-            .round_trips = tcp.laps.count,
-            .quickest = tcp.laps.quickest,
-            .average = tcp.usual_round_trip,
-            .quickest_ever = tcp.least_round_trip,
-            .lost_packets = tcp.retransmitted};
+    sample = {.delivered_bytes = tcp.acknowledged_bytes,
+              .lost_bytes = tcp.retransmitted_bytes,
+              .round_trips = tcp.laps.count,
+              .quickest = tcp.laps.quickest,
+              .average = tcp.usual_round_trip,
+              .quickest_ever = tcp.least_round_trip};
   }
-  step([&](Time now) { core_.on_frame(lane, frame, now, path); });
+  step([&](Time now) { core_.on_frame(lane, frame, now, sample); });
+}
+
+// A sample costs a system call, for which a fault waits.
+bool Outbound::urgent_sample_is_due() {
+  const Time now = net::now();
+  if (now - urgent_sampled_at_ < migration::Rounds::kShortest) return false;
+  urgent_sampled_at_ = now;
+  return true;
 }
 
 net::Lane::Outgoing Outbound::encode(const migration::Send& send) {

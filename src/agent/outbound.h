@@ -16,7 +16,7 @@ class Outbound final : public Migration {
            std::shared_ptr<GuestLink> link, Listener listener);
 
   // Looks the image over, which the handover waits for.
-  void begin(size_t others) override;
+  void begin() override;
   void allow_handover() override;
   // On the lane's present reactor. If the migration ends meanwhile, the lane gets no answer.
   void take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
@@ -32,9 +32,11 @@ class Outbound final : public Migration {
   }
   void greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
   void meet_condition(bool& condition);
+  bool urgent_sample_is_due();
 
   const std::shared_ptr<memory::GuestMemory> memory_;
   migration::Source core_;
+  Time urgent_sampled_at_;  // only on the urgent thread
   bool surveyed_ = false;
   bool allowed_ = false;
 };

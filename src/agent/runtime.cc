@@ -22,6 +22,7 @@ Runtime::Runtime(Options given, const net::Credentials& credentials)
     : options(std::move(given)),
       credentials(credentials),
       name(credentials.identity().name),
+      budget(options.priorities),
       vigil(urgent, usable_cores()) {
   const int half_the_cores = std::max(usable_cores() / 2, 1);
   for (int i = 0; i < std::min(half_the_cores, kMostBulkThreads); ++i) {

@@ -7,6 +7,7 @@
 #include "agent/options.h"
 #include "agent/revoked_keys.h"
 #include "agent/vigil.h"
+#include "migration/budget.h"
 #include "net/reactor.h"
 #include "net/tls.h"
 
@@ -31,6 +32,7 @@ struct Runtime {
   Counters counters;
   Drain drain;
   RevokedKeys revoked_keys;
+  migration::Budget budget;
 
   net::Reactor host{"host"};              // orders, reports, processes, disks
   net::Reactor urgent{"urgent"};          // faults, urgent lanes, guests' sockets, timers

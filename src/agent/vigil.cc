@@ -24,7 +24,7 @@ void Vigil::on_fault(net::Lane& lane) {
   if (usual_gap_ >= kLongestPoll) return;
   if (now - judged_at_ >= kJudgingInterval) {
     judged_at_ = now;
-    worthwhile_ = lane.statistics().usual_round_trip < kShortRoundTrip && has_spare_cores();
+    worthwhile_ = lane.usual_round_trip() < kShortRoundTrip && has_spare_cores();
   }
   if (worthwhile_) urgent_.stay_awake(std::min(4 * usual_gap_, kLongestPoll));
 }

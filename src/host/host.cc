@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kIdleReportInterval = 800ms;
 // Changes within this time share a report, and none is built in the middle of a handover.
 constexpr Duration kReportDelay = 3ms;
+// Reports cross the same uplink as pages do, and on an overloaded one they would crowd them out.
+constexpr Duration kCongestedReportDelay = kIdleReportInterval - kTickInterval;
 
 }  // namespace
 
@@ -62,10 +64,12 @@ wire::Report Host::report() {
 
 void Host::report_soon() {
   if (report_due_.exchange(true)) return;
-  machine_.after(kReportDelay, [this] {
+  machine_.after(congested_ ? kCongestedReportDelay : kReportDelay, [this] {
     report_due_ = false;
     reported_at_ = machine_.now();
-    machine_.publish(report());
+    wire::Report current = report();
+    congested_ = std::ranges::any_of(current.migrations(), &wire::MigrationReport::congested);
+    machine_.publish(std::move(current));
   });
 }
 

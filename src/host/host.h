@@ -87,6 +87,7 @@ class Host {
   std::map<MigrationId, MigrationPtr> migrations_;
   std::set<std::string> verifications_;  // under way
   std::atomic<bool> report_due_ = false;
+  std::atomic<bool> congested_ = false;  // in the last report
   Time reported_at_;
 };
 

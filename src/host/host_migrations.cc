@@ -80,7 +80,7 @@ void Host::begin_outbound(Guest& guest) {
   migrations_[MigrationId(outbound->spec().id())] = outbound;
   set_epitaph(guest, outbound);
   switchboard_.add(outbound);
-  outbound->begin(migrations_.size() - 1);
+  outbound->begin();
   report_soon();
 }
 

@@ -30,8 +30,8 @@ class Migration {
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
   virtual void on_guest_died() = 0;
 
-  // For a source. `others` are this host's other migrations, which share its link.
-  virtual void begin(size_t /*others*/) {}
+  // For a source.
+  virtual void begin() {}
   virtual void allow_handover() {}
 
   // For a destination. A refusal has no effect once the guest has started.

@@ -76,10 +76,14 @@ bool Destination::committed() const {
 std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
   if (!admit_frame(lane, now)) return std::nullopt;
   if (!frame.message.has_farewell()) on_source_answered();
-  if (frame.message.has_heartbeat()) return std::nullopt;
-  if (frame.message.has_pages()) {
+  if (frame.message.has_heartbeat()) {
+    take_ration(frame.message.heartbeat().ration_bytes_per_s(), now);
+  } else if (frame.message.has_pages()) {
     Result<Install> install = claim(frame);
-    if (install) return std::move(*install);
+    if (install) {
+      take_ration(frame.message.pages().ration_bytes_per_s(), now);
+      return std::move(*install);
+    }
     on_bad_frame(lane, install.error(), now);
   } else if (const Result<> handled = on_message(frame.message, now); !handled) {
     on_bad_frame(lane, handled.error(), now);

@@ -21,6 +21,8 @@ class Destination final : public Side {
 
   // The empty guest is up and its memory is reserved. Until then, only a refusal is delivered.
   void on_prepared();
+  // TCP has connected. Giving up during the handshake would waste it, so the wait starts afresh.
+  void on_lane_connected(LaneId lane, Time now);
   void on_lane_up(LaneId lane, Time now);
   // If this gives an install, write its pages and then call on_installed or on_install_failed.
   [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
@@ -43,6 +45,7 @@ class Destination final : public Side {
   };
   struct Dialing {
     Time give_up_at;
+    bool connected = false;
     uint64_t bytes = 0;  // spent on agreeing
   };
   struct SendingMap {
@@ -95,6 +98,7 @@ class Destination final : public Side {
   // destination_transfer.cc: pages.
   Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
   Result<Install> claim(const wire::Frame& frame);
+  void take_ration(uint64_t bytes_per_s, Time now);
   void pull(Time now);
   std::optional<uint32_t> choose_bulk_lane() const;
   bool may_pull_bulk();

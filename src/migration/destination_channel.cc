@@ -28,11 +28,14 @@ void Destination::on_channel_closed(Time now) {
 void Destination::keep_channel(Time now) {
   if (const auto* dialing = std::get_if<Dialing>(&channel_);
       dialing && now >= dialing->give_up_at) {
+    // The source's machine was there, so the path is more likely overloaded than cut.
+    if (dialing->connected) expect_congestion(now);
     close_channel("no answer", now);
     channel_ = Down{now};
   }
   // Giving up comes before dialling: nothing would bring another poll once the channel is down.
-  if (const auto* agreed = std::get_if<Agreed>(&channel_); agreed && now >= agreed->lanes_due_at) {
+  if (const auto* agreed = std::get_if<Agreed>(&channel_);
+      agreed && now >= agreed->lanes_due_at && !is_congested(now)) {
     for (uint32_t lane = 1; lane < lanes_; ++lane) {
       if (!has_lane(lane)) close_channel("a bulk lane did not connect", now);
     }
@@ -59,6 +62,11 @@ void Destination::keep_channel(Time now) {
   }
 }
 
+void Destination::on_lane_connected(LaneId lane, Time now) {
+  if (!is_current(lane) || lane.index != kUrgentLane) return;
+  channel_ = Dialing{.give_up_at = now + silence_limit(now), .connected = true};
+}
+
 void Destination::on_lane_up(LaneId lane, Time now) {
   if (!is_current(lane)) return;
   attach_lane(lane.index, now);
@@ -83,7 +91,8 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   if (pulls_final_pages()) {
     if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
   }
-  channel_ = Dialing{.give_up_at = now + settings().silence_limit, .bytes = wire_bytes(message)};
+  channel_ = Dialing{
+      .give_up_at = now + silence_limit(now), .connected = true, .bytes = wire_bytes(message)};
 }
 
 Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
@@ -94,6 +103,7 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   if (phase() == DestinationPhase::kPrepared) record_.earlier_proofs.assign(proofs);
   const uint64_t bytes = dialing->bytes + wire_bytes(message);
   mark_established();
+  take_ration(message.welcome().ration_bytes_per_s(), now);
   puller_.on_ledger_heard(message.welcome().agreed());
   if (message.welcome().agreed()) {
     agree(bytes, false, now);
@@ -136,6 +146,7 @@ Time Destination::deadline() const {
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
   if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());
+  if (puller_.has_unasked_faults()) consider(puller_.window().urgent_ready_at());
   return first;
 }
 

@@ -34,11 +34,20 @@ void Destination::on_fault(PageIndex page, Time now) {
   }
 }
 
+void Destination::take_ration(uint64_t bytes_per_s, Time now) {
+  puller_.window().on_ration(bytes_per_s, now);
+  if (bytes_per_s != 0) expect_congestion(now);
+}
+
 void Destination::pull(Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
   const bool final = pulls_final_pages();
   if (final && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
-    while (auto fetch = puller_.next_urgent()) {
+    while (now >= puller_.window().urgent_ready_at()) {
+      auto fetch = puller_.next_urgent();
+      if (!fetch) break;
+      puller_.window().on_asked_urgently(
+          count_pages(decode_ranges(fetch->ranges(), image_pages()).value()), now);
       *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
     }
   }

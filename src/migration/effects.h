@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -30,11 +31,15 @@ enum class HoldPoint { kPrepare, kHandover, kPostcopy, kHalf, kPaused, kReconcil
 constexpr std::array<std::string_view, 7> kHoldPointNames = {
     "prepare", "handover", "postcopy", "half", "paused", "reconcile", "finish"};
 
+struct Pace {
+  uint64_t bytes_per_s;
+  bool through_losses;  // they are not congestion, so TCP should not slow down for them
+};
 struct Send {
   LaneId lane;
   wire::LaneMessage message;
-  PageRanges payload;             // read from the image when the socket can take it
-  uint64_t pace_bytes_per_s = 0;  // if not zero, the lane's pace from now on
+  PageRanges payload;        // read from the image when the socket can take it
+  std::optional<Pace> pace;  // the lane's, from now on
 };
 // Connect to the source, and answer with on_lane_up or on_lane_failed.
 struct Dial {

@@ -1,106 +1,110 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <optional>
+#include <string_view>
+#include <variant>
 
-#include "base/units.h"
-#include "migration/effects.h"
+#include "migration/budget.h"
+#include "migration/rounds.h"
 
 namespace ferry::migration {
 
-// How fast the source sends bulk. A fault waits behind whatever is queued in the network, so the
-// rate creeps up while the path shows no queue, and steps back under the link's as soon as it does.
-// Migrations that share a link see the same queue, and so share it without knowing of each other or
-// of its capacity. Rates are in bytes a second.
+// The congestion controller: how fast a source sends. A fault waits behind whatever is queued in
+// the network, so the pacer keeps that queue short while the queue is Ferry's own. When other
+// traffic fills it anyway, yielding would only keep the guest split for longer, so it competes.
 //
-// There are two signs of a queue. The average round trip shows the least hint of one, but a busy
-// host raises it too, so it may only trim the rate. A long queue, which delays even a round's
-// quickest packet, is believed.
+//                      a queue              it outlasts our yielding
+//     Startup, Steady ─────────▶ Drain ────────────────────────────▶ Compete
+//             ▲                   │ ▲       four times a second        │
+//             │     it is gone    │ └──────────────────────────────────┤
+//             └───────────────────┴────────────────────────────────────┘
+//
+// Steady holds a delay target that grows as a flow's rate falls, as in Swift (Kumar et al., SIGCOMM
+// 2020). The change to a loss-based window is Copa's competitive mode (Arun and Balakrishnan, NSDI
+// 2018), and going back to Drain is LEDBAT++'s periodic slowdown. Increases are coupled across a
+// host's migrations, as in RFC 6356. docs/congestion.md explains it all.
+//
+// The kernel's TCP runs underneath, so a lane never sends faster than plain TCP would.
+// Rates are in bytes a second.
 class Pacer {
  public:
-  // What a bulk lane has learned of its path since its last answer.
-  struct Path {
-    uint64_t delivered_bytes = 0;
-    uint32_t round_trips = 0;             // that were timed,
-    Duration quickest = Duration::max();  // and the quickest of them
-    Duration average{};
-    Duration quickest_ever{};
-    bool lost_packets = false;
-  };
+  // `path` names the way to the destination, for the budget's knowledge of it.
+  Pacer(Budget& budget, std::string path) : share_(budget, std::move(path)) {}
 
-  // Before the first answer: this many other migrations are leaving the host.
-  void expect_company(size_t others);
-  void on_answer(uint32_t lane, const Path& path, Time now);
-  // A new channel. Others may be resuming too, so it starts slower than it left off.
-  void restart();
+  // A channel is up: the first, or one after a pause, when the link may have become much slower.
+  void start(Time now);
+  // The destination is back after a pause.
+  void expect_resume(Time now) { share_.on_resumed(now); }
+  void change_path(std::string path);
+  void on_sample(uint32_t lane, const LaneSample& sample, Time now);
 
   uint32_t lanes(uint32_t lanes_up) const { return std::min(lanes_, lanes_up); }
   uint64_t lane_rate(uint32_t lanes_up) const;
   // What the destination should keep asked for, so that a late thread doesn't idle the link.
   uint64_t window_pages() const;
+  // See ration.h.
+  std::optional<uint64_t> ration(Time now) const { return share_.ration(now); }
+  // Packets are lost with no queue to explain it, so TCP should not slow down for them.
+  bool is_lossy(Time now) const { return now < lossy_until_; }
+  std::string_view state_name() const;
 
  private:
-  static constexpr double kFirstRate = 100e6;
-  static constexpr double kMostGrowth = 0.25;
-  static constexpr Duration kLeastSlack = 3ms;
-
-  // The rate changes once a round.
-  struct Round {
-    Time began_at;
-    uint64_t delivered_bytes = 0;
-    uint32_t round_trips = 0;
-    Duration quickest = Duration::max();
-    Duration average = Duration::max();  // at its lowest
-    bool lost_packets = false;
+  struct Startup {};
+  struct Steady {
+    double step;  // the share by which the rate grows in a round
   };
-  // One that has been seen in every round since it came.
-  struct Queue {
+  struct Drain {
+    Time heeded_at;  // from when round trips show the lower pace
+    Duration queue;  // in the last round
+    double most_delivered;
+    double step_before;
+    uint32_t futile_rounds = 0;
+  };
+  struct Compete {
+    double window;  // bytes
     Time since;
-    double usual_before;
-    Duration length;
-    uint32_t futile_rounds = 0;  // in which it didn't shrink
+    Time drain_at;
+    Time cut_at;
   };
-  // About the most that can be delivered before a long queue comes.
-  struct Brink {
-    double rate = 0;
-    Duration trust{};
-    Time trusted_until;
-  };
-  // A queue that other traffic keeps up whatever we do. It counts as part of the path.
-  struct Foreign {
-    Duration length;
-    Time retest_at;
-  };
+  using State = std::variant<Startup, Steady, Drain, Compete>;
 
   void end_round(const Round& round, Time now);
-  void speed_up(Duration elapsed, bool is_idle);
-  void slow_down(Duration queue, bool is_long, double delivered, Time now);
-  void lower_share(bool is_long);
-  void stop_yielding_if_futile(Time now);
-  void note_brink(Time now);
-  bool is_near_brink(Time now) const;
-  Duration tolerated_queue() const;
-  Duration path() const { return empty_path_ + (foreign_ ? foreign_->length : 0ns); }
-  double rate() const { return share_ * (1 - dip_); }
+  State next(Startup, const Round& round, Time now);
+  State next(Steady steady, const Round& round, Time now);
+  State next(Drain drain, const Round& round, Time now);
+  State next(Compete compete, const Round& round, Time now);
+  State meet_queue(const Round& round, Time now);
+  Drain begin_drain(const Round& round, Time now);
+  Compete begin_competing(const Round& round, Time now);
 
-  double share_ = kFirstRate;     // of the link: our best guess
-  double dip_ = 0;                // how far below it we send, to drain a queue
-  double growth_ = kMostGrowth;   // for each round without a queue
-  double usual_ = 0;              // the rate delivered lately
-  double proven_ = 0;             // that, or the last round's if it was higher
-  Duration slack_ = kLeastSlack;  // how late the threads may be
+  void grow(double step, const Round& round);
+  void judge_losses(const Round& round, Time now);
+  void judge_priorities(const Round& round, const Compete& compete, Time now);
+  bool has_priorities() const;
+  Duration target() const;
+  Duration queue(const Round& round) const;
+  bool has_queue(const Round& round) const;
+
+  Budget::Share share_;
+  Budget::Share::Crowd crowd_{1, 1, 1};
+  Budget::Knowledge path_;
+  Rounds rounds_;
+  State state_;
+
+  double rate_ = 0;       // our estimate of this migration's share of the path
+  double pace_ = 0;       // what is sent: that, or less while a queue drains
+  double delivered_ = 0;  // smoothed over a few rounds
+  double capacity_ = 0;   // the most that was delivered lately
+  Time capacity_met_at_;  // when a queue last confirmed it
+  Duration round_trip_{};
+  Duration slack_{};  // how late the threads may be
   uint32_t lanes_ = 1;
 
-  Duration empty_path_{};
-  Brink brink_;
-  std::optional<Queue> queue_;
-  std::optional<Foreign> foreign_;
-
-  std::optional<Round> round_;
-  uint64_t rounds_ = 0;
-  Time last_round_began_at_;
-  std::array<Time, kMaxLanes> answered_at_{};
+  double loss_ = 0;  // the share of bytes sent again, smoothed
+  Time lossy_until_;
+  int priority_votes_ = 0;
+  std::optional<Compete> interrupted_;  // by the present drain
 };
 
 }  // namespace ferry::migration

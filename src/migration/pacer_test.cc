@@ -21,12 +21,20 @@ class PacerTest : public ::testing::Test {
     Time acknowledged_at;
     bool lost;
   };
+  // From a host of its own, which has this many other migrations that send nothing.
   struct Flow {
-    Pacer pacer;
+    explicit Flow(size_t others = 0) {
+      while (others-- > 0) idle.emplace_back(budget, "elsewhere");
+      pacer.start(Time{1000s});
+    }
+
+    Budget budget;
+    std::deque<Pacer> idle;
+    Pacer pacer{budget, "destination"};
     Time may_send_at;
     std::deque<Answer> in_flight;
     uint64_t bytes_in_flight = 0;
-    Pacer::Path news;
+    LaneSample news;
     Duration quickest_ever = Duration::max();
     Duration average{};
     double delivered = 0;
@@ -59,7 +67,7 @@ class PacerTest : public ::testing::Test {
       flow.news.round_trips += 1;
       flow.news.quickest = std::min(flow.news.quickest, answer.acknowledged_at - answer.sent_at);
       flow.average += (answer.acknowledged_at - answer.sent_at - flow.average) / 8;
-      flow.news.lost_packets |= answer.lost;
+      flow.news.lost_bytes += answer.lost ? answer.bytes : 0;
       flow.quickest_ever = std::min(flow.quickest_ever, flow.news.quickest);
     }
     const uint64_t window = std::max<uint64_t>(flow.pacer.window_pages(), 8) * kPageBytes;
@@ -71,7 +79,7 @@ class PacerTest : public ::testing::Test {
     if (flow.pacer.lane_rate(1) < 4'000'000 && flow.average < 50ms && path < 500us)
       flow.news.quickest = flow.average;
     flow.news.quickest_ever = knows_the_path ? path : flow.quickest_ever;
-    flow.pacer.on_answer(1, std::exchange(flow.news, {}), now);
+    flow.pacer.on_sample(1, std::exchange(flow.news, {}), now);
     const auto time_at = [&](double rate) {
       return from_seconds(static_cast<double>(bytes) / rate);
     };
@@ -106,7 +114,8 @@ class PacerTest : public ::testing::Test {
 
 TEST_F(PacerTest, FillsALinkOfAnySpeedAndKeepsItsQueueShort) {
   for (const double rate : {12e6, 100e6, 1200e6}) {
-    flows = {Flow{}};
+    flows.clear();
+    flows.emplace_back();
     link_rate = rate;
     run(500ms);
     run(2s);
@@ -140,7 +149,7 @@ TEST_F(PacerTest, OnALongPathASlowLatecomerIsNotStarved) {
   noise = [this] { return from_seconds(between(200e-6, 3e-3)); };
   flows.resize(3);
   run(2s);
-  flows.emplace_back().pacer.expect_company(10);
+  flows.emplace_back(10);
   run(5s);
   run(3s);
   EXPECT_GT(least_use, use / 4 / 2);
@@ -199,23 +208,20 @@ TEST_F(PacerTest, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
   EXPECT_LT(mean_queue, 2 * buffer);
 }
 
-TEST_F(PacerTest, ACrowdStartsSlowly) {
-  flows[0].pacer.expect_company(19);
-  EXPECT_LT(flows[0].pacer.lane_rate(1), 1e6);
-}
+TEST_F(PacerTest, ACrowdStartsSlowly) { EXPECT_LT(Flow(19).pacer.lane_rate(1), 1e6); }
 
 // Most bugs found in the pacer so far were a state that it could not climb out of.
 TEST_F(PacerTest, ClimbsBackWhateverHappenedBefore) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
     random.seed(seed);
-    flows = {Flow{}};
-    flows[0].pacer.expect_company(random() % 20);
+    flows.clear();
+    flows.emplace_back(random() % 20);
     for (int mishap = 0; mishap < 8; ++mishap) {
       link_rate = between(50e3, 100e6);
       run(from_seconds(between(0.001, 1)));
       stall(from_seconds(between(0.001, 1.4)));
       run(queue() + kTick);
-      if (random() % 4 == 0) flows[0].pacer.restart();
+      if (random() % 4 == 0) flows[0].pacer.start(now);
     }
     link_rate = 25e6;
     run(10s);

@@ -25,7 +25,7 @@ bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
 Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
     : gate_(gate),
       image_pages_(spec.vm().pages()),
-      window_(spec.bandwidth_mbit()),
+      window_(spec.bandwidth_mbit(), std::hash<std::string>{}(spec.id())),
       final_order_(FetchOrder::busy_first({}, image_pages_)),
       warm_(spec.mode() == wire::WARM),
       reviewed_to_(warm_ ? 0 : image_pages_) {}
@@ -217,6 +217,10 @@ void Puller::on_ledger_heard(bool agreed) {
 
 bool Puller::warm_pass_done() const {
   return !warm_ || (warm_order_exhausted_ && questions_.empty());
+}
+
+bool Puller::has_unasked_faults() const {
+  return std::ranges::any_of(waits_, [](const auto& entry) { return !entry.second.fetch; });
 }
 
 uint32_t Puller::blocked_vcpus() const {

@@ -22,6 +22,9 @@ class Puller {
   // A vCPU waits for a page that is not held.
   void on_fault(PageIndex page, Time now);
 
+  // Whether a vCPU waits for a page that has not been asked for.
+  bool has_unasked_faults() const;
+
   // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
   std::optional<wire::Fetch> next_urgent();
   std::optional<wire::Fetch> next_warm(uint32_t on_lane, Time now);
@@ -53,6 +56,7 @@ class Puller {
   Duration waiting(Time now) const;
   uint64_t pages_in_flight(uint32_t lane) const;
   const Window& window() const { return window_; }
+  Window& window() { return window_; }
 
  private:
   struct Question {

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace ferry::migration {
+namespace {
+
+constexpr Duration kCongestionRemembered = 5s;
+// It leaves 4 s of promise 4 for the redial.
+constexpr Duration kCongestedSilenceLimit = 6s;
+
+}  // namespace
 
 std::string printable(std::string_view text) {
   std::string kept(text.substr(0, kMaxReasonBytes));
@@ -57,10 +64,25 @@ Effects Side::poll(Time now) {
   return std::exchange(effects_, {});
 }
 
+void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
+
+// A crowd's heartbeats alone can fill a thin link.
+Duration Side::heartbeat_interval() const {
+  return settings_.silence_limit / (is_congested(polled_at_) ? 2 : 6);
+}
+
+// Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
+// redial would only add to the load.
+Duration Side::silence_limit(Time since) const {
+  return std::max(settings_.silence_limit, is_congested(since) ? kCongestedSilenceLimit : 0ns);
+}
+
 // A bulk lane is the likelier to lose packets on a full link, and while the urgent one works,
 // waiting for it stalls nobody.
 Time Side::give_up_at(uint32_t lane) const {
-  return lanes_[lane]->heard_at + settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
+  const Time heard_at = lanes_[lane]->heard_at;
+  const Duration least = settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
+  return heard_at + std::max(least, silence_limit(heard_at));
 }
 
 void Side::watch_lanes(Time now) {
@@ -71,7 +93,9 @@ void Side::watch_lanes(Time now) {
     if (!lane) continue;
     if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
     if (now >= give_up_at(index)) return close_channel("silence", now);
-    if (now - lane->sent_at >= heartbeat_interval()) send(index, now).message.mutable_heartbeat();
+    if (now - lane->sent_at >= heartbeat_interval()) {
+      send(index, now).message.mutable_heartbeat()->set_ration_bytes_per_s(ration(now));
+    }
   }
 }
 
@@ -161,6 +185,7 @@ wire::MigrationReport Side::report(Time now) const {
   report.set_epoch(record_.epoch);
   report.set_data_pages(record_.data_pages);
   report.set_data_pages_arrived(record_.data_pages_arrived);
+  report.set_congested(is_congested(now));
   report.set_pauses(record_.pauses);
   report.set_stale_frames(record_.stale_frames);
   if (paused_since_) report.set_paused_for_ms(std::max<Duration>(now - *paused_since_, 1ms) / 1ms);

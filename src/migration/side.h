@@ -50,6 +50,8 @@ class Side {
   const wire::MigrationSpec& spec() const { return spec_; }
   Epoch epoch() const { return Epoch(record_.epoch); }
   bool is_current(LaneId lane) const { return open_ && lane.epoch == epoch(); }
+  // The path has lately been overloaded, so a late answer is no sign that it is broken.
+  bool is_congested(Time now) const { return now < congested_until_; }
   bool ended() const { return ended_; }
 
  protected:
@@ -57,6 +59,8 @@ class Side {
 
   // Does whatever the state now allows.
   virtual void advance(Time now) = 0;
+  // What the source tells the destination of an overloaded path; see ration.h.
+  virtual uint64_t ration(Time /*now*/) { return 0; }
   // The channel has been fenced.
   virtual void on_channel_closed(Time now) = 0;
 
@@ -66,6 +70,9 @@ class Side {
   // Records the epoch, which must be higher than any before, and starts a channel with no lanes.
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
+  void expect_congestion(Time now);
+  // For a wait that began at this time.
+  Duration silence_limit(Time since) const;
   // From here on, losing the channel counts as a pause.
   void mark_established();
   void close_channel(std::string_view reason, Time now);
@@ -94,7 +101,7 @@ class Side {
     Time sent_at;
   };
 
-  Duration heartbeat_interval() const { return settings_.silence_limit / 6; }
+  Duration heartbeat_interval() const;
   Time give_up_at(uint32_t lane) const;
   void watch_lanes(Time now);
   void count_pause();
@@ -108,6 +115,7 @@ class Side {
   std::array<std::optional<Lane>, kMaxLanes> lanes_;
   std::optional<Time> paused_since_;
   Time polled_at_;
+  Time congested_until_;
   HoldPoints reached_;
   HoldPoints released_;
   Effects effects_;

@@ -33,11 +33,12 @@ wire::LaneMessage Source::farewell(std::string_view reason) {
 }
 
 Source::Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const Settings& settings,
-               Time now)
+               Time now, Budget* budget)
     : Side(record, wire::SOURCE, settings, now),
       record_(record),
       memory_(memory),
-      server_(memory, std::move(copied)) {
+      server_(memory, std::move(copied)),
+      pacer_(budget != nullptr ? *budget : own_budget_, spec().destination()) {
   FERRY_CHECK(phase() != Phase::kNone);
   // The last agent may have died between stopping the guest and committing.
   if (phase() == Phase::kOffered) emit(AskGuest{GuestRequest::kResume});

@@ -11,8 +11,9 @@ namespace ferry::migration {
 // and for one found after a crash.
 class Source final : public Side {
  public:
+  // `budget` is shared by the migrations that leave one host. Without it, this is the only one.
   Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const Settings& settings,
-         Time now);
+         Time now, Budget* budget = nullptr);
 
   // Makes a new record. The set of copied pages must be empty by now.
   static void offer(SourceRecord& record, const wire::Orders::Migrate& order,
@@ -28,11 +29,11 @@ class Source final : public Side {
   // A new connection's first frame. On success it is that lane of the migration: a stale one if its
   // epoch is old, to be drained like any other.
   Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);
-  // `path` is what TCP now knows of that lane, if it is a bulk lane.
-  void on_frame(LaneId lane, const wire::Frame& frame, Time now, const Pacer::Path& path = {});
+  // `sample` is what TCP has learned of that lane since the last one.
+  void on_frame(LaneId lane, const wire::Frame& frame, Time now,
+                const std::optional<LaneSample>& sample = {});
   // The order no longer says to wait.
   void allow_handover() { allowed_ = true; }
-  void expect_company(size_t others) { pacer_.expect_company(others); }
   void on_guest_answer(const GuestAnswer& answer) override;
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override { guest_died_ = true; }
@@ -72,17 +73,20 @@ class Source final : public Side {
   Result<> check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const;
   Result<> welcome(Time now);
   Result<> on_message(const wire::LaneMessage& message, Time now);
-  Result<> serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Path& path, Time now);
+  uint64_t ration(Time now) override;
+  Result<> serve(uint32_t lane, const wire::Fetch& fetch, Time now);
 
   SourceRecord& record_;
   SourceMemory& memory_;
   PageServer server_;
+  Budget own_budget_;
   Pacer pacer_;
   std::variant<Down, Greeted, TakingMap, Agreed> channel_;
   uint32_t lanes_ = 0;
   bool resuming_ = false;
   bool allowed_ = false;
   bool stopping_ = false;
+  bool pacing_ = false;  // on this channel
   Tracking tracking_ = Tracking::kUnasked;
   bool start_sent_ = false;        // on this channel
   uint64_t state_bytes_held_ = 0;  // by the destination, when this channel began

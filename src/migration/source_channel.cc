@@ -76,7 +76,7 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
 void Source::on_channel_closed(Time /*now*/) {
   channel_ = Down{};
   start_sent_ = false;
-  pacer_.restart();
+  pacing_ = false;
 }
 
 Result<> Source::welcome(Time now) {
@@ -94,18 +94,22 @@ Result<> Source::welcome(Time now) {
     channel_ = TakingMap{};
   }
   mark_established();
+  if (record_.data_pages > 0) pacer_.expect_resume(now);
   auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
   answer.set_agreed(agreed);
+  answer.set_ration_bytes_per_s(ration(now));
   if (!heard_started_) answer.set_earlier_proofs(std::string(record_.earlier_proofs.view()));
-  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), {}, now) : Result<>{};
+  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), now) : Result<>{};
 }
 
-void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now, const Pacer::Path& path) {
+void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
+                      const std::optional<LaneSample>& sample) {
   if (!admit_frame(lane, now)) return;
+  if (sample && pacing_) pacer_.on_sample(lane.index, *sample, now);
   if (frame.message.has_heartbeat()) return;
   Result<> handled = fail("a message before the welcome");
   if (std::holds_alternative<Agreed>(channel_) || std::holds_alternative<TakingMap>(channel_)) {
-    handled = frame.message.has_fetch() ? serve(lane.index, frame.message.fetch(), path, now)
+    handled = frame.message.has_fetch() ? serve(lane.index, frame.message.fetch(), now)
                                         : on_message(frame.message, now);
   }
   if (!handled) on_bad_frame(lane, handled.error(), now);
@@ -127,7 +131,13 @@ Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
   return fail("a message out of turn");
 }
 
-Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Path& path, Time now) {
+uint64_t Source::ration(Time now) {
+  const std::optional<uint64_t> ration = pacer_.ration(now);
+  if (ration) expect_congestion(now);
+  return ration.value_or(0);
+}
+
+Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
   if (provisional ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
     return fail("a fetch before the handover");
@@ -138,11 +148,12 @@ Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, const Pacer::Pat
   record_.data_pages_arrived =
       std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
   Send& sent = send(lane, now);
+  if (!std::exchange(pacing_, true)) pacer_.start(now);
+  answer.set_ration_bytes_per_s(ration(now));
   if (lane != kUrgentLane) {
-    pacer_.on_answer(lane, path, now);
     answer.set_window_pages(pacer_.window_pages());
     answer.set_lanes(pacer_.lanes(lanes_ - 1));
-    sent.pace_bytes_per_s = pacer_.lane_rate(lanes_ - 1);
+    sent.pace = {pacer_.lane_rate(lanes_ - 1), pacer_.is_lossy(now)};
   }
   *sent.message.mutable_pages() = std::move(answer);
   sent.payload = std::move(*payload);

@@ -20,6 +20,8 @@ constexpr int kExpeditedForwarding = 46 << 2;
 // TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
 // in a row look like a cut.
 constexpr int kLeastRetransmitTimeoutOption = 45;
+// TCP_RTO_MAX_MS, likewise. On an overloaded link, a back-off of many seconds looks like a cut too.
+constexpr int kMostRetransmitTimeoutOption = 44;
 
 void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
@@ -30,9 +32,16 @@ void set_quick_acknowledgement(int socket, bool on) {
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, on ? 1 : 0);
 }
 
-// The pacer decides the rate, so the kernel's own pacing (BBR's) would only cost time.
-void choose_congestion_control(int socket) {
-  for (const char* name : {"cubic", "reno"}) {
+tcp_info tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// The pacer decides the rate, so BBR's own pacing only costs time, unless packets are being lost.
+void choose_congestion_control(int socket, bool through_losses = false) {
+  for (const char* name : {through_losses ? "bbr" : "cubic", "cubic", "reno"}) {
     if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name, std::strlen(name)) == 0) return;
   }
 }
@@ -42,6 +51,9 @@ void choose_congestion_control(int socket) {
 Lane::Lane(Fd socket, const Credentials& credentials, TlsStream::End end) {
   choose_congestion_control(socket.get());
   set_option(socket.get(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
+  set_option(socket.get(), IPPROTO_TCP, kMostRetransmitTimeoutOption, 1000);
+  // Or TCP would count its quick retries, and give up while a fenced lane is still being read.
+  set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
   stream_.emplace(std::move(socket), credentials, end);
 }
 
@@ -90,14 +102,17 @@ void Lane::mark_urgent() {
 }
 
 Lane::Statistics Lane::statistics() {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (!stream_ || ::getsockopt(stream_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  if (!stream_) return {};
+  const tcp_info info = tcp_info_of(stream_->fd());
   const Duration usual = info.tcpi_rtt * 1us;
   const Duration least = std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us;
   return {usual, least, take_laps(usual, least),
           info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
-          std::exchange(retransmissions_, info.tcpi_total_retrans) != info.tcpi_total_retrans};
+          info.tcpi_bytes_retrans - std::exchange(retransmitted_bytes_, info.tcpi_bytes_retrans)};
+}
+
+Duration Lane::usual_round_trip() const {
+  return stream_ ? tcp_info_of(stream_->fd()).tcpi_rtt * 1us : 0ns;
 }
 
 // Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
@@ -116,8 +131,12 @@ Stopwatch::Laps Lane::take_laps(Duration usual, Duration least) {
                                                                   : Stopwatch::Laps{1, usual};
 }
 
-void Lane::pace(uint64_t bytes_per_s) {
-  if (!stream_ || std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
+void Lane::pace(uint64_t bytes_per_s, bool through_losses) {
+  if (!stream_) return;
+  if (std::exchange(through_losses_, through_losses) != through_losses) {
+    choose_congestion_control(stream_->fd(), through_losses);
+  }
+  if (std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
   ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
 }
 

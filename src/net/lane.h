@@ -52,11 +52,13 @@ class Lane : public std::enable_shared_from_this<Lane> {
     // Since the last call:
     Stopwatch::Laps laps;  // or, if the lane isn't timed, one of the usual length
     uint64_t acknowledged_bytes;
-    bool retransmitted;
+    uint64_t retransmitted_bytes;
   };
   Statistics statistics();
-  // Has the kernel spread what is sent evenly, at this rate.
-  void pace(uint64_t bytes_per_s);
+  Duration usual_round_trip() const;
+  // Has the kernel spread what is sent evenly, at this rate. With `through_losses` it does not slow
+  // down for lost packets, if it has BBR.
+  void pace(uint64_t bytes_per_s, bool through_losses);
 
   void send(Outgoing frame);
   // Drops what is queued, and ends the stream. Reading goes on.
@@ -84,11 +86,12 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   std::deque<Outgoing> queue_;
   size_t next_span_ = 0;  // in the first queued frame
-  uint32_t retransmissions_ = 0;
+  uint64_t retransmitted_bytes_ = 0;
   uint64_t acknowledged_bytes_ = 0;
   uint64_t looks_without_laps_ = 0;
   uint64_t pace_ = 0;
   std::optional<Stopwatch> stopwatch_;
+  bool through_losses_ = false;
   bool urgent_ = false;
   bool sending_ = true;
   bool awaits_room_ = false;

@@ -4,32 +4,54 @@
 
 #include <cerrno>
 
+#include "net/dial_queue.h"
 #include "net/tcp.h"
 
 namespace ferry::net {
 namespace {
 
-constexpr Duration kSynInterval = 150ms;
-// The older ones are kept for a path whose round trip is long.
-constexpr size_t kMostSocketsRacing = 3;
+// Between one dial's SYNs: this much for each of the host's dials, up to the longest.
+constexpr Duration kSynIntervalPerDial = 25ms;
+constexpr Duration kLongestSynInterval = 150ms;
+// The older sockets are kept for a path whose round trip is long.
+constexpr Duration kLongestRoundTrip = 450ms;
+// Longer than this, a handshake is taken to be hung, and the dial starts again.
+constexpr Duration kLongestHandshake = 4s;
 
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
   Attempt(Reactor& reactor, const Credentials& credentials, DialRequest request)
       : reactor_(reactor), credentials_(credentials), request_(std::move(request)) {}
 
-  void tick() {
-    if (done_) return;
-    if (!request_.still_wanted()) return give_up();
-    if (!lane_) add_socket();
-    reactor_.after(jittered(kSynInterval), [self = shared_from_this()] { self->tick(); });
+  void start() {
+    ++dials_;
+    tick();
   }
 
  private:
+  static Duration syn_interval() {
+    return std::min<Duration>(kSynIntervalPerDial * dials_, kLongestSynInterval);
+  }
+
+  void tick() {
+    if (done_) return;
+    if (!request_.still_wanted()) return give_up();
+    if (lane_ && now() - connected_at_ > kLongestHandshake) std::exchange(lane_, nullptr)->close();
+    if (!lane_ && !std::exchange(waiting_, true)) {
+      turns_.wait(reactor_, request_.address, request_.is_urgent, [self = shared_from_this()] {
+        self->waiting_ = false;
+        if (self->done_ || self->lane_) return false;
+        self->add_socket();
+        return true;
+      });
+    }
+    reactor_.after(jittered(syn_interval()), [self = shared_from_this()] { self->tick(); });
+  }
+
   void add_socket() {
     Result<Fd> socket = start_connecting(request_.address);
     if (!socket) return report_failure(socket.error());
-    keep_sockets(kMostSocketsRacing - 1);
+    keep_sockets(kLongestRoundTrip / syn_interval() - 1);
     const int fd = racing_.emplace_back(std::move(*socket)).get();
     reactor_.watch(fd, EPOLLOUT, [self = shared_from_this(), fd] { self->on_connected(fd); });
   }
@@ -44,6 +66,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     Fd winner = std::move(*std::ranges::find(racing_, fd, &Fd::get));
     reactor_.forget(fd);
     keep_sockets(0);
+    request_.on_connected();
+    connected_at_ = now();
+    turn_ = turns_.begin_handshake(reactor_);
     lane_ = std::make_shared<Lane>(std::move(winner), credentials_, TlsStream::End::kClient);
     const auto self = shared_from_this();
     lane_->attach(
@@ -54,7 +79,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   void on_handshake() {
     if (lane_->peer() != request_.peer) return report_failure("another host answered");
-    done_ = true;
+    finish();
     request_.on_done(std::exchange(lane_, nullptr));
   }
 
@@ -63,8 +88,14 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     request_.on_done(fail(reason));
   }
 
+  void finish() {
+    if (std::exchange(done_, true)) return;
+    --dials_;
+    turns_.end_handshake(reactor_, turn_);
+  }
+
   void give_up() {
-    done_ = true;
+    finish();
     keep_sockets(0);
     if (lane_) std::exchange(lane_, nullptr)->close();
   }
@@ -75,11 +106,18 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     }
   }
 
+  // Of all the dials on this thread's reactor:
+  static inline thread_local size_t dials_ = 0;
+  static inline thread_local DialQueue turns_;
+
   Reactor& reactor_;
   const Credentials& credentials_;
   DialRequest request_;
   std::deque<Fd> racing_;
   std::shared_ptr<Lane> lane_;
+  Time connected_at_;
+  DialQueue::Turn turn_ = 0;
+  bool waiting_ = false;  // in the queue
   bool done_ = false;
 };
 
@@ -87,7 +125,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
 void dial_lane(Reactor& reactor, const Credentials& credentials, DialRequest request) {
   auto attempt = std::make_shared<Attempt>(reactor, credentials, std::move(request));
-  reactor.post([attempt] { attempt->tick(); });
+  reactor.post([attempt] { attempt->start(); });
 }
 
 }  // namespace ferry::net
