@@ -7,12 +7,15 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
 #include <list>
 #include <optional>
+#include <sstream>
 
 #include "base/text.h"
 #include "net/tcp.h"
@@ -26,7 +29,7 @@ using Error = boost::system::error_code;
 using Socket = asio::ip::tcp::socket;
 
 constexpr size_t kMaxUnsentStreamBytes = 8 * kMiB;
-constexpr Duration kFarewellPatience = 2s;
+constexpr Duration kClosingPatience = 2s;
 
 class Connection;
 
@@ -37,12 +40,19 @@ struct Shared {
   std::list<std::shared_ptr<Connection>> connections;  // the least recently asked first
 };
 
-std::string head_of(const HttpResponse& response, std::string_view framing) {
-  const auto reason = http::obsolete_reason(http::int_to_status(response.status));
-  std::string head = fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}\r\n", response.status,
-                                 std::string_view(reason), response.content_type, framing);
-  for (const auto& [name, value] : response.headers) head += name + ": " + value + "\r\n";
-  return head + "\r\n";
+http::response<http::string_body> message_of(HttpResponse response) {
+  http::response<http::string_body> message;
+  message.result(response.status);
+  message.set(http::field::content_type, response.content_type);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  message.body() = std::move(response.body);
+  return message;
+}
+
+std::string text_of(const auto& message_or_header) {
+  std::ostringstream text;
+  text << message_or_header;
+  return std::move(text).str();
 }
 
 class Connection final : public HttpReply, public std::enable_shared_from_this<Connection> {
@@ -77,8 +87,8 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
   bool is_open() const override { return open_; }
 
   void send(HttpResponse response) override {
-    loop_.dispatch([self = shared_from_this(), response = std::move(response)] {
-      if (self->open_) self->respond(response);
+    loop_.dispatch([self = shared_from_this(), response = std::move(response)]() mutable {
+      if (self->open_) self->respond(std::move(response));
     });
   }
 
@@ -152,12 +162,12 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
     shared_.handler(std::move(request), shared_from_this());
   }
 
-  void respond(const HttpResponse& response) {
-    const auto framing = fmt::format("Content-Length: {}{}", response.body.size(),
-                                     keep_alive_ ? "" : "\r\nConnection: close");
-    sending_ = head_of(response, framing);
-    if (!head_only_) sending_ += response.body;
-    write(keep_alive_ ? &Connection::read : &Connection::say_farewell);
+  void respond(HttpResponse response) {
+    auto message = message_of(std::move(response));
+    message.keep_alive(keep_alive_);
+    message.content_length(message.body().size());
+    sending_ = head_only_ ? text_of(message.base()) : text_of(message);
+    write(keep_alive_ ? &Connection::read : &Connection::close_gently);
   }
 
   void write(Step next) {
@@ -172,9 +182,9 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
   }
 
   // Closing with a request's bytes unread would send a reset, which can destroy the response.
-  void say_farewell() {
+  void close_gently() {
     answering_ = false;
-    close_after(kFarewellPatience);
+    close_after(kClosingPatience);
     Error ignored;
     socket_.shutdown(Socket::shutdown_send, ignored);
     discard_input();
@@ -188,11 +198,14 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
 
   void add_chunk(const std::string& content_type, const std::string& text) {
     if (!std::exchange(streaming_, true)) {
-      unsent_ = head_of({.content_type = content_type, .headers = {{"Cache-Control", "no-store"}}},
-                        "Transfer-Encoding: chunked");
+      auto message =
+          message_of({.content_type = content_type, .headers = {{"Cache-Control", "no-store"}}});
+      message.chunked(true);
+      unsent_ = text_of(message.base());
     }
     if (unsent_.size() > kMaxUnsentStreamBytes) return close();
-    if (!text.empty()) unsent_ += fmt::format("{:x}\r\n{}\r\n", text.size(), text);
+    if (!text.empty())
+      unsent_ += boost::beast::buffers_to_string(http::make_chunk(asio::buffer(text)));
     write_chunks();
   }
 
