@@ -32,6 +32,7 @@ add_subdirectory(src/store)
 add_subdirectory(web)
 add_subdirectory(src/controller)
 add_subdirectory(src/cli)
+add_subdirectory(src/store_member)
 
 add_subdirectory(lab/network/delay_line)
 add_subdirectory(bench/bare_fault)

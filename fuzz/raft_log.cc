@@ -1,5 +1,5 @@
-// The files of a store member's disk, by which `ferry store` decides whether it may vote.
-#include "cli/store/raft_log.h"
+// The files of a store member's disk, by which `ferry-store` decides whether it may vote.
+#include "store_member/raft_log.h"
 
 #include "base/files.h"
 #include "input.h"
@@ -17,7 +17,8 @@ void fuzz(Input& input) {
   }
   FERRY_CHECK(write_file(folder / "member/snap/0.snap", snapshot, Readers::kOwner));
   FERRY_CHECK(write_file(folder / "member/wal/0.wal", log, Readers::kOwner));
-  if (const auto read = cli::read_raft_log(folder)) FERRY_CHECK(!read->voters().empty());
+  if (const auto read = store_member::read_raft_log(folder); read && *read)
+    FERRY_CHECK(!(*read)->voters().empty());
 }
 
 }  // namespace ferry::fuzz

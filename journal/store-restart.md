@@ -20,8 +20,13 @@ the start of the process to voting. The price is that for that moment there are 
   An election then needs the best disk's vote, so Raft's own rule does the rest. Nothing is rewritten.
 
 **What it costs.** If two of three members stop and only one returns, plain etcd carries on, and we
-wait for the third or for `ferry store recover`. Migrations don't need the store, so we chose to wait.
-We also depend on a dozen fields of etcd 3.4's file format (`src/cli/store/standing.proto`).
+wait for the third or for `ferry-store recover`. Migrations don't need the store, so we chose to wait.
+We also depend on a dozen fields of etcd 3.4's file format (`src/store_member/member_status.proto`).
 
 **What it can't do.** If every disk that held a write is old or gone, the write is gone, and members
 that all have old disks start without noticing. The controllers then relearn the fleet from the hosts.
+
+**Refusing what we don't know.** The first reader checked no checksum and no version, so one flipped bit could end a log
+early, or lengthen it, and the wrong disk would then win. It now follows etcd's chain of CRCs and its rule for torn
+writes, and fails on anything else. A damaged log could have been treated as an empty disk, which needs no operator. But
+it may be the only one with the last write, and three of them would look like a new store, so the members wait.

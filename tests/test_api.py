@@ -130,7 +130,7 @@ def test_a_host_speaks_only_for_itself(plane, api):
     def field(number, content):
         return bytes([number << 3 | 2, len(content)]) + content
 
-    hello = field(1, b"\x08\x01" + field(2, b"a"))
+    hello = field(1, b"\x08\x02" + field(2, b"a"))  # the link's version, and the cell
     report = field(2, field(1, b"a0h0") + field(3, b"a"))
     refusals = 'ferry_controller_refusals_total{reason="identity"}'
     before = plane.metric("c0", refusals), everything(api)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from tests.rigs.programs import ferry, wait_until
+from tests.rigs.programs import ferry_store, wait_until
 from tests.rigs.small_fleet import HOSTS, create_guests, small_fleet, verify
 
 
@@ -175,13 +175,13 @@ def test_controllers_show_one_list_of_events_after_a_restore(plane):
     clients = [plane.client(name) for name in plane.addresses]
     store, backup = plane.store, plane.folder / "backup.db"
     plane.leaders()
-    ferry("store", "backup", backup, *store.flags("s0"))
+    ferry_store("backup", backup, *store.flags("s0"))
     create_guests(clients[0], ["a0h0"], each=1)
     plane.signal("c2", signal.SIGSTOP)  # so that it misses events that the store will forget
     [late] = create_guests(clients[0], ["b0h0"], each=1)
     wait_until(lambda: clients[0].items("/v1/events", f"vm={late}"), "its events are stored")
     store.kill()
-    ferry("store", "recover", "--from", backup, *store.flags("s0"))
+    ferry_store("recover", "--from", backup, *store.flags("s0"))
     store.start()
     plane.signal("c2", signal.SIGCONT)
     [fresh] = create_guests(clients[0], ["b0h1"], each=1)

@@ -31,7 +31,7 @@ def test_an_example_configuration_lacks_only_its_certificate(tree, tmp_path, par
         for line in example.replace("/etc/ferry/", "/nonexistent/").splitlines()
     )
     (tmp_path / "example.toml").write_text(every_key)
-    command = ["ferry", "store", "run"] if part == "store" else [f"ferry-{part}"]
+    command = ["ferry-store", "run"] if part == "store" else [f"ferry-{part}"]
     done = run(tree / "usr/bin" / command[0], *command[1:], "--config", tmp_path / "example.toml")
     assert "/nonexistent/" in done.stderr
 

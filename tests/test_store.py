@@ -1,4 +1,4 @@
-"""`ferry store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
+"""`ferry-store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
 
 import random
 import signal
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.rigs.programs import ferry, wait_until
+from tests.rigs.programs import ferry_store, wait_until
 from tests.rigs.store_cluster import StoreCluster
 
 pytestmark = pytest.mark.parallel
@@ -139,20 +139,20 @@ def test_a_new_store_keeps_what_the_survivor_held(store):
     wait_until(lambda: "stop s2" in store.log("s0").read_text(), "s0 asks for an operator")
     status = store.status()
     assert "no majority" in status.stderr and "stop s2" in status.stdout
-    assert "stop it first" in ferry("store", "recover", *store.flags("s2"), code=1).stderr
+    assert "stop it first" in ferry_store("recover", *store.flags("s2"), code=1).stderr
     store.kill("s2")
-    ferry("store", "recover", *store.flags("s2"))
+    ferry_store("recover", *store.flags("s2"))
     store.start("s2")
     store.check_whole()
 
 
 def test_a_backup_replaces_a_store_that_still_runs_somewhere(store, tmp_path):
-    ferry("store", "backup", tmp_path / "backup.db", *store.flags("s0"))
+    ferry_store("backup", tmp_path / "backup.db", *store.flags("s0"))
     store.kill("s0")
-    assert "works at" in ferry("store", "recover", *store.flags("s0"), code=1).stderr
+    assert "works at" in ferry_store("recover", *store.flags("s0"), code=1).stderr
     store.kill("s1")
     store.set_disk("s0", "empty")
-    ferry("store", "recover", "--from", tmp_path / "backup.db", *store.flags("s0"))
+    ferry_store("recover", "--from", tmp_path / "backup.db", *store.flags("s0"))
     store.start("s0", "s1")
     store.check_whole()
 
@@ -165,3 +165,28 @@ def test_all_disks_empty_start_a_new_store(store):
     store.start()
     store.write("s2")
     store.check_whole()
+
+
+def test_members_wait_for_an_operator_when_a_log_is_damaged(store):
+    store.kill()
+    (path,) = store.disk("s1").glob("current/etcd/member/wal/*.wal")
+    log = bytearray(path.read_bytes())
+    log[log.index(b"k1")] ^= 1  # in a key, where nothing but a checksum shows it
+    path.write_bytes(log)
+    store.start()
+    told = lambda: store.status().stdout.count("has a damaged record") == 3
+    wait_until(told, "every member says why it waits")
+
+    store.kill("s1")
+    store.set_disk("s1", "empty")
+    store.start("s1")
+    store.wait_until_whole()
+    store.check_whole()
+
+
+def test_an_unknown_release_of_etcd_is_refused(tmp_path):
+    flags = StoreCluster(tmp_path, 1).flags("s0")
+    (etcd := tmp_path / "etcd").write_text("#!/bin/sh\necho 'etcd Version: 3.6.1'\n")
+    etcd.chmod(0o755)
+    said = ferry_store("run", *flags, code=1, env={"PATH": tmp_path}).stderr
+    assert "only etcd 3.4 is supported" in said

@@ -39,7 +39,7 @@ manual() {
   put "$WORK/page" "usr/share/man/man$2/$1.$2.gz"
 }
 
-install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-guest,-qemu,-verify}
+install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-guest,-qemu,-store,-verify}
 install -D --strip -m 644 -t "$TREE/usr/lib/ferry" "$PROGRAMS/libferry-qemu.so"
 install -d "$TREE/etc/ferry"
 put_in lib/systemd/system deploy/systemd/*.{service,mount}
@@ -59,6 +59,7 @@ manual ferry-controller 8 "plan migrations, and serve the API" <docs/controller.
 manual ferry-guest 8 "the model VM, and its verifier" <docs/guest.md
 ln -s ferry-guest.8.gz "$TREE/usr/share/man/man8/ferry-verify.8.gz"
 manual ferry-qemu 8 "run real VMs under QEMU" <docs/hypervisor.md
+manual ferry-store 8 "run and repair a member of the store" <docs/store.md
 manual ferry-runbook 7 "what to do when something breaks" <docs/runbook.md
 
 # dpkg-shlibdeps wants to stand in a source package.

@@ -1,6 +1,7 @@
 """A machine that runs a controller, and beside it a member of the store, whose disk it has."""
 
 import subprocess
+from pathlib import Path
 
 from lab import system
 from lab.fleet import credentials
@@ -41,7 +42,7 @@ class Controller(Machine):
         return {0: "whole", 1: "down"}.get(self.ask_store("status").returncode, "partial")
 
     def ask_store(self, verb, *arguments):
-        """Runs `ferry store VERB` on this machine, and returns the finished process."""
+        """Runs `ferry-store VERB` on this machine, and returns the finished process."""
         with system.inside(self.name):
             command = [*self._store_command(verb), *arguments]
             return subprocess.run(command, capture_output=True, text=True)
@@ -87,9 +88,10 @@ class Controller(Machine):
                 self._store = None
 
     def _store_command(self, verb):
+        # The benchmarks also run older versions, in which it was a part of `ferry`.
+        program = Path(system.program("ferry")).with_name("ferry-store")
         return [
-            system.program("ferry"),
-            "store",
+            *([str(program)] if program.exists() else [system.program("ferry"), "store"]),
             verb,
             f"--tls-dir={credentials.tls_dir('store', self.name)}",
             f"--data-dir={self.data_dir}",

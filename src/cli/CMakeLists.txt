@@ -11,22 +11,24 @@ ferry_library(ferry_cli child.cc config_file.cc json.cc server.cc
 
 ferry_test(cli_test text/console_test.cc text/explain_test.cc text/format_test.cc LINKS ferry_cli)
 
-add_subdirectory(store)
+# What the programs with subcommands share. CLI11 is slow to compile, and nothing here need be fast.
+ferry_library(ferry_commands commands/command.cc LINKS ferry_cli CLI11::CLI11)
+target_compile_options(ferry_commands PRIVATE -O0)
 
 ferry_program(ferry main.cc
-  commands/command.cc commands/commands.cc commands/complete.cc commands/doctor.cc
+  commands/commands.cc commands/complete.cc commands/doctor.cc
   commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/keys.cc
   commands/migrations.cc
-  commands/plan.cc commands/status.cc commands/store.cc commands/submit.cc commands/vms.cc
+  commands/plan.cc commands/status.cc commands/submit.cc commands/vms.cc
   commands/watch.cc
-  LINKS ferry_cli ferry_cli_store ferry_forecast CLI11::CLI11)
+  LINKS ferry_commands ferry_forecast)
 target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
-# CLI11 is slow to compile, so it is done once, and nothing here needs to be fast.
+# One file, so that CLI11 is compiled once.
 set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 target_compile_options(ferry PRIVATE -O0)
 
 # Never built. It tells the linter and editors how each of those files would compile alone.
 get_target_property(sources ferry SOURCES)
 add_library(ferry_apart OBJECT EXCLUDE_FROM_ALL)
-ferry_configure(ferry_apart PRIVATE ${sources} LINKS ferry_cli ferry_cli_store CLI11::CLI11)
+ferry_configure(ferry_apart PRIVATE ${sources} LINKS ferry_commands)
 target_compile_definitions(ferry_apart PRIVATE $<TARGET_PROPERTY:ferry,COMPILE_DEFINITIONS>)

@@ -42,7 +42,6 @@ Exit run_program(int argc, char** argv) {
   add_plan_command(program, client);
   add_init_command(program);
   add_key_commands(program);
-  add_store_commands(program, client);
   add_complete_command(program, client);
 
   const Exit code = run(program, argc, argv);

@@ -1,5 +1,6 @@
 """Runs the built programs, for tests that need no lab."""
 
+import functools
 import os
 import random
 import subprocess
@@ -12,12 +13,15 @@ ROOT = system.REPOSITORY
 BIN = Path(os.environ.get("FERRY_BIN", ROOT / "build/release/bin"))
 
 
-def ferry(*arguments, code=0, **options) -> subprocess.CompletedProcess:
+def ferry(*arguments, code=0, program="ferry", **options) -> subprocess.CompletedProcess:
     """Runs the CLI, and demands the exit code unless that is None."""
-    command = [BIN / "ferry", *map(str, arguments)]
+    command = [BIN / program, *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
     assert code in (None, done.returncode), f"exit {done.returncode}\n{done.stdout}{done.stderr}"
     return done
+
+
+ferry_store = functools.partial(ferry, program="ferry-store")
 
 
 def loopback_addresses(count: int) -> list[str]:

@@ -1,4 +1,4 @@
-"""Real members of `ferry store` on loopback, and a client that remembers what they confirmed."""
+"""Real members of `ferry-store` on loopback, and a client that remembers what they confirmed."""
 
 import base64
 import contextlib
@@ -15,7 +15,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.rigs.programs import BIN, ferry, loopback_addresses, wait_until
+from tests.rigs.programs import BIN, ferry, ferry_store, loopback_addresses, wait_until
 
 
 def encoded(text: str) -> str:
@@ -53,7 +53,7 @@ class StoreCluster:
     def start(self, *names):
         for name in names or self.addresses:
             with self.log(name).open("a") as log:
-                command = [BIN / "ferry", "store", "run", *self.flags(name)]
+                command = [BIN / "ferry-store", "run", *self.flags(name)]
                 self.processes[name] = subprocess.Popen(command, stderr=log, start_new_session=True)
 
     def signal(self, name, number):
@@ -84,7 +84,7 @@ class StoreCluster:
             shutil.copytree(self.folder / "old" / name, self.disk(name))
 
     def status(self):
-        return ferry("store", "status", *self.flags("s0"), code=None)
+        return ferry_store("status", *self.flags("s0"), code=None)
 
     def wait_until_whole(self):
         wait_until(lambda: self.status().returncode == 0, "every member votes")

@@ -18,7 +18,6 @@ void add_inventory_command(CLI::App& program, Client& client);
 void add_plan_command(CLI::App& program, Client& client);
 void add_init_command(CLI::App& program);
 void add_key_commands(CLI::App& program);
-void add_store_commands(CLI::App& program, Client& client);
 void add_complete_command(CLI::App& program, Client& client);
 
 // A kind of thing that the API lists and shows.

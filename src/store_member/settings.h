@@ -5,11 +5,13 @@
 
 #include "cli/server.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
+
+using cli::Server;
 
 // A member's other ports follow the one that controllers use.
 constexpr int kRaftPortOffset = 1;
-constexpr int kStandingPortOffset = 2;
+constexpr int kStatusPortOffset = 2;
 
 struct StoreSettings {
   std::filesystem::path tls_dir;
@@ -18,4 +20,4 @@ struct StoreSettings {
   Server self;
 };
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

@@ -5,23 +5,23 @@
 #include <thread>
 
 #include "base/fd.h"
-#include "cli/store/settings.h"
-#include "cli/store/standing.pb.h"
+#include "store_member/member_status.pb.h"
+#include "store_member/settings.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 
 // Reading a log is slow, and only a store without a majority needs it.
 enum class Detail { kBrief, kWithLog };
 
 // Answers the other members over mutual TLS, also while etcd is not running.
-class StandingServer {
+class StatusServer {
  public:
-  using Describe = std::function<Standing(Detail)>;  // called from several threads
+  using Describe = std::function<MemberStatus(Detail)>;  // called from several threads
 
   static Result<Fd> listen(const Server& self);
 
-  StandingServer(Fd listener, std::filesystem::path tls_dir, Describe describe);
-  ~StandingServer();
+  StatusServer(Fd listener, std::filesystem::path tls_dir, Describe describe);
+  ~StatusServer();
 
  private:
   void answer(const Fd& connection) const;
@@ -33,6 +33,6 @@ class StandingServer {
 };
 
 // Asks every member at once, this one included. Those that don't answer are left out.
-std::vector<Standing> ask_for_standings(const StoreSettings& settings, Detail detail);
+std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail detail);
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

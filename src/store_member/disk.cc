@@ -1,4 +1,4 @@
-#include "cli/store/disk.h"
+#include "store_member/disk.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -6,7 +6,7 @@
 
 #include "base/files.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 
 namespace fs = std::filesystem;
 
@@ -55,4 +55,4 @@ bool Disk::take_founder_mark() {
   return fs::remove(folder_ / "current/founder") && sync_to_disk({folder_ / "current"});
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

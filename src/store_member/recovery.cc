@@ -1,4 +1,4 @@
-#include "cli/store/recovery.h"
+#include "store_member/recovery.h"
 
 #include <sys/mman.h>
 
@@ -6,17 +6,20 @@
 
 #include "base/files.h"
 #include "cli/child.h"
-#include "cli/store/disk.h"
-#include "cli/store/etcd.h"
-#include "cli/store/member.h"
-#include "cli/store/standing_server.h"
+#include "store_member/disk.h"
+#include "store_member/etcd.h"
+#include "store_member/member.h"
+#include "store_member/status_server.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 namespace {
+
+using cli::Child;
+using cli::find_program;
 
 const Server* member_of_majority(const StoreSettings& settings) {
   for (const auto& member : settings.members) {
-    if (Etcd(settings, member).current_seats()) return &member;
+    if (Etcd(settings, member).current_members()) return &member;
   }
   return nullptr;
 }
@@ -53,8 +56,8 @@ Result<std::string> recover_store(const StoreSettings& settings, std::filesystem
                 ", and this member can simply start; to replace the store, stop all members first");
   }
   uint64_t highest = disk->store();
-  for (const auto& standing : ask_for_standings(settings, Detail::kBrief)) {
-    highest = std::max(highest, standing.store());
+  for (const auto& reported : ask_for_statuses(settings, Detail::kBrief)) {
+    highest = std::max(highest, reported.store());
   }
   const uint64_t store = new_store_number(highest);
 
@@ -78,4 +81,4 @@ Result<std::string> recover_store(const StoreSettings& settings, std::filesystem
   return contents;
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

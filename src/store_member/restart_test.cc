@@ -1,8 +1,8 @@
-#include "cli/store/restart.h"
+#include "store_member/restart.h"
 
 #include <gmock/gmock.h>
 
-namespace ferry::cli {
+namespace ferry::store_member {
 namespace {
 
 using testing::HasSubstr;
@@ -10,9 +10,9 @@ using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
 // Member "sN" has the id N.
-Standing stopped(uint64_t id, uint64_t term, uint64_t index,
-                 const std::vector<uint64_t>& voters = {1, 2, 3}) {
-  Standing member;
+MemberStatus stopped(uint64_t id, uint64_t term, uint64_t index,
+                     const std::vector<uint64_t>& voters = {1, 2, 3}) {
+  MemberStatus member;
   member.set_name("s" + std::to_string(id));
   member.set_store(1);
   member.mutable_log()->set_member_id(id);
@@ -22,13 +22,13 @@ Standing stopped(uint64_t id, uint64_t term, uint64_t index,
   return member;
 }
 
-Standing running(Standing member) {
+MemberStatus running(MemberStatus member) {
   member.set_running(true);
   return member;
 }
 
-Standing empty(const std::string& name) {
-  Standing member;
+MemberStatus empty(const std::string& name) {
+  MemberStatus member;
   member.set_name(name);
   return member;
 }
@@ -66,7 +66,7 @@ TEST(Restart, TheFoundersOldDiskCannotElectItself) {
 }
 
 TEST(Restart, ADiskOfAnEarlierStoreCountsForNothing) {
-  Standing earlier = stopped(3, 40, 9000);
+  MemberStatus earlier = stopped(3, 40, 9000);
   earlier.set_store(0);
   EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 9), earlier}),
               UnorderedElementsAre("s1", "s2"));
@@ -78,4 +78,4 @@ TEST(Restart, NamesTheSurvivorWhenAMajorityOfDisksAreGone) {
 }
 
 }  // namespace
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

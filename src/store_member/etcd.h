@@ -4,12 +4,12 @@
 #include <vector>
 
 #include "cli/json.h"
-#include "cli/store/settings.h"
+#include "store_member/settings.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 
 // One member as etcd lists it.
-struct Seat {
+struct EtcdMember {
   std::string id;
   std::string raft_url;
   bool is_learner = false;
@@ -29,14 +29,14 @@ class Etcd {
 
   Result<EtcdStatus> status() const;
   // Answers only if the member has just heard from a leader that has a majority.
-  Result<std::vector<Seat>> current_seats() const;
-  Result<> remove(const Seat& seat) const;
-  // Answers with all seats, the new one included.
-  Result<std::vector<Seat>> add_learner(const std::string& raft_url) const;
-  Result<> promote(const Seat& seat) const;
+  Result<std::vector<EtcdMember>> current_members() const;
+  Result<> remove(const EtcdMember& listed) const;
+  // Answers with all members, the new one included.
+  Result<std::vector<EtcdMember>> add_learner(const std::string& raft_url) const;
+  Result<> promote(const EtcdMember& listed) const;
 
  private:
-  Result<Json> call(const std::string& path, const Json& request) const;
+  Result<cli::Json> call(const std::string& path, const cli::Json& request) const;
 
   std::filesystem::path tls_dir_;
   std::string url_;
@@ -50,4 +50,4 @@ std::vector<std::string> etcd_flags(const StoreSettings& settings,
 // one.
 std::vector<std::string> founding_flags(const Server& self, uint64_t store);
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <string>
 
-#include "cli/store/settings.h"
+#include "store_member/settings.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 
 // Saves a consistent copy of the store, taken from a member that is part of a majority.
 Result<> back_up_store(const StoreSettings& settings, const std::filesystem::path& file);
@@ -14,4 +14,4 @@ Result<> back_up_store(const StoreSettings& settings, const std::filesystem::pat
 // The store holds what `backup` does or, without one, whatever this member's disk has. Says which.
 Result<std::string> recover_store(const StoreSettings& settings, std::filesystem::path backup);
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

@@ -1,4 +1,4 @@
-#include "cli/store/standing_server.h"
+#include "store_member/status_server.h"
 
 #include <fmt/format.h>
 #include <netdb.h>
@@ -10,7 +10,10 @@
 #include "cli/client/http.h"
 #include "net/tls.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
+
+using namespace cli;
+
 namespace {
 
 // Enough that members which froze in mid-request don't keep the others waiting.
@@ -19,8 +22,8 @@ constexpr timeval kSilenceLimit{.tv_sec = 2};
 
 }  // namespace
 
-Result<Fd> StandingServer::listen(const Server& self) {
-  const std::string port = std::to_string(self.port + kStandingPortOffset);
+Result<Fd> StatusServer::listen(const Server& self) {
+  const std::string port = std::to_string(self.port + kStatusPortOffset);
   const std::string what = fmt::format("can't listen on {}:{}", self.addresses.front(), port);
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -39,7 +42,7 @@ Result<Fd> StandingServer::listen(const Server& self) {
   return listener;
 }
 
-StandingServer::StandingServer(Fd listener, std::filesystem::path tls_dir, Describe describe)
+StatusServer::StatusServer(Fd listener, std::filesystem::path tls_dir, Describe describe)
     : listener_(std::move(listener)), tls_dir_(std::move(tls_dir)), describe_(std::move(describe)) {
   for (int count = 0; count < kThreads; ++count) {
     threads_.emplace_back([this](const std::stop_token& stop) {
@@ -51,12 +54,12 @@ StandingServer::StandingServer(Fd listener, std::filesystem::path tls_dir, Descr
   }
 }
 
-StandingServer::~StandingServer() {
+StatusServer::~StatusServer() {
   for (auto& thread : threads_) thread.request_stop();
   ::shutdown(listener_.get(), SHUT_RDWR);
 }
 
-void StandingServer::answer(const Fd& connection) const {
+void StatusServer::answer(const Fd& connection) const {
   ::setsockopt(connection.get(), SOL_SOCKET, SO_RCVTIMEO, &kSilenceLimit, sizeof kSilenceLimit);
   // Read for each connection, as etcd does, so that a renewed certificate needs no restart.
   const auto credentials = net::Credentials::load(tls_dir_);
@@ -78,27 +81,27 @@ void StandingServer::answer(const Fd& connection) const {
   SSL_write(tls.get(), response.data(), response.size());
 }
 
-std::vector<Standing> ask_for_standings(const StoreSettings& settings, Detail detail) {
+std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail detail) {
   const bool with_log = detail == Detail::kWithLog;
   std::vector<std::future<Result<HttpResponse>>> answers;
   for (const auto& member : settings.members) {
     answers.push_back(
         std::async(std::launch::async, fetch,
-                   HttpRequest{.url = member.url(kStandingPortOffset) + (with_log ? "/log" : "/"),
+                   HttpRequest{.url = member.url(kStatusPortOffset) + (with_log ? "/log" : "/"),
                                .ca_file = settings.tls_dir / "ca.pem",
                                .identity = settings.tls_dir,
                                .silence_limit = with_log ? 10s : 1s}));
   }
-  std::vector<Standing> standings;
+  std::vector<MemberStatus> statuses;
   for (size_t index = 0; index < answers.size(); ++index) {
     const auto answer = answers[index].get();
-    Standing standing;
-    if (answer && standing.ParseFromString(answer->body) &&
-        standing.name() == settings.members[index].name) {
-      standings.push_back(standing);
+    MemberStatus reported;
+    if (answer && reported.ParseFromString(answer->body) &&
+        reported.name() == settings.members[index].name) {
+      statuses.push_back(reported);
     }
   }
-  return standings;
+  return statuses;
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

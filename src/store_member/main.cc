@@ -2,17 +2,20 @@
 
 #include <csignal>
 
-#include "cli/commands/commands.h"
+#include "cli/client/client.h"
+#include "cli/commands/command.h"
 #include "cli/config_file.h"
-#include "cli/store/etcd.h"
-#include "cli/store/member.h"
-#include "cli/store/recovery.h"
-#include "cli/store/standing_server.h"
 #include "cli/text/format.h"
 #include "net/tls.h"
+#include "store_member/etcd.h"
+#include "store_member/member.h"
+#include "store_member/recovery.h"
+#include "store_member/status_server.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 namespace {
+
+using namespace cli;
 
 struct StoreOptions {
   std::string file = "/etc/ferry/store.toml";
@@ -56,22 +59,22 @@ Exit run_member(const StoreSettings& settings, const StoreOptions&, Client&) {
 }
 
 Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& client) {
-  const auto standings = ask_for_standings(settings, Detail::kBrief);
+  const auto statuses = ask_for_statuses(settings, Detail::kBrief);
   boost::json::array members;
   size_t voting = 0;
   for (const auto& member : settings.members) {
-    const auto standing = std::ranges::find(standings, member.name, &Standing::name);
+    const auto reported = std::ranges::find(statuses, member.name, &MemberStatus::name);
     Json applied;
     std::string state = "no majority";
-    if (standing == standings.end()) {
+    if (reported == statuses.end()) {
       state = "unreachable";
-    } else if (!standing->running()) {
-      state = standing->waiting_for().empty() ? "starting" : "waiting: " + standing->waiting_for();
+    } else if (!reported->running()) {
+      state = reported->waiting_for().empty() ? "starting" : "waiting: " + reported->waiting_for();
     } else if (const Etcd etcd(settings, member); const auto status = etcd.status()) {
       applied = status->applied_index;
       if (status->is_learner) {
         state = "catching up";
-      } else if (etcd.current_seats()) {
+      } else if (etcd.current_members()) {
         state = status->is_leader ? "leader" : "follower";
         ++voting;
       }
@@ -105,10 +108,13 @@ Exit recover(const StoreSettings& settings, const StoreOptions& options, Client&
   return Exit::kOk;
 }
 
-}  // namespace
-
-void add_store_commands(CLI::App& program, Client& client) {
-  auto& store = *program.add_subcommand("store", "Run and repair the controllers' etcd");
+Exit run_program(int argc, char** argv) {
+  Client client;
+  CLI::App store("Runs and repairs a member of the controllers' etcd.", "ferry-store");
+  store.set_version_flag("--version", "ferry-store " FERRY_VERSION);
+  store.require_subcommand(0, 1)->fallthrough();
+  store.add_option("-o,--output", client.options.output, "How to print the status")
+      ->check(CLI::IsMember({"table", "json"}));
   const auto options = std::make_shared<StoreOptions>();
   const auto add = [&](const char* name, const char* description, auto action) {
     auto* command = store.add_subcommand(name, description);
@@ -136,6 +142,12 @@ void add_store_commands(CLI::App& program, Client& client) {
   add("recover", "Start a new store on this stopped member, when a majority are gone", recover)
       ->add_option("--from", options->backup, "A backup to use instead of this member's disk")
       ->check(CLI::ExistingFile);
+  return run(store, argc, argv);
 }
 
-}  // namespace ferry::cli
+}  // namespace
+}  // namespace ferry::store_member
+
+int main(int argc, char** argv) {
+  return static_cast<int>(ferry::store_member::run_program(argc, argv));
+}

@@ -6,7 +6,7 @@
 #include "base/fd.h"
 #include "base/result.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
 
 // A member's data folder. `current/` holds etcd's files and the number of the store that they
 // belong to; `previous/` is what it last replaced, kept for an operator who made a mistake.
@@ -34,4 +34,4 @@ class Disk {
   Fd lock_;
 };
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

@@ -1,20 +1,23 @@
-#include "cli/store/etcd.h"
+#include "store_member/etcd.h"
 
 #include <fmt/format.h>
 
 #include "cli/client/http.h"
 
-namespace ferry::cli {
+namespace ferry::store_member {
+
+using namespace cli;
+
 namespace {
 
-std::vector<Seat> seats_in(const Json& answer) {
-  std::vector<Seat> seats;
+std::vector<EtcdMember> seats_in(const Json& answer) {
+  std::vector<EtcdMember> members;
   for (const auto& member : items(answer, "members")) {
     for (const auto& url : items(member, "peerURLs")) {
-      seats.push_back({text(member, "ID"), url.as_string().c_str(), flag(member, "isLearner")});
+      members.push_back({text(member, "ID"), url.as_string().c_str(), flag(member, "isLearner")});
     }
   }
-  return seats;
+  return members;
 }
 
 }  // namespace
@@ -40,7 +43,7 @@ Result<EtcdStatus> Etcd::status() const {
       .applied_index = std::strtoull(text(*answer, "raftAppliedIndex").c_str(), nullptr, 10)};
 }
 
-Result<std::vector<Seat>> Etcd::current_seats() const {
+Result<std::vector<EtcdMember>> Etcd::current_members() const {
   // The list is answered from local state, which a linearizable read brings up to date.
   if (const auto read = call("kv/range", {{"key", "AA=="}}); !read) return fail(read.error());
   const auto answer = call("cluster/member/list", boost::json::object());
@@ -48,21 +51,21 @@ Result<std::vector<Seat>> Etcd::current_seats() const {
   return seats_in(*answer);
 }
 
-Result<> Etcd::remove(const Seat& seat) const {
-  const auto answer = call("cluster/member/remove", {{"ID", seat.id}});
+Result<> Etcd::remove(const EtcdMember& listed) const {
+  const auto answer = call("cluster/member/remove", {{"ID", listed.id}});
   if (!answer) return fail(answer.error());
   return {};
 }
 
-Result<std::vector<Seat>> Etcd::add_learner(const std::string& raft_url) const {
+Result<std::vector<EtcdMember>> Etcd::add_learner(const std::string& raft_url) const {
   const auto answer =
       call("cluster/member/add", {{"peerURLs", boost::json::array{raft_url}}, {"isLearner", true}});
   if (!answer) return fail(answer.error());
   return seats_in(*answer);
 }
 
-Result<> Etcd::promote(const Seat& seat) const {
-  const auto answer = call("cluster/member/promote", {{"ID", seat.id}});
+Result<> Etcd::promote(const EtcdMember& listed) const {
+  const auto answer = call("cluster/member/promote", {{"ID", listed.id}});
   if (!answer) return fail(answer.error());
   return {};
 }
@@ -100,4 +103,4 @@ std::vector<std::string> founding_flags(const Server& self, uint64_t store) {
           fmt::format("--initial-cluster-token=ferry-{}", store)};
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry::store_member

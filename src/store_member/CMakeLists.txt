@@ -1,0 +1,13 @@
+find_package(Boost 1.81 REQUIRED)
+
+ferry_protos(ferry_member_status member_status.proto)
+ferry_library(ferry_raft_log raft_log.cc LINKS ferry_base ferry_member_status Boost::headers)
+
+ferry_library(ferry_store_member
+  disk.cc etcd.cc member.cc recovery.cc restart.cc status_server.cc
+  LINKS ferry_cli ferry_raft_log)
+
+ferry_program(ferry-store main.cc LINKS ferry_store_member ferry_commands)
+target_compile_definitions(ferry-store PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
+
+ferry_test(store_member_test restart_test.cc LINKS ferry_store_member)
