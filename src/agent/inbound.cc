@@ -13,7 +13,7 @@ Inbound::Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> b
       block_(std::move(block)),
       memory_(std::move(memory)),
       core_(block_->inbound(), block_->held(), block_->provisional(),
-            runtime.bulk_lanes_for(spec().vm()), runtime.options.protocol, net::now()) {}
+            runtime.bulk_lanes_for(spec()), runtime.options.protocol, net::now()) {}
 
 void Inbound::refuse(const std::string& reason) {
   step([&](Time) { core_.refuse(reason); });
@@ -34,27 +34,17 @@ void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault fau
   if (needs_memory) reserve_memory();
 }
 
-// Touching the memory is the slow part. A pre-copy goes on meanwhile; a post-copy waits, since the
-// guest's faults would otherwise pay for it.
 void Inbound::reserve_memory() {
-  runtime_.chores.post([self = self()] {
-    const Result<> reserved = self->memory_->image().reserve();
-    if (!reserved) return self->refuse(reserved.error());
-    const bool overlaps = self->spec().mode() == wire::WARM;
-    if (overlaps) self->step([&](Time) { self->core_.on_prepared(); });
-    self->touch_memory([self, overlaps] {
-      if (!overlaps) self->step([&](Time) { self->core_.on_prepared(); });
-    });
-  });
-}
-
-void Inbound::touch_memory(const std::function<void()>& then) {
   const size_t shares = runtime_.reservers.size();
-  const auto unfinished = std::make_shared<std::atomic<size_t>>(shares);
+  const auto unfinished = std::make_shared<size_t>(shares);
   for (size_t share = 0; share < shares; ++share) {
-    runtime_.reservers[share].post([memory = memory_, share, shares, unfinished, then] {
-      memory->image().touch(share, shares);
-      if (--*unfinished == 0) then();
+    runtime_.reservers[share].post([self = self(), share, shares, unfinished] {
+      const Result<> reserved = self->memory_->image().reserve(
+          share, shares, [&cpu = self->runtime_.cpu] { cpu.charge_and_wait(); });
+      self->step([&](Time) {
+        if (!reserved) self->core_.refuse(reserved.error());
+        if (--*unfinished == 0) self->core_.on_prepared();
+      });
     });
   }
 }
@@ -68,6 +58,7 @@ void Inbound::retire() {
 void Inbound::read_faults() {
   const std::vector<PageIndex> pages = faults_->read_faults();
   runtime_.counters.add(Counter::kPageFaults, pages.size());
+  runtime_.poller.on_blocked();
   step([&](Time now) {
     for (const PageIndex page : pages) core_.on_fault(page, now);
   });

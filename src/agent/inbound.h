@@ -26,7 +26,6 @@ class Inbound final : public Migration {
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
   void reserve_memory();
-  void touch_memory(const std::function<void()>& then);
   void read_faults();
   void dial(migration::LaneId id);
   void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);

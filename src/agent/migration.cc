@@ -181,7 +181,7 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   if (runtime_.revoked_keys.contains(peer_key_)) {
     reactor_for(id.index).post([self = shared_from_this()] { self->poll(); });
   }
-  if (id.index == migration::kUrgentLane) lane->mark_urgent();
+  id.index == migration::kUrgentLane ? lane->mark_urgent() : lane->mark_bulk();
   const auto self = shared_from_this();
   const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
     if (frame.epoch != id.epoch) {
@@ -191,7 +191,7 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
     self->on_frame(id, connection, frame);
     if (id.index == migration::kUrgentLane &&
         (frame.message.has_fetch() || frame.message.has_pages())) {
-      self->runtime_.vigil.on_fault(connection);
+      self->runtime_.poller.on_served(connection);
     }
   };
   const auto on_fault = [self, id](const net::Lane::Fault& fault) {

@@ -65,6 +65,9 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
          [&](const std::string& word) { options.priorities = priorities.at(word); },
          "Whether switches send DSCP EF first; by default, detect")
       ->check(CLI::IsMember(priorities));
+  app.add_option("--cpu-budget", options.cpu_budget,
+                 "The cores that moves may use; faults go first")
+      ->check(CLI::Range(0.2, 1024.0));
   app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");
   app.add_option("--metrics-listen", options.metrics_listen, "IP:PORT for metrics and health")
       ->check(address);

@@ -29,6 +29,7 @@ struct Options {
   uint32_t rack_uplink_mbit = 0;
   migration::Priorities priorities = migration::Priorities::kDetect;
   std::filesystem::path patch_level_file;
+  double cpu_budget = 0;
   std::string metrics_listen;
   bool fast_cipher = true;
   std::filesystem::path hold_socket;

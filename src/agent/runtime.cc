@@ -8,8 +8,10 @@ namespace ferry::agent {
 namespace {
 
 constexpr int kMostBulkThreads = 8;
-constexpr int kMostReservingThreads = 4;
+constexpr int kMostReservingThreads = 8;
 constexpr uint64_t kPagesWorthALane = 128 * kMiB / kPageBytes;
+// Less than one thread at each end keeps up with, to leave some slack.
+constexpr uint32_t kMbitWorthALane = 3000;
 
 int usable_cores() {
   cpu_set_t cores;
@@ -23,10 +25,11 @@ Runtime::Runtime(Options given, const net::Credentials& credentials)
       credentials(credentials),
       name(credentials.identity().name),
       budget(options.priorities),
-      vigil(urgent, usable_cores()) {
+      cpu(options.cpu_budget > 0 ? options.cpu_budget : std::max(usable_cores() / 2, 2)),
+      poller(urgent, cpu, usable_cores()) {
   const int half_the_cores = std::max(usable_cores() / 2, 1);
   for (int i = 0; i < std::min(half_the_cores, kMostBulkThreads); ++i) {
-    bulk.emplace_back("bulk" + std::to_string(i));
+    bulk.emplace_back("bulk" + std::to_string(i), [this] { cpu.charge_and_wait(); });
   }
   for (int i = 0; i < std::min(half_the_cores, kMostReservingThreads); ++i) {
     reservers.emplace_back("reserver" + std::to_string(i));
@@ -38,8 +41,12 @@ net::Reactor& Runtime::reactor_for_lane(uint32_t lane, size_t spread) {
                                         : bulk[(spread % bulk.size() + lane) % bulk.size()];
 }
 
-uint32_t Runtime::bulk_lanes_for(const wire::VmSpec& spec) const {
-  return std::clamp<uint64_t>(spec.pages() / kPagesWorthALane, 1, bulk.size());
+uint32_t Runtime::bulk_lanes_for(const wire::MigrationSpec& spec) const {
+  uint64_t lanes = std::clamp<uint64_t>(spec.vm().pages() / kPagesWorthALane, 1, bulk.size());
+  for (const uint32_t mbit : {options.link_mbit, spec.bandwidth_mbit()}) {
+    if (mbit != 0) lanes = std::min<uint64_t>(lanes, mbit / kMbitWorthALane + 1);
+  }
+  return lanes;
 }
 
 void Runtime::refuse_connection(const std::string& reason) {

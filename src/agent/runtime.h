@@ -4,9 +4,9 @@
 
 #include "agent/counters.h"
 #include "agent/drain.h"
+#include "agent/fault_poller.h"
 #include "agent/options.h"
 #include "agent/revoked_keys.h"
-#include "agent/vigil.h"
 #include "migration/budget.h"
 #include "net/reactor.h"
 #include "net/tls.h"
@@ -20,7 +20,7 @@ struct Runtime {
 
   // Lane 0 of every migration is on the urgent thread. `spread` differs between migrations.
   net::Reactor& reactor_for_lane(uint32_t lane, size_t spread);
-  uint32_t bulk_lanes_for(const wire::VmSpec& spec) const;
+  uint32_t bulk_lanes_for(const wire::MigrationSpec& spec) const;
 
   void refuse_connection(const std::string& reason);
   // Replaces a file in one step. A failure is logged and counted.
@@ -33,14 +33,18 @@ struct Runtime {
   Drain drain;
   RevokedKeys revoked_keys;
   migration::Budget budget;
+  CpuBudget cpu;
 
-  net::Reactor host{"host"};              // orders, reports, processes, disks
-  net::Reactor urgent{"urgent"};          // faults, urgent lanes, guests' sockets, timers
-  net::Reactor handshakes{"handshakes"};  // kept from the others, as each takes a millisecond
-  net::Reactor chores{"chores"};          // surveying and freeing memory
+  net::Reactor host{"host"};  // orders, reports, processes, disks
+  // Faults, urgent lanes and guests' sockets.
+  net::Reactor urgent{"urgent", [this] { cpu.charge(); }};
+  // Kept from the others, as each takes a millisecond.
+  net::Reactor handshakes{"handshakes", [this] { cpu.charge(); }};
+  // Surveying and freeing memory.
+  net::Reactor chores{"chores", [this] { cpu.charge(); }};
   std::deque<net::Reactor> bulk;
   std::deque<net::Reactor> reservers;  // touching fresh memory can take seconds for each GiB
-  Vigil vigil;
+  FaultPoller poller;
 };
 
 }  // namespace ferry::agent

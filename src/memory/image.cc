@@ -14,8 +14,6 @@
 namespace ferry::memory {
 namespace {
 
-constexpr uint64_t kPagesReservedAtOnce = 32 * kHugePagePages;
-
 off_t offset_of(uint64_t page) { return static_cast<off_t>(page * kPageBytes); }
 
 bool is_zero(std::span<const std::byte> bytes) {
@@ -50,30 +48,34 @@ std::span<std::byte> Image::writable_bytes(PageRange range) const {
 
 std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
 
-Result<> Image::reserve() const {
-  // A little at a time, as each call holds the file's lock.
-  for (uint64_t page = 0; dense_ && page < pages_; page += kPagesReservedAtOnce) {
-    const off_t bytes = offset_of(std::min(kPagesReservedAtOnce, pages_ - page));
-    if (TEMP_FAILURE_RETRY(::fallocate(fd(), FALLOC_FL_KEEP_SIZE, offset_of(page), bytes)) != 0) {
+// A huge page at a time, as each call holds a lock that all of our threads may need.
+Result<> Image::reserve_huge_pages(PageRange range) const {
+  for (uint64_t i = range.begin / kHugePagePages; i * kHugePagePages < range.end; ++i) {
+    if (has_no_hole_[i]) continue;
+    const auto slice = writable_bytes(huge_page_at(i * kHugePagePages));
+    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
       return fail("no room: the host is out of memory for the image");
     }
+    has_no_hole_[i] = true;
   }
   return {};
 }
 
-void Image::touch(uint64_t share, uint64_t shares) const {
-  // A huge page at a time, as each call holds a lock that all of our threads may need.
+Result<> Image::reserve(uint64_t share, uint64_t shares,
+                        const std::function<void()>& between) const {
   for (uint64_t page = share * kHugePagePages; dense_ && page < pages_;
        page += shares * kHugePagePages) {
-    const auto slice = writable_bytes(huge_page_at(page));
-    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) return;
+    if (const Result<> room = reserve_huge_pages(huge_page_at(page)); !room) return room;
+    between();
   }
+  return {};
 }
 
 Result<> Image::write(const migration::Install& install, std::span<const std::byte> payload) const {
   for (const auto& [range, payload_page] : install.copies) {
     const auto source = payload.subspan(payload_page * kPageBytes, range.size() * kPageBytes);
     if (dense_) {
+      if (const Result<> room = reserve_huge_pages(range); !room) return room;
       std::memcpy(writable_bytes(range).data(), source.data(), source.size());
     } else if (::pwrite(fd(), source.data(), source.size(), offset_of(range.begin)) !=
                std::ssize(source)) {
@@ -83,6 +85,7 @@ Result<> Image::write(const migration::Install& install, std::span<const std::by
   // A warm copy may be there, or half of one, so zeros are written like any other bytes.
   for (const PageRange& range : install.zeros) {
     if (dense_) {
+      if (const Result<> room = reserve_huge_pages(range); !room) return room;
       std::ranges::fill(writable_bytes(range), std::byte{0});
     } else if (::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(range.begin),
                            offset_of(range.size())) != 0) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "memory/bus_guard.h"
 #include "memory/shared_file.h"
 #include "migration/gate.h"
@@ -23,12 +25,10 @@ class Image {
   int fd() const { return file_.fd(); }
   uint64_t pages() const { return pages_; }
 
-  // Takes the memory without touching it, which is quick. After that, no write can fail for want of
-  // room, and neither can the guest's.
-  Result<> reserve() const;
-  // Clears and maps reserved memory, so that no install has to. That can take seconds for each GiB,
-  // so several threads may each do a share.
-  void touch(uint64_t share, uint64_t shares) const;
+  // Takes and maps the memory of a dense image, so that no write has to wait for it or finds none,
+  // ours or the guest's. The kernel clears it, which can take seconds for each GiB, so several
+  // threads may each take a share. `between` is called after each huge page.
+  Result<> reserve(uint64_t share, uint64_t shares, const std::function<void()>& between) const;
   // The only writer. The gate has made sure that the guest can't see these pages yet.
   Result<> write(const migration::Install& install, std::span<const std::byte> payload) const;
 
@@ -53,6 +53,7 @@ class Image {
         has_no_hole_(dense_ ? (pages_ + kHugePagePages - 1) / kHugePagePages : 0),
         guard_(writable_bytes({0, pages_})) {}
   std::span<std::byte> writable_bytes(PageRange range) const;
+  Result<> reserve_huge_pages(PageRange range) const;
   PageRange huge_page_at(uint64_t first) const {
     return {first, std::min(first + kHugePagePages, pages_)};
   }
@@ -60,7 +61,7 @@ class Image {
   SharedFile file_;
   uint64_t pages_;
   bool dense_;
-  mutable std::vector<std::atomic<bool>> has_no_hole_;  // for each huge page, at the last survey
+  mutable std::vector<std::atomic<bool>> has_no_hole_;  // for each huge page, as far as we know
   BusGuard guard_;
 };
 

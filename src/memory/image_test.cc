@@ -67,6 +67,7 @@ INSTANTIATE_TEST_SUITE_P(, DenseOrSparseImage, ::testing::Bool());
 
 TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
   const Image image = Image::create(spec_of(true), "/dev/shm").value();
+  ASSERT_TRUE(image.reserve(0, 1, [] {}));
   ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
   EXPECT_FALSE(image.write({.copies = {{{6, 7}, 0}}}, payload_of({1})));
   image.repair();

@@ -7,7 +7,8 @@ ferry_library(ferry_control_net
 ferry_test(control_net_test event_loop_test.cc http_test.cc LINKS ferry_control_net)
 
 ferry_library(ferry_lanes
-  lane.cc dial_queue.cc lane_dialer.cc lane_listener.cc reactor.cc stopwatch.cc tls_stream.cc
+  buffer.cc dial_queue.cc lane.cc lane_dialer.cc lane_listener.cc reactor.cc stopwatch.cc
+  tls_stream.cc
   LINKS ferry_control_net ferry_wire)
 ferry_test(stopwatch_test stopwatch_test.cc LINKS ferry_lanes)
 

@@ -11,11 +11,14 @@ namespace {
 
 constexpr size_t kMaxQueuedFrames = 1024;
 // A whole frame in one system call, and still small enough to stay in the cache.
-constexpr size_t kWriteBatchBytes = 256 * kKiB;
+constexpr size_t kWriteBatchBytes = 280 * kKiB;
 constexpr uint64_t kLeastTimedRate = 4'000'000;
 constexpr Duration kStalledRoundTrip = 50ms;
 constexpr Duration kLongPath = 500us;
 constexpr uint64_t kMostLooksWithoutLaps = 32;
+constexpr Duration kLongestBatch = 2ms;
+constexpr Duration kShortestBatch = 200us;
+constexpr Duration kLookInterval = 50ms;
 constexpr int kExpeditedForwarding = 46 << 2;
 // TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
 // in a row look like a cut.
@@ -165,26 +168,31 @@ void Lane::read_frames() {
   if (!urgent_) set_quick_acknowledgement(stream_->fd(), true);
   bool unreported_bytes = false;
   while (true) {
-    if (frame_.size() < expected_) frame_.resize(expected_);
-    const Result<size_t> size = stream_->read(std::span(frame_).first(expected_).subspan(filled_));
+    const std::span<std::byte> bytes = frame_.room(expected_, filled_);
+    const Result<size_t> size = stream_->read(bytes.subspan(filled_));
     if (!size) return break_off({size.error(), true});
     if (*size == 0) break;
     unreported_bytes = true;
     filled_ += *size;
     if (filled_ == wire::kFrameHeaderBytes) {
-      const auto length = wire::frame_length(std::span(frame_).first<wire::kFrameHeaderBytes>());
+      const auto length = wire::frame_length(bytes.first<wire::kFrameHeaderBytes>());
       if (!length) return break_off({length.error(), true});
       expected_ = *length;
     }
     if (filled_ < expected_) continue;
 
-    const Result<wire::Frame> frame = wire::decode_frame(std::span(frame_).first(filled_));
+    const Result<wire::Frame> frame = wire::decode_frame(bytes.first(filled_));
     if (!frame) return break_off({frame.error(), true});
     filled_ = 0;
     expected_ = wire::kFrameHeaderBytes;
     unreported_bytes = false;
     std::shared_ptr(handlers_)->on_frame(*frame);
     if (reactor_ == nullptr) return;
+  }
+  if (filled_ == 0) frame_.give_back();
+  if (bulk_) {
+    const size_t missing = expected_ - std::min(expected_, filled_ + stream_->undecrypted_bytes());
+    wake_at(missing >= kPageBytes ? missing : 1);
   }
   // Here an acknowledgement must not go ahead of the work, and should ride on the answer, if any.
   if (urgent_) {
@@ -194,9 +202,37 @@ void Lane::read_frames() {
   if (unreported_bytes) std::shared_ptr(handlers_)->on_bytes();
 }
 
+// A paced frame comes in many packets, and a wake-up for each would cost more than decrypting it.
+// The lane still looks now and then, so that a frame that trickles in is not taken for silence.
+void Lane::wake_at(size_t bytes) {
+  if (std::exchange(wake_bytes_, bytes) != bytes) {
+    set_option(stream_->fd(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+  }
+  if (bytes == 1 || std::exchange(will_look_, true)) return;
+  reactor_->after(kLookInterval, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self || self->reactor_ == nullptr) return;
+    self->will_look_ = false;
+    self->on_ready();
+  });
+}
+
+// While the kernel has plenty left to send, nothing is lost by answering the next fetches together.
+void Lane::batch_while_sending(size_t bytes) {
+  if (!bulk_ || pace_ == 0 || reactor_ == nullptr) return;
+  const Time time = now();
+  const Duration takes = from_seconds(static_cast<double>(bytes) / static_cast<double>(pace_));
+  all_sent_at_ = std::max(all_sent_at_, time) + takes;
+  const Duration spare = (all_sent_at_ - time) / 2;
+  if (spare >= kShortestBatch) reactor_->batch_for(std::min(spare, kLongestBatch));
+}
+
 void Lane::send(Outgoing frame) {
   if (!stream_ || !sending_) return;
   if (queue_.size() >= kMaxQueuedFrames) return break_off({"the peer reads nothing", true});
+  size_t bytes = 0;
+  for (const auto& part : frame.payload) bytes += part.size();
+  if (bytes > 0) batch_while_sending(bytes);
   frame.payload.insert(frame.payload.begin(), std::span<const std::byte>());
   queue_.push_back(std::move(frame));
   queue_.back().payload.front() = std::as_bytes(std::span(queue_.back().head));
@@ -209,7 +245,8 @@ void Lane::write_frames() {
     if (stream_->unsent_bytes() > 0 || queue_.empty()) break;
     while (!queue_.empty() && stream_->unsent_bytes() < kWriteBatchBytes) {
       std::span<const std::byte>& rest = queue_.front().payload[next_span_];
-      const auto part = rest.first(std::min(rest.size(), kWriteBatchBytes));
+      const auto part =
+          rest.first(std::min(rest.size(), kWriteBatchBytes - stream_->unsent_bytes()));
       if (const Result<> done = stream_->write(part); !done) {
         return break_off({done.error(), false});
       }

@@ -46,6 +46,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   const std::string& peer_key() const { return peer_key_; }
   // For switches that have priorities; and acknowledgements wait until the frames are handled.
   void mark_urgent();
+  // Fewer wake-ups, for a little delay. The lane must not move to another reactor after this.
+  void mark_bulk() { bulk_ = true; }
   struct Statistics {
     Duration usual_round_trip;
     Duration least_round_trip;
@@ -69,7 +71,9 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void detach();
   void on_ready();
   void read_frames();
+  void wake_at(size_t bytes);
   void write_frames();
+  void batch_while_sending(size_t bytes);
   void break_off(const Fault& fault);
 
   std::optional<TlsStream> stream_;
@@ -80,7 +84,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Validity peer_validity_;
   std::string peer_key_;
 
-  std::vector<std::byte> frame_;
+  Buffer frame_;
   size_t filled_ = 0;
   size_t expected_ = wire::kFrameHeaderBytes;
 
@@ -93,6 +97,10 @@ class Lane : public std::enable_shared_from_this<Lane> {
   std::optional<Stopwatch> stopwatch_;
   bool through_losses_ = false;
   bool urgent_ = false;
+  bool bulk_ = false;
+  size_t wake_bytes_ = 1;
+  bool will_look_ = false;
+  Time all_sent_at_;  // at the earliest, at this pace
   bool sending_ = true;
   bool awaits_room_ = false;
 };

@@ -3,6 +3,8 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <utility>
+
 #include "base/check.h"
 
 namespace ferry::net {
@@ -16,7 +18,7 @@ void set_alarm(int timer, Time at) {
 
 }  // namespace
 
-Reactor::Reactor(const std::string& name)
+Reactor::Reactor(const std::string& name, Task after_event)
     : epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       alarm_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
@@ -24,9 +26,9 @@ Reactor::Reactor(const std::string& name)
   // Edge-triggered, so that neither needs reading.
   watch(wake_.get(), EPOLLIN | EPOLLET, [this] { run_tasks(); });
   watch(alarm_.get(), EPOLLIN | EPOLLET, [this] { run_tasks(); });
-  std::thread([this, name] {
+  std::thread([this, name, after_event = std::move(after_event)] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
-    run();
+    run(after_event);
   }).detach();
 }
 
@@ -79,17 +81,24 @@ void Reactor::forget(int fd) {
   const auto handler = handlers_.extract(fd);
 }
 
-void Reactor::run() {
+bool Reactor::wait(epoll_event& event) {
+  if (now() < poll_until_ || batch_until_ != Time::max()) {
+    if (::epoll_wait(epoll_.get(), &event, 1, 0) == 1) return true;
+    const Time until = std::exchange(batch_until_, Time::max());
+    until == Time::max() ? std::this_thread::yield() : std::this_thread::sleep_until(until);
+    return false;
+  }
+  return ::epoll_wait(epoll_.get(), &event, 1, -1) == 1;
+}
+
+void Reactor::run(const Task& after_event) {
   thread_id_ = std::this_thread::get_id();
   // One event at a time: a handler may close a descriptor whose number another then reuses.
   epoll_event event{};
   while (true) {
-    if (::epoll_wait(epoll_.get(), &event, 1, now() < awake_until_ ? 0 : -1) != 1) {
-      ::sched_yield();
-      continue;
-    }
-    const std::shared_ptr<Task> handler = handlers_.at(event.data.fd);
-    (*handler)();
+    if (!wait(event)) continue;
+    (*std::shared_ptr(handlers_.at(event.data.fd)))();
+    after_event();
   }
 }
 

@@ -26,7 +26,8 @@ class Reactor {
  public:
   using Task = std::function<void()>;
 
-  explicit Reactor(const std::string& name);
+  // `after_event` is called on the reactor's thread, and may put it to sleep.
+  explicit Reactor(const std::string& name, Task after_event = [] {});
 
   // Thread-safe.
   void post(Task task);
@@ -35,8 +36,11 @@ class Reactor {
   void dispatch(Task task);
   bool is_current() const { return std::this_thread::get_id() == thread_id_; }
 
-  // On the reactor's thread only: polls for this long instead of sleeping.
-  void stay_awake(Duration duration) { awake_until_ = now() + duration; }
+  // These two are for the reactor's thread only, and say how it waits once nothing is ready.
+  // Polls, which costs a whole core.
+  void poll_until(Time time) { poll_until_ = time; }
+  // Lets events gather for that long, to be handled in one wake-up. The shortest wish counts.
+  void batch_for(Duration duration) { batch_until_ = std::min(batch_until_, now() + duration); }
 
   // On the reactor's thread only. The handler runs while the descriptor is ready, and is kept alive
   // until forget(), which must come before the descriptor is closed.
@@ -45,7 +49,8 @@ class Reactor {
   void forget(int fd);
 
  private:
-  [[noreturn]] void run();
+  [[noreturn]] void run(const Task& after_event);
+  bool wait(epoll_event& event);
   void run_tasks();
 
   Fd epoll_;
@@ -53,7 +58,8 @@ class Reactor {
   Fd alarm_;
   std::atomic<std::thread::id> thread_id_;
   std::unordered_map<int, std::shared_ptr<Task>> handlers_;
-  Time awake_until_;
+  Time poll_until_;
+  Time batch_until_ = Time::max();
 
   std::mutex mutex_;
   std::vector<Task> tasks_;

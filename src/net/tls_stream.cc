@@ -12,9 +12,7 @@
 namespace ferry::net {
 namespace {
 
-// The buffer grows only on a lane that fills it.
-constexpr size_t kLeastReceiveBytes = 8 * kKiB;
-constexpr size_t kMostReceiveBytes = 256 * kKiB;
+constexpr size_t kMostReceiveBytes = 288 * kKiB;  // a full frame
 
 }  // namespace
 
@@ -22,12 +20,15 @@ BIO* TlsStream::make_bio(TlsStream* stream) {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ferry");
     BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
-      std::vector<char>& outgoing = static_cast<TlsStream*>(BIO_get_data(bio))->outgoing_;
-      outgoing.insert(outgoing.end(), bytes, bytes + size);
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      const auto room = stream.outgoing_.room(stream.written_ + size, stream.written_);
+      std::memcpy(room.last(size).data(), bytes, size);
+      stream.written_ += size;
       return size;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* into, int most) {
-      std::span<const char>& unread = static_cast<TlsStream*>(BIO_get_data(bio))->unread_;
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      std::span<const std::byte>& unread = stream.unread_;
       BIO_clear_retry_flags(bio);
       if (unread.empty()) {
         BIO_set_retry_read(bio);
@@ -36,6 +37,8 @@ BIO* TlsStream::make_bio(TlsStream* stream) {
       const size_t size = std::min<size_t>(most, unread.size());
       std::memcpy(into, unread.data(), size);
       unread = unread.subspan(size);
+      stream.undecrypted_ += size;
+      if (unread.empty()) stream.incoming_.give_back();
       return static_cast<int>(size);
     });
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long {
@@ -63,12 +66,12 @@ TlsStream::~TlsStream() { SSL_free(ssl_); }
 
 Result<bool> TlsStream::receive() {
   if (!unread_.empty()) return true;
-  const bool was_filled = unread_.data() == incoming_.data() + incoming_.size();
-  if (was_filled) {
-    incoming_.resize(std::clamp(4 * incoming_.size(), kLeastReceiveBytes, kMostReceiveBytes));
-  }
-  const ssize_t size = ::recv(fd(), incoming_.data(), incoming_.size(), 0);
-  unread_ = std::span(incoming_).first(std::max<ssize_t>(size, 0));
+  const std::span<std::byte> room = incoming_.room(kMostReceiveBytes);
+  const ssize_t size = ::recv(fd(), room.data(), room.size(), 0);
+  const int error = errno;
+  unread_ = room.first(std::max<ssize_t>(size, 0));
+  if (unread_.empty()) incoming_.give_back();
+  errno = error;
   if (size == 0) return fail("the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return fail_with_errno("the connection broke");
   return size > 0;
@@ -84,7 +87,10 @@ Result<bool> TlsStream::handshake() {
 Result<size_t> TlsStream::read(std::span<std::byte> into) {
   size_t size = 0;
   if (unread_.empty() && SSL_has_pending(ssl_) == 0) return size;
-  if (SSL_read_ex(ssl_, into.data(), into.size(), &size) == 1) return size;
+  if (SSL_read_ex(ssl_, into.data(), into.size(), &size) == 1) {
+    undecrypted_ = 0;
+    return size;
+  }
   if (SSL_get_error(ssl_, 0) == SSL_ERROR_WANT_READ) return 0;
   return fail("TLS: " + take_tls_error());
 }
@@ -104,8 +110,8 @@ Result<> TlsStream::flush() {
   if (size < 0 && errno != EAGAIN) return fail_with_errno("the connection broke");
   sent_ += std::max<ssize_t>(size, 0);
   if (unsent_bytes() == 0) {
-    outgoing_.clear();
-    sent_ = 0;
+    outgoing_.give_back();
+    written_ = sent_ = 0;
   }
   return {};
 }

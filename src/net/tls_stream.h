@@ -2,10 +2,10 @@
 
 #include <cstddef>
 #include <span>
-#include <vector>
 
 #include "base/fd.h"
 #include "base/units.h"
+#include "net/buffer.h"
 #include "net/tls.h"
 
 namespace ferry::net {
@@ -33,11 +33,13 @@ class TlsStream {
   std::string peer_key() const { return peer_certificate(ssl_).key_id(); }
   // Decrypts received bytes; 0 if there are no more. Fails only if they are not authentic.
   Result<size_t> read(std::span<std::byte> into);
+  // At least as many as have been received, and wait for the rest of their record.
+  size_t undecrypted_bytes() const { return undecrypted_; }
 
   Result<> write(std::span<const std::byte> bytes);
   // Sends as much as the socket takes.
   Result<> flush();
-  size_t unsent_bytes() const { return outgoing_.size() - sent_; }
+  size_t unsent_bytes() const { return written_ - sent_; }
 
  private:
   static BIO* make_bio(TlsStream* stream);
@@ -45,9 +47,11 @@ class TlsStream {
   Fd socket_;
   SSL* ssl_;
   KeyUpdater key_updater_;
-  std::vector<char> incoming_;
-  std::span<const char> unread_;
-  std::vector<char> outgoing_;
+  Buffer incoming_;
+  std::span<const std::byte> unread_;
+  size_t undecrypted_ = 0;
+  Buffer outgoing_;
+  size_t written_ = 0;
   size_t sent_ = 0;
 };
 

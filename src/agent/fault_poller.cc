@@ -1,0 +1,56 @@
+#include "agent/fault_poller.h"
+
+#include <fcntl.h>
+
+#include <array>
+#include <cstdio>
+
+namespace ferry::agent {
+namespace {
+
+// Polling through a gap saves one fault about 50 us at each end, and costs the gap.
+constexpr Duration kLongestGapPolled = 2500us;
+constexpr Duration kJudgingInterval = 10ms;
+constexpr Duration kShortRoundTrip = 700us;
+
+}  // namespace
+
+FaultPoller::FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores)
+    : urgent_(urgent),
+      cpu_(cpu),
+      cores_(cores),
+      load_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
+
+void FaultPoller::on_blocked() {
+  if (!worthwhile_) return;
+  const Time now = net::now();
+  // Not every fault gets an answer of its own, so the count starts afresh.
+  if (now > answer_expected_by_) outstanding_ = 0;
+  ++outstanding_;
+  answer_expected_by_ = now + kShortRoundTrip;
+  urgent_.poll_until(std::max(answer_expected_by_, next_expected_by_));
+}
+
+void FaultPoller::on_served(net::Lane& lane) {
+  const Time now = net::now();
+  if (now - judged_at_ >= kJudgingInterval) {
+    judged_at_ = now;
+    worthwhile_ = lane.usual_round_trip() < kShortRoundTrip && cpu_.has_spare() &&
+                  has_spare_cores();
+  }
+  // Both are capped, so that one long silence is soon forgotten.
+  const Duration gap = std::min(now - std::exchange(served_at_, now), 8 * kLongestGapPolled);
+  usual_gap_ = std::min(usual_gap_, 2 * kLongestGapPolled) * 7 / 8 + gap / 8;
+  if (worthwhile_ && usual_gap_ < kLongestGapPolled) next_expected_by_ = now + 4 * usual_gap_;
+  if (outstanding_ > 0 && --outstanding_ == 0) answer_expected_by_ = now;
+  urgent_.poll_until(std::max(answer_expected_by_, next_expected_by_));
+}
+
+bool FaultPoller::has_spare_cores() const {
+  std::array<char, 128> text{};
+  int runnable = 0;
+  return ::pread(load_.get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable) == 1 && runnable <= cores_;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "agent/cpu_budget.h"
+#include "base/fd.h"
+#include "net/lane.h"
+
+namespace ferry::agent {
+
+// Waking an idle core takes longer than fetching a page over an idle network, but polling costs a
+// whole core. So the urgent thread polls only where that buys the most: while a vCPU waits, and
+// between faults that come in quick succession. It never does on a long path, whose faults are slow
+// anyway, or on a host with no core to spare. On the urgent thread only.
+class FaultPoller {
+ public:
+  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores);
+
+  // A destination has read a fault.
+  void on_blocked();
+  // A source has answered a fault's fetch, or a destination has installed the answer.
+  void on_served(net::Lane& lane);
+
+ private:
+  bool has_spare_cores() const;
+
+  net::Reactor& urgent_;
+  const CpuBudget& cpu_;
+  const int cores_;
+  const Fd load_;
+  Time judged_at_;
+  bool worthwhile_ = false;
+  Time served_at_;
+  Duration usual_gap_ = 1s;
+  Time next_expected_by_;
+  uint32_t outstanding_ = 0;
+  Time answer_expected_by_;
+};
+
+}  // namespace ferry::agent
