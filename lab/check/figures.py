@@ -8,7 +8,7 @@ from lab.check.recovery import overlap_s, quiet_from
 SPREAD_KEYS = ("count", "mean", "p50", "p99", "max")
 SPREADS = (
     "stall_s calm_stall_s blackout_ms fault_wait_us resume_s unblock_s split_s lost_report_s"
-    " huge_mapped_percent reconcile_bytes"
+    " lost_work_s huge_mapped_percent reconcile_bytes"
 ).split()
 NUMBERS = (
     "job_s link_bound_s time_over_bound moves_per_guest peak_in_flight peak_paused pauses"
@@ -63,6 +63,9 @@ def of_guests(history, recoveries):
         "guests": count_guests(history),
         "stall_s": spread([whole for whole, _ in stalls]),
         "calm_stall_s": spread([calm for _, calm in stalls]),
+        "lost_work_s": spread(
+            [sum(r.lost_work_s / r.vcpus for r in history.lives[vm]) for vm in history.moved]
+        ),
         "huge_mapped_percent": spread(_least_huge_mapped(history)),
         "blackout_ms": _calm_spread(recoveries, lambda r: [r.blackout] if r.blackout else [], 1e3),
         "fault_wait_us": _calm_spread(

@@ -7,7 +7,7 @@ from pathlib import Path
 _HEADER = struct.Struct("<8s64s64s7Q")
 _SLOT = struct.Struct("<8Q")
 _EVENT = struct.Struct("<2I4Q")
-_RUN_STARTS, _RUN_STOPS, _WAIT = 1, 2, 3
+_RUN_STARTS, _RUN_STOPS, _WAIT, _LOST_WORK = 1, 2, 3, 5
 
 
 @dataclass
@@ -36,6 +36,7 @@ class GuestRecord:
     waits: list = field(default_factory=list)  # (from, to), of any vCPU
     blocked: list = field(default_factory=list)  # (since, page), for each access never finished
     bad_pages: int = 0
+    lost_work_s: float = 0  # in faults that needed no page from another host, over all vCPUs
 
     @property
     def last_sign_of_life(self):
@@ -100,6 +101,8 @@ def _read_events(record, data):
     for kind, vcpu, time_ns, step, a, b in _EVENT.iter_unpack(data):
         if kind == _WAIT:
             record.waits.append((time_ns / 1e9, (time_ns + a) / 1e9))
+        elif kind == _LOST_WORK:
+            record.lost_work_s += a / 1e9
         elif kind == _RUN_STARTS:
             first_steps.setdefault(vcpu, step)
             if not runs or (runs[-1].stop is not None and time_ns / 1e9 >= runs[-1].stop):

@@ -1,6 +1,6 @@
 ferry_protos(ferry_guest_messages state.proto)
 ferry_library(ferry_guest
-  machine.cc mapping.cc memory.cc page.cc program.cc random.cc record.cc remapper.cc run_gate.cc sandbox.cc
+  machine.cc mapping.cc memory.cc page.cc page_tables.cc program.cc random.cc record.cc run_gate.cc sandbox.cc
   server.cc state.cc vcpu.cc verifier.cc
   LINKS ferry_base ferry_guest_messages ferry_memory ferry_wire seccomp xxhash Threads::Threads)
 

@@ -64,7 +64,8 @@ Failure run(const Options& options) {
   Machine& machine = **created;
 
   const std::array writable = {STDERR_FILENO, machine.progress_fd(), machine.record().fd()};
-  if (Result<> confined = enter_sandbox(writable); !confined) return fail(confined.error());
+  if (Result<> confined = enter_sandbox(writable, machine.page_tables().descriptors()); !confined)
+    return fail(confined.error());
 
   // Every guest encodes and decodes a state now, so that a blackout never waits for that code to be
   // paged in and linked.

@@ -33,13 +33,14 @@ Result<Machine*> Machine::create(Shape shape, Memory memory, Record record) {
     for (uint32_t vcpu = 0; vcpu < shape.vcpus; ++vcpu) {
       std::thread([machine, vcpu] {
         machine->threads_up_.count_down();
-        run_vcpu(vcpu, machine->state_, machine->gate_, machine->memory_, machine->record_);
+        run_vcpu(vcpu, machine->state_, machine->gate_, machine->memory_, machine->page_tables_,
+                 machine->record_);
       }).detach();
     }
     if (machine->memory_.has_huge_pages()) {
       std::thread([machine] {
         machine->threads_up_.count_down();
-        machine->remapper_.run();
+        machine->page_tables_.restore_on_request();
       }).detach();
     }
   } catch (const std::system_error& error) {
@@ -53,7 +54,7 @@ Result<> Machine::load(State state) {
   FERRY_CHECK(!is_loaded());
   if (state.shape() != shape_) return fail("the state is of a guest of another size");
   state_ = std::move(state);
-  if (memory_.is_incoming()) remapper_.request();
+  if (memory_.is_incoming()) page_tables_.restore_huge_mappings();
   for (uint32_t vcpu = 0; vcpu < shape_.vcpus; ++vcpu) {
     record_.slot(vcpu).steps = state_.vcpus[vcpu].steps;
   }

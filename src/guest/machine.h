@@ -5,8 +5,8 @@
 
 #include "base/result.h"
 #include "guest/memory.h"
+#include "guest/page_tables.h"
 #include "guest/record.h"
-#include "guest/remapper.h"
 #include "guest/run_gate.h"
 #include "guest/state.h"
 
@@ -36,6 +36,7 @@ class Machine {
   std::string save() const;
 
   const Memory& memory() const { return memory_; }
+  PageTables& page_tables() { return page_tables_; }
   const Record& record() const { return record_; }
 
  private:
@@ -49,7 +50,7 @@ class Machine {
 
   Shape shape_;
   Memory memory_;
-  Remapper remapper_{memory_};
+  PageTables page_tables_{memory_};
   Record record_;
   RunGate gate_;
   std::latch threads_up_;

@@ -93,24 +93,31 @@ bool Memory::is_awaiting_pages() const {
   return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
 }
 
-void Memory::log(Access access, Workload::AccessedBits accessed_bits) const {
+void Memory::log_access(PageIndex page, Workload::AccessedBits accessed_bits) const {
   auto* words = static_cast<uint64_t*>(page_log_.get());
   const auto set_accessed = [words](uint64_t index, uint64_t bits) {
     const std::atomic_ref accessed(words[index]);
     if ((accessed.load(std::memory_order_relaxed) & bits) != bits) accessed.fetch_or(bits);
   };
-  const uint64_t index = access.page.value / kBitsPerWord;
-  const uint64_t bit = uint64_t{1} << (access.page.value % kBitsPerWord);
+  const uint64_t index = page.value / kBitsPerWord;
+  const uint64_t bit = uint64_t{1} << (page.value % kBitsPerWord);
   if (accessed_bits == Workload::page) set_accessed(index, bit);
   if (accessed_bits == Workload::huge) {
     const uint64_t first = index - index % kWordsPerHugePage;
     const uint64_t end = std::min(first + kWordsPerHugePage, bitmap_words(pages_));
     for (uint64_t each = first; each < end; ++each) set_accessed(each, ~uint64_t{0});
   }
-  // Even if it is set: an agent that clears the bit and then copies the page must either see this
-  // write or find the bit set again.
-  if (access.write != Write::kNone)
-    std::atomic_ref(words[bitmap_words(pages_) + index]).fetch_or(bit);
+}
+
+// Even if it is set: an agent that clears the bit and then copies the page must either see this
+// write or find the bit set again.
+void Memory::log_write(PageIndex page) const {
+  const uint64_t bit = uint64_t{1} << (page.value % kBitsPerWord);
+  std::atomic_ref(dirty_bits()[page.value / kBitsPerWord]).fetch_or(bit);
+}
+
+std::span<uint64_t> Memory::dirty_bits() const {
+  return {static_cast<uint64_t*>(page_log_.get()) + bitmap_words(pages_), bitmap_words(pages_)};
 }
 
 }  // namespace ferry::guest

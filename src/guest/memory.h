@@ -29,11 +29,13 @@ class Memory {
   std::span<std::byte> bytes() const {
     return {static_cast<std::byte*>(image_.get()), pages_ * kPageBytes};
   }
+  std::span<uint64_t> dirty_bits() const;
   bool has_huge_pages() const { return has_huge_pages_; }
 
-  // These two are for any thread.
+  // These three are for any thread.
   Page& page(PageIndex index) const { return static_cast<Page*>(image_.get())[index.value]; }
-  void log(Access access, Workload::AccessedBits accessed_bits) const;
+  void log_access(PageIndex page, Workload::AccessedBits accessed_bits) const;
+  void log_write(PageIndex page) const;
 
  private:
   Memory(Mapping image, Mapping page_log, uint64_t pages, bool has_huge_pages);

@@ -52,7 +52,13 @@ struct VcpuSlot {
 };
 
 struct Event {
-  enum class Kind : uint32_t { kRunStarts = 1, kRunStops = 2, kWait = 3, kBadPage = 4 };
+  enum class Kind : uint32_t {
+    kRunStarts = 1,
+    kRunStops = 2,
+    kWait = 3,
+    kBadPage = 4,
+    kLostWork = 5
+  };
 
   Kind kind;
   uint32_t vcpu;

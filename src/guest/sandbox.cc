@@ -30,7 +30,7 @@ constexpr std::array kAllowedCalls = {
 
 }  // namespace
 
-Result<> enter_sandbox(std::span<const int> writable_fds) {
+Result<> enter_sandbox(std::span<const int> writable_fds, std::span<const int> controllable_fds) {
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ERRNO(EPERM)),
                                                       seccomp_release);
   if (!filter) return fail("seccomp is not available");
@@ -48,6 +48,7 @@ Result<> enter_sandbox(std::span<const int> writable_fds) {
   for (const int fd : writable_fds) {
     if (fd >= 0) allow_only(SCMP_SYS(write), 0, fd);
   }
+  for (const int fd : controllable_fds) allow_only(SCMP_SYS(ioctl), 0, fd);
   allow_only(SCMP_SYS(ioctl), 1, UFFDIO_COPY);
   for (const int advice : {MADV_DONTNEED, MADV_HUGEPAGE, memory::kMadviseCollapse}) {
     allow_only(SCMP_SYS(madvise), 2, advice);

@@ -9,6 +9,7 @@ namespace ferry::guest {
 // Confines every thread, for good, to the system calls of a running guest; all others fail with
 // EPERM. It can then open no file or socket, so its control block stays read-only; it can't resize
 // or punch its image; and it can signal no other process. It may write(2) only to `writable_fds`.
-Result<> enter_sandbox(std::span<const int> writable_fds);
+Result<> enter_sandbox(std::span<const int> writable_fds,
+                       std::span<const int> controllable_fds = {});
 
 }  // namespace ferry::guest

@@ -86,12 +86,12 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       return {};
     case Command::kLoad:
       return load(command.load().state());
-    case Command::kTrack:  // the model keeps its dirty bits all the time
-      tracking_ = command.track().on();
-      return {};
+    case Command::kTrack:
+      return machine_.page_tables().track(command.track().on());
     case Command::kInspect:
       if (!machine_.is_loaded() || awaits_run_) return fail("the guest has not started");
-      if (machine_.memory().is_awaiting_pages()) return fail("the guest is still missing pages");
+      if (machine_.page_tables().is_awaiting_pages())
+        return fail("the guest is still missing pages");
       connection.inspecting = true;
       return {};
     case Command::COMMAND_NOT_SET:
@@ -137,9 +137,10 @@ void Server::answer(Connection& connection) const {
   status.set_image_address(machine_.memory().address());
   status.set_refusal(connection.refusal);
   status.set_run(run_state(connection));
-  status.set_tracking(tracking_);
+  status.set_tracking(machine_.page_tables().is_tracking());
   const bool wants_state = connection.inspecting || connection.unanswered == Command::kStop;
   if (wants_state && status.run() == Status::STOPPED && machine_.is_still()) {
+    machine_.page_tables().update_dirty_bits();
     status.set_state(machine_.save());
   }
 

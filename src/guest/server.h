@@ -49,7 +49,6 @@ class Server {
   uint64_t agent_ = 0;       // the newest connection that has tried to change anything
   bool stopped_ = false;     // by an agent; it outlasts that agent's connection
   bool awaits_run_ = false;  // it has loaded a state, and has not run since
-  bool tracking_ = false;
   std::string load_failure_;
 };
 

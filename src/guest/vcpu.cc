@@ -14,20 +14,26 @@ namespace {
 
 constexpr Contents kBadContents{.version = UINT64_MAX};
 constexpr uint64_t kMaxBadPageEvents = 1000;  // a busy bad page must not fill the disk
-constexpr uint64_t kShortestWaitNs = 1000;    // no thread sleeps and wakes faster
+constexpr uint64_t kShortestFaultNs = 500;
+constexpr uint64_t kLostWorkInAnEventNs = 200'000;
 
 // Tells a wait for a page from preemption, by the kernel's counts for the calling thread: only
 // the former is both a page fault and a voluntary switch.
 class FaultMeter {
  public:
+  struct Reading {
+    bool faulted = false;
+    bool slept = false;
+  };
+
   // Since the last call.
-  bool slept_on_a_fault() {
+  Reading read() {
     rusage usage{};
     ::getrusage(RUSAGE_THREAD, &usage);
     const int64_t faults = usage.ru_minflt + usage.ru_majflt;
     const bool faulted = std::exchange(faults_, faults) != faults;
     const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
-    return faulted && slept;
+    return {faulted, slept};
   }
 
  private:
@@ -37,7 +43,8 @@ class FaultMeter {
 
 class Vcpu {
  public:
-  Vcpu(uint32_t index, State& state, const Memory& memory, const Record& record)
+  Vcpu(uint32_t index, State& state, const Memory& memory, const PageTables& page_tables,
+       const Record& record)
       : index_(index),
         seed_(state.workload.seed()),
         clears_pages_(state.workload.zeroing_percent() > 0),
@@ -47,13 +54,14 @@ class Vcpu {
         layout_(state.workload, state.pages),
         tempo_(state.workload.accesses_per_s(), now()),
         memory_(memory),
+        page_tables_(page_tables),
         record_(record),
         slot_(record.slot(index)) {}
 
   // Called inside the gate.
   [[noreturn]] void run(RunGate& gate) {
     while (true) {
-      if (memory_.is_incoming()) meter_.slept_on_a_fault();  // forgets the sleep between accesses
+      if (page_tables_.may_fault()) meter_.read();  // forgets the sleep between accesses
       while (gate.is_open() && tempo_.is_due(now())) step();
       gate.leave(index_);
       if (const Time time = now(); !tempo_.is_due(time)) {
@@ -66,10 +74,12 @@ class Vcpu {
  private:
   void step() {
     const Access access = program_.next(state_);
-    const bool waited = touch(access.page);
+    const bool waited = touch(access);
     const Contents found = read(access.page);
     if (found != kBadContents) write(access, found.after(access.write, state_.steps));
-    memory_.log(access, accessed_bits_);
+    memory_.log_access(access.page, accessed_bits_);
+    if (access.write != Write::kNone && !page_tables_.kernel_can_track())
+      memory_.log_write(access.page);
     state_.saw(access.page, found.fingerprint());
     slot_.steps.store(state_.steps, std::memory_order_release);
 
@@ -79,16 +89,23 @@ class Vcpu {
   }
 
   // Faults the page in, and says whether that was a wait.
-  bool touch(PageIndex page) {
+  bool touch(Access access) {
+    const PageIndex page = access.page;
+    const bool may_wait = page_tables_.may_await_pages();
     const uint64_t began_ns = unix_time_ns();
     slot_.access_page.store(page.value, std::memory_order_release);
     slot_.access_began_ns = began_ns;
-    std::atomic_ref(memory_.page(page).number).load();
+    const std::atomic_ref word(memory_.page(page).number);
+    const uint64_t number = word.load();
+    // So that the fault of a tracked write is timed too.
+    if (access.write != Write::kNone) word.store(number, std::memory_order_relaxed);
     const uint64_t ended_ns = std::max(began_ns, unix_time_ns());
 
     const uint64_t took_ns = ended_ns - began_ns;
-    const bool waited =
-        memory_.is_incoming() && took_ns >= kShortestWaitNs && meter_.slept_on_a_fault();
+    const bool is_slow = took_ns >= kShortestFaultNs && page_tables_.may_fault();
+    const auto [faulted, slept] = is_slow ? meter_.read() : FaultMeter::Reading();
+    const bool waited = may_wait && faulted && slept;
+    if (faulted && !waited) count_lost_work(took_ns, ended_ns);
     if (waited) {
       record_.append({Event::Kind::kWait, index_, began_ns, state_.steps, took_ns, page.value});
       slot_.waits += 1;
@@ -98,6 +115,14 @@ class Vcpu {
     slot_.last_access_ns.store(ended_ns, std::memory_order_release);
     slot_.access_began_ns.store(0, std::memory_order_release);
     return waited;
+  }
+
+  // Faults that need no page from another host are too many for an event each.
+  void count_lost_work(uint64_t took_ns, uint64_t now_ns) {
+    lost_ns_ += took_ns;
+    if (lost_ns_ < kLostWorkInAnEventNs) return;
+    record_.append(
+        {Event::Kind::kLostWork, index_, now_ns, state_.steps, std::exchange(lost_ns_, 0), 0});
   }
 
   // Reads the whole page. Where the workload clears pages, only the digest can tell wrong zeros.
@@ -130,7 +155,9 @@ class Vcpu {
   BootLayout layout_;
   Tempo tempo_;
   FaultMeter meter_;
+  uint64_t lost_ns_ = 0;
   const Memory& memory_;
+  const PageTables& page_tables_;
   const Record& record_;
   VcpuSlot& slot_;
 };
@@ -138,9 +165,10 @@ class Vcpu {
 }  // namespace
 
 void run_vcpu(uint32_t vcpu, State& state, RunGate& gate, const Memory& memory,
-              const Record& record) {
+              const PageTables& page_tables, const Record& record) {
   gate.enter(vcpu);
-  if (state.workload.pattern() != Workload::idle) Vcpu(vcpu, state, memory, record).run(gate);
+  if (state.workload.pattern() != Workload::idle)
+    Vcpu(vcpu, state, memory, page_tables, record).run(gate);
   gate.leave(vcpu);
 }
 

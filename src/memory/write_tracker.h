@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <span>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/result.h"
@@ -26,6 +27,8 @@ class WriteTracker {
   static Result<> check_kernel();
 
   bool is_tracking() const { return tracking_; }
+  // All of its system calls are ioctls on these.
+  std::vector<int> descriptors() const { return {userfaultfd_.get(), pagemap_.get()}; }
 
   // Sets every bit of `dirty`, and sees every write from now on. It splits huge mappings, which
   // would be dirty 2 MiB at a time. It fails while another userfaultfd has the mapping, and does
