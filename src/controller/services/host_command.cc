@@ -42,6 +42,11 @@ Result<std::string> result_of(int status, const Fd& output) {
 HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
     : command_(std::move(command)), most_at_once_(most_at_once), time_limit_(time_limit) {}
 
+// The loop may still be in the step that gave the last result, and must not outlive what that uses.
+HostCommand::~HostCommand() {
+  loop_.run_and_wait([this] { timer_.cancel(); });
+}
+
 void HostCommand::run(Target target, Done done) {
   loop_.post([this, request = Request{std::move(target), std::move(done)}] {
     waiting_.push_back(request);

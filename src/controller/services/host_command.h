@@ -29,6 +29,7 @@ class HostCommand {
 
   // A run is killed at the time limit, even if the controller has gone by then.
   HostCommand(std::string command, size_t most_at_once, Duration time_limit);
+  ~HostCommand();
 
   bool exists() const { return !command_.empty(); }
 
