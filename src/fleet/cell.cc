@@ -56,6 +56,11 @@ struct Cell::Parts {
     if (model.settings.check_invariants) check_invariants(model);
   }
 
+  Duration plan_interval() const {
+    const auto size = static_cast<int64_t>(model.hosts().size() + model.vms().size());
+    return model.settings.plan_interval * (1 + size / kSizeForEachInterval);
+  }
+
   void run_timers() {
     const Time now = model.now();
     if (!model.cell->ready || now - ticked_at >= kTickInterval) {
@@ -65,10 +70,8 @@ struct Cell::Parts {
       abort_stuck_migrations(model);
       settle();
     }
-    const auto size = static_cast<int64_t>(model.hosts().size() + model.vms().size());
-    const Duration interval = model.settings.plan_interval * (1 + size / kSizeForEachInterval) *
-                              (model.plan_due ? 1 : kIdlePlanFactor);
-    if (model.cell->ready && now - planned_at >= interval) {
+    if (model.cell->ready &&
+        now - planned_at >= plan_interval() * (model.plan_due ? 1 : kIdlePlanFactor)) {
       planned_at = now;
       model.plan_due = false;
       dispatch(model);
@@ -168,6 +171,10 @@ Effects Cell::poll(Time now) {
   if (!effects.writes.empty()) ++model.batch;
   let_go(model.outbox, effects.writes.empty() ? effects : parts_->held);
   return effects;
+}
+
+Time Cell::next_plan_at() const {
+  return parts_->model.plan_due ? parts_->planned_at + parts_->plan_interval() : Time::max();
 }
 
 void Cell::set_hosts(const std::vector<ListedHost>& hosts) {

@@ -40,6 +40,8 @@ class Cell {
   // Also runs the timers and the planner. Call it after each input or run of inputs, and every 10
   // to 50 ms besides; it costs next to nothing when nothing is due.
   Effects poll(Time now);
+  // When poll() will next plan, if anything has changed since it last did. For fake time.
+  Time next_plan_at() const;
 
   // All that may ever be given a guest. Call it before any other input, and again when it changes.
   // Without it, a guest that this leader has never seen is at worst presumed lost.

@@ -22,8 +22,7 @@ uint64_t pages_of(uint64_t mib) { return mib * kMiB / kPageBytes; }
 
 void add_host(Layout& cell, Index rack, uint64_t pages) {
   cell.racks.resize(std::max<size_t>(cell.racks.size(), rack + 1));
-  cell.hosts.push_back(
-      {.rack = rack, .free_pages = pages, .job = 0, .stage = Layout::Host::Stage::kWaiting});
+  cell.hosts.push_back({.rack = rack, .free_pages = pages, .job = 0});
 }
 
 void add_guest(Layout& cell, const Layout::Guest& guest) {
@@ -36,13 +35,8 @@ void add_guest(Layout& cell, const Layout::Guest& guest) {
 // The job empties these hosts, and leaves the others and their guests alone.
 void narrow_to(Layout& cell, const std::vector<Index>& hosts) {
   for (Index index = 0; index < cell.hosts.size(); ++index) {
-    Layout::Host& host = cell.hosts[index];
-    host.open = !fleet::contains(hosts, index);
-    host.stage = host.open ? Layout::Host::Stage::kSettled : Layout::Host::Stage::kEmptying;
-    host.job = host.open ? fleet::kNone : 0;
+    cell.hosts[index].job = fleet::contains(hosts, index) ? 0 : fleet::kNone;
   }
-  std::erase_if(cell.guests,
-                [&](const Layout::Guest& guest) { return cell.hosts[guest.host].open; });
 }
 
 Result<> choose_hosts(Cells& cells, const Inventory& inventory, const HostIndex& host_index) {

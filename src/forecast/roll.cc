@@ -1,10 +1,7 @@
 #include "forecast/roll.h"
 
-#include <numeric>
-
 #include "base/scheduler.h"
-#include "fleet/planner/planner.h"
-#include "fleet/planner/waves.h"
+#include "forecast/hosts.h"
 #include "forecast/move.h"
 #include "forecast/traffic.h"
 
@@ -12,21 +9,18 @@ namespace ferry::forecast {
 namespace {
 
 using fleet::Index;
-using fleet::kNone;
 using fleet::Layout;
-using HostStage = Layout::Host::Stage;
-using FlowStage = Layout::Flow::Stage;
 
-// As a leader behaves: see fleet/dispatch.cc.
-constexpr Duration kReactionTime = 20ms;
+// The leader is looked in on this often even if nothing happens, for the sake of its timers.
+constexpr Duration kIdleInterval = 30s;
+// A pause is reported once it has lasted long enough to matter to the planner.
 constexpr Duration kLongPause = 2s;
-
 constexpr Duration kAimInterval = 50ms;
 constexpr Duration kLongestRoll = 366 * 24h;
 
 struct Flight {
-  Layout::Guest guest;
-  Index guest_id;
+  Index guest;
+  Index source;
   Index destination;
   std::unique_ptr<Move> move;
   bool released = false;
@@ -45,34 +39,43 @@ class Roll {
         weather_(seed),
         random_(weather_()),
         traffic_(cell_),
-        guest_ids_(cell_.guests.size()),
-        images_(cell_.hosts.size()),
-        patched_at_(cell_.hosts.size()),
+        hosts_(cell_, inventory,
+               {std::bind_front(&Roll::start, this), std::bind_front(&Roll::release, this),
+                std::bind_front(&Roll::abort, this), std::bind_front(&Roll::patch, this)},
+               seed, now()),
         rack_back_at_(cell_.racks.size()) {
-    std::iota(guest_ids_.begin(), guest_ids_.end(), 0);
-    tally_.moves = tally_.stall_s = tally_.calm_stall_s = std::vector<double>(guest_ids_.size());
     for (const Layout::Guest& guest : cell_.guests) {
-      ++images_[guest.host];
-      guests_bytes_ += guest.pages * kPageBytes;
+      if (is_in_job(guest)) guests_bytes_ += guest.pages * kPageBytes;
     }
     for (const auto& reboots : inventory.switch_reboots()) expect_reboot(reboots, share);
     for (const auto& fault : inventory.aimed_faults()) aim(fault);
   }
 
   Tally run() && {
-    replan();
-    scheduler_.after(kLongestRoll, [] {});
-    while (!is_over() && scheduler_.elapsed() < kLongestRoll) scheduler_.run_next();
+    call_leader(now());
+    while (!hosts_.job_has_ended() && scheduler_.elapsed() < kLongestRoll) scheduler_.run_next();
     tally_.seconds = to_seconds(scheduler_.elapsed());
-    tally_.hosts_unpatched = std::ranges::count_if(
-        cell_.hosts, [](const Layout::Host& host) { return host.stage != HostStage::kSettled; });
+    const api::Job::Hosts hosts = hosts_.job().hosts();
+    tally_.hosts_unpatched = hosts.total() - hosts.done();
+    for (Index index = 0; index < cell_.guests.size(); ++index) {
+      if (!is_in_job(cell_.guests[index])) continue;
+      tally_.moves.push_back(accounts_[index].moves);
+      tally_.stall_s.push_back(accounts_[index].stall_s);
+      tally_.calm_stall_s.push_back(accounts_[index].calm_stall_s);
+    }
     return std::move(tally_);
   }
 
  private:
+  struct GuestAccount {
+    double moves = 0;
+    double stall_s = 0;
+    double calm_stall_s = 0;
+  };
+
   Time now() const { return scheduler_.now(); }
   Index rack_of(Index host) const { return cell_.hosts[host].rack; }
-  bool is_over() const { return !plan_due_ && flights_.empty() && down_ == 0 && !waits_for_rack_; }
+  bool is_in_job(const Layout::Guest& guest) const { return cell_.hosts[guest.host].job == 0; }
 
   // Faults.
 
@@ -111,20 +114,26 @@ class Roll {
     }
     const Index id = targets[random_() % targets.size()];
     const Duration length = from_seconds(fault.for_s());
-    fault.whole_rack() ? reboot_switch(rack_of(flights_.at(id).guest.host), length)
-                       : cut(id, length);
+    fault.whole_rack() ? reboot_switch(rack_of(flights_.at(id).source), length) : cut(id, length);
   }
 
   void reboot_switch(Index rack, Duration length) {
     rack_back_at_[rack] = std::max(rack_back_at_[rack], now() + length);
     uint32_t& frozen = tally_.frozen.emplace_back();
     for (auto& [id, flight] : flights_) {
-      if (rack_of(flight.guest.host) != rack && rack_of(flight.destination) != rack) continue;
+      if (rack_of(flight.source) != rack && rack_of(flight.destination) != rack) continue;
       frozen += flight.move->is_split();
       cut(id, length);
     }
-    replan();
-    scheduler_.after(length, [this] { replan(); });
+    follow_switch(rack);
+    scheduler_.after(length, [this, rack] { follow_switch(rack); });
+  }
+
+  void follow_switch(Index rack) {
+    for (Index host = 0; host < cell_.hosts.size(); ++host) {
+      if (rack_of(host) == rack) hosts_.set_connected(host, now() >= rack_back_at_[rack], now());
+    }
+    call_leader(now());
   }
 
   void cut(Index id, Duration length) {
@@ -134,94 +143,62 @@ class Roll {
 
   // The leader.
 
-  void replan() {
-    if (!std::exchange(plan_due_, true)) scheduler_.after(kReactionTime, [this] { plan(); });
+  void call_leader(Time at) {
+    if (at >= leader_due_at_) return;
+    leader_due_at_ = at;
+    scheduler_.after(at - now(), [this] {
+      if (leader_due_at_ > now()) return;
+      leader_due_at_ = Time::max();
+      call_leader(std::clamp(hosts_.exchange(now()), now(), now() + kIdleInterval));
+    });
   }
 
-  void plan() {
-    plan_due_ = false;
-    turn_hosts();
-    cell_.flows.clear();
-    std::vector<Index> ids;
-    for (const auto& [id, flight] : flights_) {
-      cell_.flows.push_back({flight.guest.host, flight.destination, 0, stage_of(flight)});
-      ids.push_back(id);
-    }
-    if (cell_.jobs[0].rolling) {
-      const fleet::Wave wave = fleet::plan_wave(cell_, 0);
-      fleet::apply(wave, cell_);
-      if (!wave.begin.empty() || wave.give_back != kNone) replan();
-    }
-    const fleet::Moves moves = fleet::plan_moves(cell_);
-    for (const Index index : moves.releases) release(ids[index]);
-    for (const fleet::Moves::Start& planned : moves.starts) start(planned);
-    std::erase(guest_ids_, kNone);
-    std::erase_if(cell_.guests, [](const Layout::Guest& guest) { return guest.job == kNone; });
-  }
-
-  void turn_hosts() {
-    waits_for_rack_ = false;
-    bool all_settled = true;
-    for (Index index = 0; index < cell_.hosts.size(); ++index) {
-      Layout::Host& host = cell_.hosts[index];
-      host.steady = now() >= rack_back_at_[host.rack];
-      if (host.steady) turn_host(index);
-      waits_for_rack_ |= !host.steady;
-      all_settled &= host.stage == HostStage::kSettled;
-    }
-    waits_for_rack_ &= !all_settled;
-  }
-
-  void turn_host(Index index) {
-    Layout::Host& host = cell_.hosts[index];
-    if (host.stage == HostStage::kDown && now() >= patched_at_[index]) {
-      host.stage = HostStage::kSettled;
-      host.open = true;
+  void patch(Index host) {
+    tally_.peak_hosts_down = std::max(tally_.peak_hosts_down, ++down_);
+    scheduler_.after(from_seconds(inventory_.patch_s()), [this, host] {
       --down_;
-      replan();  // another may have waited for its place
-    }
-    if (host.stage != HostStage::kEmptying || images_[index] > 0) return;
-    if (!cell_.jobs[0].rolling) {
-      host.stage = HostStage::kSettled;
-    } else if (fleet::below(down_, cell_.jobs[0].max_hosts_down)) {
-      host.stage = HostStage::kDown;
-      patched_at_[index] = now() + from_seconds(inventory_.patch_s());
-      tally_.peak_hosts_down = std::max(tally_.peak_hosts_down, ++down_);
-      scheduler_.after(patched_at_[index] - now(), [this] { replan(); });
-    }
-  }
-
-  FlowStage stage_of(const Flight& flight) const {
-    const bool heard =
-        cell_.hosts[flight.guest.host].steady && cell_.hosts[flight.destination].steady;
-    if (!heard) return FlowStage::kStalled;
-    if (!flight.released) return FlowStage::kParked;
-    const bool stalled = flight.paused_at && now() >= *flight.paused_at + kLongPause;
-    return stalled ? FlowStage::kStalled : FlowStage::kRunning;
+      hosts_.reboot(host);
+      call_leader(now());
+    });
   }
 
   // The migrations.
 
-  void start(const fleet::Moves::Start& planned) {
-    Layout::Guest& guest = cell_.guests[planned.guest];
-    const Move::Order order{guest.pages, inventory_.mode(), inventory_.exact(), random_()};
-    const Index id = next_flight_++;
-    flights_[id] = {guest, std::exchange(guest_ids_[planned.guest], kNone), planned.destination,
-                    std::make_unique<Move>(order, figures_, now())};
-    Layout::Host& destination = cell_.hosts[planned.destination];
-    destination.free_pages -= guest.pages;
-    if (guest.label) destination.labels.push_back(guest.label);
-    ++images_[planned.destination];
-    guest.job = kNone;
-    planned.parked ? wake(id, now()) : release(id);
+  void start(Index guest, Index source, Index destination) {
+    const Move::Order order{cell_.guests[guest].pages, inventory_.mode(), inventory_.exact(),
+                            random_()};
+    const Index id = flight_of_[guest] = next_flight_++;
+    flights_[id] = {guest, source, destination, std::make_unique<Move>(order, figures_, now())};
+    wake(id, now());
   }
 
-  void release(Index id) {
-    Flight& flight = flights_.at(id);
-    flight.released = true;
-    flight.move->release();
+  void release(Index guest) {
+    const Index id = flight_of_.at(guest);
+    flights_.at(id).released = true;
+    flights_.at(id).move->release();
     expect_flap(id);
     wake(id, now());
+  }
+
+  // A move that has been let go is taken to have committed.
+  void abort(Index guest) {
+    if (const auto id = flight_of_.find(guest); id != flight_of_.end()) {
+      if (flights_.at(id->second).released) return;
+      flights_.erase(id->second);
+      flight_of_.erase(id);
+    }
+    hosts_.end_move(guest, wire::Outcome::ABORTED);
+  }
+
+  void report_progress(Index id) {
+    const auto found = flights_.find(id);
+    if (found == flights_.end()) return;
+    const Flight& flight = found->second;
+    hosts_.note_progress(flight.guest,
+                         {flight.move->is_split(),
+                          static_cast<uint64_t>(flight.move->bytes_arrived(now()) / kPageBytes),
+                          flight.paused_at ? now() - *flight.paused_at : 0s});
+    call_leader(now());
   }
 
   void wake(Index id, Time at) {
@@ -240,16 +217,16 @@ class Roll {
 
     if (flight.flowing != flight.move->is_flowing(now())) {
       flight.flowing = !flight.flowing;
-      traffic_.add(flight.guest.host, flight.destination, flight.flowing ? 1 : -1);
+      traffic_.add(flight.source, flight.destination, flight.flowing ? 1 : -1);
       share_links();
     }
     if (std::exchange(flight.paused_at, flight.move->paused_at()) != flight.move->paused_at()) {
-      scheduler_.after(flight.paused_at ? kLongPause : 0s, [this] { replan(); });
+      scheduler_.after(flight.paused_at ? kLongPause : 0s, [this, id] { report_progress(id); });
     }
     if (!flight.move->ended()) return;
     land(flight);
     flights_.erase(found);
-    replan();
+    call_leader(now());
   }
 
   void share_links() {
@@ -257,7 +234,7 @@ class Roll {
     for (auto& [id, flight] : flights_) {
       in_flight += flight.move->has_begun();
       if (!flight.flowing) continue;
-      const double mbit = traffic_.mbit(flight.guest.host, flight.destination);
+      const double mbit = traffic_.mbit(flight.source, flight.destination);
       if (std::exchange(flight.mbit, mbit) == mbit) continue;
       flight.move->set_speed(figures_.bytes_per_s(mbit), now());
       wake(id, now());
@@ -267,45 +244,38 @@ class Roll {
 
   void land(const Flight& flight) {
     const Move::Account& account = flight.move->account();
-    ++tally_.moves[flight.guest_id];
-    tally_.stall_s[flight.guest_id] += account.stall_s;
-    tally_.calm_stall_s[flight.guest_id] += account.calm_stall_s;
+    GuestAccount& guest = accounts_[flight.guest];
+    ++guest.moves;
+    guest.stall_s += account.stall_s;
+    guest.calm_stall_s += account.calm_stall_s;
     tally_.split_s.push_back(account.split_s);
     std::ranges::copy(account.resume_s, std::back_inserter(tally_.resume_s));
     std::ranges::copy(account.reconcile_bytes, std::back_inserter(tally_.reconcile_bytes));
     tally_.bytes += account.bytes;
-    tally_.cross_rack_moves += rack_of(flight.guest.host) != rack_of(flight.destination);
-    landed_bytes_ += flight.guest.pages * kPageBytes;
-
-    Layout::Host& source = cell_.hosts[flight.guest.host];
-    source.free_pages += flight.guest.pages;
-    std::erase(source.labels, flight.guest.label);
-    --images_[flight.guest.host];
-    if (cell_.hosts[flight.destination].stage == HostStage::kSettled) return;
-    cell_.guests.push_back(flight.guest);
-    cell_.guests.back().host = flight.destination;
-    guest_ids_.push_back(flight.guest_id);
+    tally_.cross_rack_moves += rack_of(flight.source) != rack_of(flight.destination);
+    landed_bytes_ += cell_.guests[flight.guest].pages * kPageBytes;
+    flight_of_.erase(flight.guest);
+    hosts_.end_move(flight.guest, wire::Outcome::COMPLETED);
   }
 
-  Layout cell_;
+  const Layout cell_;  // as it was at the start
   const Inventory& inventory_;
   const Figures& figures_;
   std::mt19937_64 weather_;  // only for reboots, so that every variant of a job meets the same
   std::mt19937_64 random_;
   Scheduler scheduler_;
   Traffic traffic_;
+  Hosts hosts_;
 
-  std::vector<Index> guest_ids_;     // of the guests in the layout
-  std::map<Index, Flight> flights_;  // oldest first
+  Time leader_due_at_ = Time::max();
+  std::map<Index, Flight> flights_;   // oldest first
+  std::map<Index, Index> flight_of_;  // for each guest that has one
   Index next_flight_ = 0;
-  std::vector<uint32_t> images_;  // on each host
-  std::vector<Time> patched_at_;
+  std::map<Index, GuestAccount> accounts_;
   std::vector<Time> rack_back_at_;
   double guests_bytes_ = 0;
   double landed_bytes_ = 0;
   uint32_t down_ = 0;
-  bool waits_for_rack_ = false;
-  bool plan_due_ = false;
   Tally tally_;
 };
 

@@ -25,7 +25,7 @@ struct Tally {
   uint32_t flaps = 0;
 };
 
-// Runs a cell's job to its end under fake time, with the real planner, and the real protocol for
+// Runs a cell's job to its end under fake time, with the real leader, and the real protocol for
 // each move. `share` is the cell's part of the fleet's racks.
 Tally roll(fleet::Layout cell, const Inventory& inventory, const Figures& figures, double share,
            uint64_t seed);
