@@ -16,8 +16,10 @@ namespace {
 constexpr Duration kTickInterval = 100ms;
 // With nothing changed the planner still runs, this many times less often, to see flows ending.
 constexpr int kIdlePlanFactor = 3;
-// A plan costs time in proportion to the hosts and guests, so a large cell plans less often.
+// Planning a wave costs time in proportion to the hosts and guests, so a large cell does it less
+// often, and in between only starts moves.
 constexpr int64_t kSizeForEachInterval = 200;
+constexpr int kPlansForEachWave = 4;
 
 template <typename Item>
 void append(std::vector<Item>& to, std::vector<Item>& from) {
@@ -47,6 +49,7 @@ struct Cell::Parts {
   Effects held;                      // until those have been applied
   Time ticked_at;
   Time planned_at;
+  Time waved_at;
 
   // Every input ends here, so the status is always that of the latest.
   void settle() {
@@ -56,7 +59,7 @@ struct Cell::Parts {
     if (model.settings.check_invariants) check_invariants(model);
   }
 
-  Duration plan_interval() const {
+  Duration wave_interval() const {
     const auto size = static_cast<int64_t>(model.hosts().size() + model.vms().size());
     return model.settings.plan_interval * (1 + size / kSizeForEachInterval);
   }
@@ -70,11 +73,16 @@ struct Cell::Parts {
       abort_stuck_migrations(model);
       settle();
     }
-    if (model.cell->ready &&
-        now - planned_at >= plan_interval() * (model.plan_due ? 1 : kIdlePlanFactor)) {
-      planned_at = now;
+    if (!model.cell->ready) return;
+    const Duration interval = wave_interval();
+    if (now - waved_at >= interval * (model.plan_due ? 1 : kIdlePlanFactor)) {
+      planned_at = waved_at = now;
       model.plan_due = false;
-      dispatch(model);
+      dispatch(model, Scope::kWaves);
+    } else if (model.plan_due &&
+               now - planned_at >= std::max(interval / kPlansForEachWave, kTickInterval)) {
+      planned_at = now;
+      dispatch(model, Scope::kMoves);
     }
   }
 
@@ -108,10 +116,11 @@ void Cell::handle_disconnected(const HostId& id, Time now) {
   parts_->settle();
 }
 
-void Cell::handle_report(wire::Report report, Time now) {
+wire::Report Cell::handle_report(wire::Report report, Time now) {
   parts_->model.advance_to(now);
-  parts_->observer.report(std::move(report));
+  parts_->observer.report(report);
   parts_->settle();
+  return report;
 }
 
 void Cell::handle_command(CommandId id, const api::Command& command, Time now) {
@@ -174,7 +183,7 @@ Effects Cell::poll(Time now) {
 }
 
 Time Cell::next_plan_at() const {
-  return parts_->model.plan_due ? parts_->planned_at + parts_->plan_interval() : Time::max();
+  return parts_->model.plan_due ? parts_->waved_at + parts_->wave_interval() : Time::max();
 }
 
 void Cell::set_hosts(const std::vector<ListedHost>& hosts) {

@@ -25,8 +25,9 @@ class Cell {
   // Call before the first report of each connection, and pass each connection's reports in order.
   void handle_connected(const HostId& host, Time now);
   void handle_disconnected(const HostId& host, Time now);
-  // The caller has checked that it comes from the host that it names.
-  void handle_report(wire::Report report, Time now);
+  // The caller has checked that it comes from the host that it names. Returns a report that is no
+  // longer needed, which is best freed on the thread that made it: that costs as much as the rest.
+  wire::Report handle_report(wire::Report report, Time now);
   // Each command gets exactly one reply, once what it did is recorded. A job's names that this cell
   // doesn't know are ignored, and the reply is not_found if it knows none.
   void handle_command(CommandId id, const api::Command& command, Time now);

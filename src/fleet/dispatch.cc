@@ -83,7 +83,8 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
 class Survey {
  public:
   // A `proposed` job is laid out as if it had been submitted.
-  explicit Survey(const Model& model, const Job* proposed = nullptr) : model_(model) {
+  Survey(const Model& model, Scope scope, const Job* proposed = nullptr) : model_(model) {
+    layout.hosts.reserve(model.hosts().size());
     layout.max_in_flight = model.settings.max_in_flight;
     if (proposed) add_job(*proposed);
     for (const auto& [id, job] : model.jobs()) {
@@ -96,12 +97,18 @@ class Survey {
     for (Index index = 0; index < jobs.size(); ++index) {
       if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index);
     }
-    for (Index index = 0; index < hosts.size(); ++index) add_guests_of(index);
+    layout.guests.reserve(scope == Scope::kWaves ? model.vms().size() : 0);
+    for (Index index = 0; index < hosts.size(); ++index) {
+      const HostStage stage = layout.hosts[index].stage;
+      if (stage == HostStage::kSettled || (stage == HostStage::kWaiting && scope != Scope::kWaves))
+        continue;
+      add_guests_of(index);
+    }
     for (const Migration* migration : model.totals->in_flight) {
       if (migration->status->one_sided) continue;
       flows.push_back(migration);
-      layout.flows.push_back({host_index_.at(migration->source),
-                              host_index_.at(migration->destination),
+      layout.flows.push_back({migration->source->index_in_plan,
+                              migration->destination->index_in_plan,
                               index_of(model.job_of(*migration)), stage_of(model, *migration)});
     }
   }
@@ -152,7 +159,7 @@ class Survey {
     const Phase::Phase phase = joins ? first_phase(job->request(), host) : host.phase();
     const uint64_t used = std::min(host.status->used_pages, record.memory_pages);
     const bool written_off = job && phase >= Phase::LATCHING && is_written_off(model_, *job, host);
-    host_index_[&host] = hosts.size();
+    host.index_in_plan = hosts.size();
     hosts.push_back(&host);
     layout.hosts.push_back(
         {.rack = rack->second,
@@ -181,9 +188,9 @@ class Survey {
                         .priority = spec.priority(),
                         .label = label_of(spec.anti_affinity()),
                         .movable = is_movable(model_, vm)};
-    for (const Host* other : vm.status->other_images) guest.barred.push_back(host_index_.at(other));
+    for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
     for (const Host* shunned : vm.attempts->shunned)
-      guest.shunned.push_back(host_index_.at(shunned));
+      guest.shunned.push_back(shunned->index_in_plan);
     guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
     if (!why_unmovable(*hosts[host]->report, spec, mode_of(*jobs[job])).empty()) {
       guest.unfit_kinds.resize(kinds_.size());
@@ -196,29 +203,27 @@ class Survey {
   void add_migrant(Index job) {
     for (const Vm* vm : waiting_guests(model_, *jobs[job])) {
       if (!migrants_.insert(vm).second) continue;
-      add_guest(*vm, host_index_.at(&vm->host()), job);
+      add_guest(*vm, vm->host().index_in_plan, job);
       if (const Host* chosen = find(model_.hosts(), jobs[job]->request().destination())) {
-        layout.guests.back().destination = host_index_.at(chosen);
+        layout.guests.back().destination = chosen->index_in_plan;
       }
     }
   }
 
   void add_guests_of(Index index) {
     const Layout::Host& host = layout.hosts[index];
-    if (host.stage == HostStage::kSettled) return;
-    std::vector<const Vm*> by_name(hosts[index]->vms->begin(), hosts[index]->vms->end());
-    std::ranges::stable_sort(by_name, {}, &Vm::name);
-    for (const Vm* vm : by_name) {
-      if (vm->status->can_be_planned() && !migrants_.contains(vm)) {
-        add_guest(*vm, index, host.job);
-      }
+    by_name_.assign(hosts[index]->vms->begin(), hosts[index]->vms->end());
+    // The order counts only once it is their turn.
+    if (host.stage != HostStage::kWaiting) std::ranges::stable_sort(by_name_, {}, &Vm::name);
+    for (const Vm* vm : by_name_) {
+      if (vm->status->can_be_planned() && !migrants_.contains(vm)) add_guest(*vm, index, host.job);
     }
   }
 
   const Model& model_;
-  std::unordered_map<const Host*, Index> host_index_;
   std::unordered_map<std::string_view, Index> rack_index_;
   std::set<const Vm*> migrants_;
+  std::vector<const Vm*> by_name_;
   HostKinds kinds_;
 };
 
@@ -274,7 +279,7 @@ void release(Model& model, const Migration& migration) {
 
 }  // namespace
 
-void dispatch(Model& model) {
+void dispatch(Model& model, Scope scope) {
   bool any_job = false;
   for (const auto& [id, job] : model.jobs()) {
     if (job.active()) advance(model, job);
@@ -283,11 +288,12 @@ void dispatch(Model& model) {
   }
   if (!any_job && model.totals->in_flight.empty()) return;
 
-  Survey survey(model);
+  Survey survey(model, scope);
   std::vector<bool> stuck(survey.jobs.size());
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const Layout::Job& rules = survey.layout.jobs[job];
-    if (rules.rolling && !rules.paused) stuck[job] = turn_hosts(model, survey, job);
+    if (scope == Scope::kWaves && rules.rolling && !rules.paused)
+      stuck[job] = turn_hosts(model, survey, job);
   }
 
   const Moves moves = plan_moves(survey.layout);
@@ -318,7 +324,7 @@ void dispatch(Model& model) {
 }
 
 api::Plan dry_run(const Model& model, const Job& job) {
-  Survey survey(model, &job);
+  Survey survey(model, Scope::kWaves, &job);
   const Rehearsal rehearsal = rehearse(survey.layout, 0);
   api::Plan plan;
   plan.set_fits(rehearsal.unplaced.empty());

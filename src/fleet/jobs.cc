@@ -306,6 +306,7 @@ void advance(Model& model, const Job& job) {
   if (job.state() == api::Job::cancelling) {
     return finish(model, job, patch_failed ? api::Job::failed : api::Job::cancelled, remarks);
   }
+  if (down > 0 && job.status->waiting_guests > 0) return job.stuck_since.reset();
   const std::vector<const Vm*> waiting = waiting_guests(model, job);
   if (waiting.empty()) {
     job.stuck_since.reset();
@@ -317,7 +318,7 @@ void advance(Model& model, const Job& job) {
     return finish(model, job, api::Job::failed, first.attempts->last_failure);
   }
   const auto fits_nowhere = [](const Vm* vm) { return cannot_fit(vm->plan.wait); };
-  if (has_waited_for_room(model, job, down == 0 && std::ranges::all_of(waiting, fits_nowhere))) {
+  if (has_waited_for_room(model, job, std::ranges::all_of(waiting, fits_nowhere))) {
     const std::string& misfit = first.plan.misfit;
     finish(
         model, job, api::Job::failed,

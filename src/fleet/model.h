@@ -98,6 +98,7 @@ struct Host : Entity {
     bool due = false;
   };
   mutable Mail mail;
+  mutable Index index_in_plan = kNone;  // in the Layout that was last made
 
   const std::string& name() const { return intent->record.name(); }
   const std::string& rack() const { return status->recorded.rack; }

@@ -130,7 +130,7 @@ void Observer::disconnected(const Host& host) {
   model_.touch(host);
 }
 
-void Observer::report(wire::Report report) {
+void Observer::report(wire::Report& report) {
   if (!is_valid_name(report.host())) return;
   const Host& host = host_named(report.host());
   HostObserved& seen = observed(host);
@@ -162,7 +162,7 @@ void Observer::report(wire::Report report) {
   host.heard_at.value_ = model_.awake();
   seen.as_of = report.orders_sequence();
   if (!report.cordoned()) seen.uncordoned_as_of = seen.as_of;
-  replace_report(host, std::move(report));
+  replace_report(host, report);
 }
 
 void Observer::note_boot(const Host& host, const wire::Report& report) {
@@ -196,7 +196,8 @@ void Observer::note_death(const Host& host, Liveness death) {
   // Whatever it said before is not enough to bring it back.
   observed(host).believe_from = model_.ask(host);
   touch_with_guests(host);
-  replace_report(host, {});
+  wire::Report nothing;
+  replace_report(host, nothing);
 }
 
 void Observer::lift_quarantine(const Host& host) {

@@ -19,7 +19,8 @@ class Observer {
   void list_hosts(const std::vector<ListedHost>& hosts);
   void connected(const Host& host);
   void disconnected(const Host& host);
-  void report(wire::Report report);
+  // If it is believed, it is exchanged for the one before.
+  void report(wire::Report& report);
   void probed(const Probe& probe, Power power);
   void declare_dead(const Host& host);
   void lift_quarantine(const Host& host);
@@ -47,7 +48,7 @@ class Observer {
   void measure_links();
 
   // observer_claims.cc
-  void replace_report(const Host& host, wire::Report report);
+  void replace_report(const Host& host, wire::Report& other);
   std::vector<int> list_images(const Host& host, const wire::Report& before);
   const Migration* find_migration(const Host& host, std::string_view id) const;
   bool is_party(const Host& host, const Vm& vm) const;

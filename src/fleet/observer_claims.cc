@@ -47,8 +47,9 @@ Place arrival_by(const Migration& migration) {
 
 }  // namespace
 
-void Observer::replace_report(const Host& host, wire::Report newest) {
-  const wire::Report before = std::exchange(host.report.value_, std::move(newest));
+void Observer::replace_report(const Host& host, wire::Report& other) {
+  host.report.value_.Swap(&other);
+  const wire::Report& before = other;
   const wire::Report& report = *host.report;
   host.hypervisor_digest.value_ = digest_of(report.hypervisor());
   for (const wire::MigrationReport& side : before.migrations()) {

@@ -59,12 +59,32 @@ void count_flights(const Model& model, const Job& job, api::Job& view) {
   }
 }
 
-void list_waiting(std::vector<const Vm*> guests, const Query& page, api::Job& view) {
+// While most of a cell's guests wait, a page of them is found sooner in the index of names.
+std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
+  std::vector<const Vm*> guests;
+  const double waiting = job.status->waiting_guests;
+  if (static_cast<double>(page.limit) * static_cast<double>(model.vms().size()) <
+      waiting * waiting) {
+    const auto& names = model.vms_by_name();
+    for (auto entry = names.upper_bound(page.after);
+         entry != names.end() && guests.size() < page.limit && page.spans(entry->first); ++entry) {
+      std::ranges::copy_if(entry->second, std::back_inserter(guests), [&](const Vm* vm) {
+        const HostStatus& host = *vm->host().status;
+        return host.job == &job && host.waiting_guests > 0 && vm->status->can_be_planned();
+      });
+    }
+    return guests;
+  }
+  guests = waiting_guests(model, job);
   std::erase_if(guests, [&](const Vm* vm) { return !page.spans(vm->name()); });
   if (guests.size() > page.limit) {
     std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
     guests.resize(page.limit);
   }
+  return guests;
+}
+
+void list_waiting(const std::vector<const Vm*>& guests, const Query& page, api::Job& view) {
   for (const Vm* vm : guests) {
     api::Waiting& waiting = *view.add_waiting();
     waiting.set_vm(vm->name());
@@ -261,7 +281,7 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   if (waiting.limit == 0) view.clear_waiting();
   view.set_stall_at_most_s(view.stall_s());
   if (!job.active()) return view;
-  if (waiting.limit > 0) list_waiting(waiting_guests(model, job), waiting, view);
+  if (waiting.limit > 0) list_waiting(page_of_waiting(model, job, waiting), waiting, view);
   if (waiting.names_only) return view;
 
   view.set_bytes_total(view.bytes_done() + to_bytes(job.status->waiting_pages));

@@ -59,7 +59,9 @@ void CellDesk::attach(const Link& link, Term highest_term) {
 }
 
 void CellDesk::take_report(const Link& link, wire::Report report) {
+  wire::Report spent;
   const std::lock_guard lock(link->mutex);
+  spent.Swap(&link->spent);
   if (!link->unread) loop_.post([this, link] { read_report(link); });
   link->unread = std::move(report);
 }
@@ -159,7 +161,9 @@ void CellDesk::read_report(const Link& link) {
   services_.metrics.count_report();
   const Term obeyed(report.highest_term());
   if (obeyed > reign_->term()) return challenge(*link, obeyed);
-  reign_->handle_report(std::move(report));
+  report = reign_->handle_report(std::move(report));
+  lock.lock();
+  link->spent.Swap(&report);
 }
 
 void CellDesk::challenge(const HostLink& link, Term term) {

@@ -20,6 +20,7 @@ struct HostLink {
   // Only the newest report matters, so a host can't queue up work faster than it is done.
   std::mutex mutex;
   std::optional<wire::Report> unread;
+  wire::Report spent;  // for the connection's thread to free
 };
 
 // All that this controller does for one cell, on a thread of the cell's own: it leads the cell

@@ -106,9 +106,9 @@ void Reign::handle_connected(const HostId& host) { mind_->handle_connected(host,
 
 void Reign::handle_disconnected(const HostId& host) { mind_->handle_disconnected(host, now()); }
 
-void Reign::handle_report(wire::Report report) {
-  mind_->handle_report(std::move(report), now());
+wire::Report Reign::handle_report(wire::Report report) {
   poll_soon();
+  return mind_->handle_report(std::move(report), now());
 }
 
 void Reign::answer(const Question& question, OnAnswer on_answer) {

@@ -41,7 +41,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   // Only once loaded.
   void handle_connected(const HostId& host);
   void handle_disconnected(const HostId& host);
-  void handle_report(wire::Report report);
+  wire::Report handle_report(wire::Report report);  // as fleet::Cell's
 
   void answer(const Question& question, OnAnswer on_answer);
 

@@ -41,6 +41,7 @@ class Planner {
     count_flows();
     release_parked();
     queue_guests();
+    list_destinations();
     start_guests(/*parked=*/false);
     start_guests(/*parked=*/true);
     return std::move(moves_);
@@ -111,6 +112,22 @@ class Planner {
       std::ranges::stable_sort(queue, std::greater<>(), [&](Index index) {
         return std::pair(layout_.guests[index].priority, layout_.guests[index].pages);
       });
+    }
+  }
+
+  // Those that would have to pass a guest on come last, so that a search can stop before them.
+  void list_destinations() {
+    uint64_t smallest = UINT64_MAX;
+    for (const std::vector<Index>& queue : queues_) {
+      for (const Index guest : queue) smallest = std::min(smallest, layout_.guests[guest].pages);
+    }
+    for (const bool waiting : {false, true}) {
+      for (Index index = 0; index < layout_.hosts.size(); ++index) {
+        const Layout::Host& host = layout_.hosts[index];
+        if (!host.open || host.free_pages < smallest) continue;
+        if (waiting == (host.stage == Layout::Host::Stage::kWaiting))
+          destinations_.push_back(index);
+      }
     }
   }
 
@@ -226,10 +243,14 @@ class Planner {
     const auto note = [&](Wait nearer) { wait = std::min(wait, nearer); };
     int best_kind = INT32_MAX;
     Index best = kNone;
+    decltype(cost(guest, 0)) best_cost;
 
-    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+    for (const Index index : destinations_) {
+      if (index == guest.host || room_.free_pages(index) < guest.pages) continue;
       const Layout::Host& host = layout_.hosts[index];
-      if (!host.open || index == guest.host || room_.free_pages(index) < guest.pages) continue;
+      const int kind_at_best = 2 * (host.stage == Layout::Host::Stage::kWaiting);
+      if (kind_at_best > best_kind) break;
+      if (kind_at_best == best_kind && best != kNone && cost(guest, index) >= best_cost) continue;
       if (guest.destination != kNone && guest.destination != index) continue;
       if (!guest.can_run_on(host)) {
         note(Wait::kIncompatible);
@@ -252,15 +273,16 @@ class Planner {
       }
       note(Wait::kDestinationsBusy);
 
-      const int kind = 4 * contains(guest.shunned, index) +
-                       2 * (host.stage == Layout::Host::Stage::kWaiting) +
+      const int kind = 4 * contains(guest.shunned, index) + kind_at_best +
                        (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;
         best = kNone;
       }
       if (kind > best_kind || !has_slot(guest, index, links)) continue;
-      if (best == kNone || cost(guest, index) < cost(guest, best)) best = index;
+      if (best != kNone && cost(guest, index) >= best_cost) continue;
+      best = index;
+      best_cost = cost(guest, index);
     }
     return best == kNone ? Choice(wait) : Choice(best);
   }
@@ -280,6 +302,7 @@ class Planner {
 
   std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
   std::vector<uint64_t> backlog_;
+  std::vector<Index> destinations_;
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
   std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>>, Wait> refusals_;
   Moves moves_;

@@ -6,7 +6,7 @@ namespace ferry::fleet {
 namespace {
 
 using Stage = Layout::Host::Stage;
-using Guests = std::vector<const Layout::Guest*>;  // largest first
+using Guests = std::vector<const Layout::Guest*>;
 
 // Bounds the work of one call; hosts that are passed over are tried again as room appears.
 constexpr int kMaxMisfits = 16;
@@ -18,10 +18,14 @@ class Packing {
  public:
   explicit Packing(const Layout& layout)
       : layout_(layout), taken_(layout.hosts.size()), rack_room_(layout.racks.size()) {
+    patched_.by_rack.resize(layout.racks.size());
+    unpatched_.by_rack.resize(layout.racks.size());
     for (Index index = 0; index < layout.hosts.size(); ++index) {
       const Layout::Host& host = layout.hosts[index];
       if (!host.open || !host.steady || host.free_pages == 0) continue;
-      (host.stage == Stage::kSettled ? patched_ : unpatched_).push_back(index);
+      Pool& pool = host.stage == Stage::kSettled ? patched_ : unpatched_;
+      pool.all.push_back(index);
+      pool.by_rack[host.rack].push_back(index);
       if (host.stage != Stage::kSettled) continue;
       room_ += host.free_pages;
       rack_room_[host.rack] += host.free_pages;
@@ -32,8 +36,9 @@ class Packing {
   uint64_t patched_room(Index rack) const { return rack_room_[rack]; }
   bool is_needed(Index host) const { return taken_[host] > 0; }
 
-  // All of a host's guests, or none.
-  bool empty(Index source, const Guests& guests, bool onto_unpatched) {
+  // All of a host's guests, the largest first, or none.
+  bool empty(Index source, Guests guests, bool onto_unpatched) {
+    std::ranges::stable_sort(guests, std::greater<>(), &Layout::Guest::pages);
     const size_t before = placed_.size();
     for (const Layout::Guest* guest : guests) {
       Index host = tightest(*guest, patched_);
@@ -45,11 +50,17 @@ class Packing {
       placed_.push_back({host, guest});
       take(placed_.back(), 1);
     }
-    std::erase(unpatched_, source);
+    if (std::erase(unpatched_.by_rack[layout_.hosts[source].rack], source) > 0) {
+      std::erase(unpatched_.all, source);
+    }
     return true;
   }
 
  private:
+  struct Pool {
+    std::vector<Index> all;
+    std::vector<std::vector<Index>> by_rack;
+  };
   struct Placed {
     Index host;
     const Layout::Guest* guest;
@@ -71,24 +82,29 @@ class Packing {
                      }));
   }
 
+  // In the guest's own rack, if there is room there.
+  Index tightest(const Layout::Guest& guest, const Pool& pool) const {
+    const Index near = tightest(guest, pool.by_rack[layout_.hosts[guest.host].rack]);
+    return near != kNone ? near : tightest(guest, pool.all);
+  }
+
   Index tightest(const Layout::Guest& guest, const std::vector<Index>& hosts) const {
     Index best = kNone;
-    std::pair best_cost(true, UINT64_MAX);
+    uint64_t least = UINT64_MAX;
     for (const Index index : hosts) {
       const Layout::Host& host = layout_.hosts[index];
       const uint64_t free_pages = host.free_pages - taken_[index];
-      const std::pair cost(host.rack != layout_.hosts[guest.host].rack, free_pages);
-      if (index == guest.host || free_pages < guest.pages || cost >= best_cost) continue;
+      if (index == guest.host || free_pages < guest.pages || free_pages >= least) continue;
       if (!guest.can_run_on(host) || clashes(guest.label, index)) continue;
       best = index;
-      best_cost = cost;
+      least = free_pages;
     }
     return best;
   }
 
   const Layout& layout_;
-  std::vector<Index> patched_;
-  std::vector<Index> unpatched_;
+  Pool patched_;
+  Pool unpatched_;
   std::vector<Placed> placed_;
   std::vector<uint64_t> taken_;
   std::vector<uint64_t> rack_room_;
@@ -121,9 +137,6 @@ class WavePlanner {
       if (guest.job != job_) continue;
       guests_[guest.host].push_back(&guest);
       load_[guest.host] += guest.pages;
-    }
-    for (Guests& guests : guests_) {
-      std::ranges::stable_sort(guests, std::greater<>(), &Layout::Guest::pages);
     }
     std::vector<bool> sending(layout_.hosts.size()), receiving(layout_.hosts.size());
     for (const Layout::Flow& flow : layout_.flows) {
