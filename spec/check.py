@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from planted import BUGS, CYCLE
+from planted import BUGS, CYCLE, VERDICTS
 
 
 class Size(NamedTuple):
@@ -18,9 +18,12 @@ class Size(NamedTuple):
     warm: bool
     pages: int
     cycles: bool  # also look for endless runs, which doubles the states
+    model: str = "ferry.pml"
 
     def __str__(self):
         mode = "warm" if self.warm else "postcopy"
+        if self.model == VERDICTS:
+            return f"the leader's verdicts, faults {self.faults}"
         return f"{mode}, pages {self.pages}, faults {self.faults}" + ", cycles" * self.cycles
 
 
@@ -28,11 +31,13 @@ QUICK = [
     Size(faults=3, warm=False, pages=2, cycles=True),
     Size(faults=2, warm=True, pages=1, cycles=False),
     Size(faults=0, warm=True, pages=2, cycles=True),
+    Size(faults=2, warm=False, pages=1, cycles=False, model=VERDICTS),
 ]
 DEEP = [
     Size(faults=1, warm=True, pages=2, cycles=True),
     Size(faults=3, warm=True, pages=1, cycles=False),
     Size(faults=4, warm=False, pages=2, cycles=True),
+    Size(faults=3, warm=False, pages=1, cycles=False, model=VERDICTS),
 ]
 MODEL = {path.name: path.read_text() for path in Path(__file__).parent.glob("*.pml")}
 
@@ -45,7 +50,7 @@ def search(model, size, compiler_flags, hash_bits):
         macros = [f"-DFAULTS={size.faults}", f"-DWARM={size.warm:d}", f"-DPAGES={size.pages}"]
         kind, options = ("-DNP", ["-l"]) if size.cycles else ("-DSAFETY", [])
         for command in (
-            ["spin", *macros, "-a", "ferry.pml"],
+            ["spin", *macros, "-a", size.model],
             ["gcc", "-w", kind, "-DNOREDUCE", "-DNOFAIR", *compiler_flags, "-o", "pan", "pan.c"],
             ["./pan", *options, "-b", "-n", f"-w{hash_bits}"],
         ):
@@ -72,7 +77,13 @@ def check_bug(bug):
         name: other_checks.sub("check(true", text.replace(bug.right, bug.wrong))
         for name, text in MODEL.items()
     }
-    size = Size(bug.faults, bug.warm, pages=1 if bug.warm else 2, cycles=bug.caught_by == CYCLE)
+    size = Size(
+        bug.faults,
+        bug.warm,
+        pages=1 if bug.warm else 2,
+        cycles=bug.caught_by == CYCLE,
+        model=bug.model,
+    )
     output = search(model, size, ["-O0"], 20)
     if re.search(rf"^pan:1: .*{bug.caught_by}", output, re.MULTILINE):
         return True, f"{bug.name}: caught by {bug.caught_by}"

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 CYCLE = "non-progress cycle"
+VERDICTS = "verdicts.pml"
 
 
 class Bug(NamedTuple):
@@ -12,6 +13,7 @@ class Bug(NamedTuple):
     caught_by: str
     faults: int = 1
     warm: bool = False
+    model: str = "ferry.pml"
 
 
 BUGS = [
@@ -158,4 +160,53 @@ BUGS = [
         faults=0,
         warm=True,
     ),
+]
+
+BUGS += [
+    Bug(*bug, model=VERDICTS)
+    for bug in [
+        (
+            "the leader knows guests by name",
+            "SECOND_ID 2",
+            "SECOND_ID 1",
+            "deletes_only_what_was_asked",
+        ),
+        (
+            "a guest that an old record places elsewhere is lost at once",
+            "was == LOST || resynced",
+            "true",
+            "no_false_loss",
+        ),
+        (
+            "a stored declaration of death is taken as proof",
+            "-> REMEMBERED_DEAD : UNHEARD",
+            "-> DEAD : UNHEARD",
+            "no_false_loss",
+            3,
+        ),
+        (
+            "a report from before the order is taken as its answer",
+            "(liveness[h] == HEARD && fresh[h])",
+            "(liveness[h] == HEARD)",
+            "no_false_loss",
+        ),
+        (
+            "a loss is never retracted",
+            "  moving = 0; expected = 0;",
+            "  lives = lives && was != LOST; moving = 0; expected = 0;",
+            "tells_the_truth_in_the_end",
+        ),
+        (
+            "a move is completed once its guest has started",
+            " && whole > m + 1 ->",
+            " ->",
+            "no_false_completion",
+        ),
+        (
+            "a move is aborted while its source still has it",
+            "&& !listed[m] ->",
+            "->",
+            "no_false_abort",
+        ),
+    ]
 ]
