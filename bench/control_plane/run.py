@@ -199,11 +199,24 @@ class Bench:
                 in_flight.append(self.true_total("in_flight"))
                 time.sleep(0.1)
 
+        def store_writes():
+            name = "ferry_store_write_duration_seconds_"
+            return [
+                sum(self.plane.metric(c, name + end) for c in controllers)
+                for end in ("count", "sum")
+            ]
+
+        writes_before = store_writes()
         start, finished = time.monotonic(), self.true_total("finished")
         cost = self.cost_during(watch)
         rate = (self.true_total("finished") - finished) / (time.monotonic() - start)
+        writes, write_s = (now - then for now, then in zip(store_writes(), writes_before))
         return cost | {
             "finished_per_s": round(rate),
+            "store_writes": {
+                "count": round(writes),
+                "mean_ms": round(1000 * write_s / max(writes, 1), 1),
+            },
             "past_handover": {"mean": round(statistics.mean(in_flight)), "max": max(in_flight)},
             "reads": percentiles(sum(times.values(), [])) | {"failed": len(failures)},
             "reads_by_kind": {kind: percentiles(each) for kind, each in sorted(times.items())},
@@ -256,7 +269,7 @@ class Bench:
     def run(self):
         """Yields the report's keys and values as they are measured."""
         describe = ["git", "-C", Path(__file__).parent, "describe", "--always", "--exclude=*"]
-        yield "commit", subprocess.check_output(describe, text=True).strip()
+        yield "commit", subprocess.run(describe, capture_output=True, text=True).stdout.strip()
         yield "fleet", {
             "hosts": len(self.hosts),
             "cells": len(self.cells),

@@ -84,6 +84,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
     add(image.spec());
     status.has_disobedient_guest |= disobeys(image.condition());
     const Vm* vm = images[index++];
+    status.has_guest_orders |= vm && vm->status->recorded.life == Life::DELETING;
     status.keeps_only_lost_images &=
         is_kept(image.state()) && vm && vm->status->recorded.life == Life::LOST;
   }
@@ -92,6 +93,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
   }
   const bool is_to_be_emptied = status.job && host.phase() <= Phase::LATCHING;
   for (const Vm* vm : *host.vms) {
+    status.has_guest_orders |= vm->status->awaits_creation || vm->status->verification.pending();
     if (vm->status->recorded.life == Life::CREATING && !contains(images, vm)) add(*vm->spec);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
     ++status.waiting_guests;

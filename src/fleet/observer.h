@@ -57,7 +57,7 @@ class Observer {
   bool refuse(const Host& host, const wire::VmSpec& vm);
   void note_started(const Vm& vm, Place place);
   void confirm(const Vm& vm);
-  const Migration& adopt(const wire::MigrationSpec& spec);
+  const Migration& adopt(const Host& host, const wire::MigrationSpec& spec);
   void absorb(const Host& host, const Vm& vm, const wire::GuestReport& image);
   void absorb(const Host& host, const wire::MigrationReport& report);
   void absorb(const Host& host, const wire::Outcome& outcome);

@@ -153,7 +153,7 @@ bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Ro
   if (!is_sound(spec, role, host)) return false;
   if (const Migration* known = find_migration(host, spec.id())) {
     if (!is_same_move(known->spec, spec)) return refuse(host, spec.vm());
-    if (known->status->ended()) return true;
+    if (known->status->ended() || known->intent->ours()) return true;
   }
   const Vm* vm = find(model_.vms(), spec.vm().vm());
   if (vm == nullptr) return true;
@@ -234,8 +234,8 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
   confirm(vm);
 }
 
-const Migration& Observer::adopt(const wire::MigrationSpec& spec) {
-  const Migration* known = find(model_.migrations(), spec.id());
+const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
+  const Migration* known = find_migration(host, spec.id());
   const Migration& migration = known ? *known : add_migration(spec, /*has_guest=*/true);
   // It was lost with a guest that was then deleted, and a host that was called dead runs it still.
   if (!*migration.vm && migration.status->state == api::Migration::lost) {
@@ -253,7 +253,7 @@ const Migration& Observer::adopt(const wire::MigrationSpec& spec) {
 
 void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   if (!admit(host, report.spec(), report.role(), report.committed())) return;
-  const Migration& migration = adopt(report.spec());
+  const Migration& migration = adopt(host, report.spec());
   MigrationObserved& seen = observed(migration);
   const bool at_source = report.role() == wire::SOURCE;
   (at_source ? seen.source : seen.destination).seen = true;
@@ -318,7 +318,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   if (outdated && !model_.migrations().contains(spec.id())) return;
   if (!admit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED)) return;
 
-  const Migration& migration = adopt(spec);
+  const Migration& migration = adopt(host, spec);
   const bool at_source = outcome.role() == wire::SOURCE;
   auto& side = at_source ? observed(migration).source : observed(migration).destination;
   if (std::exchange(side.result, outcome.result()) == outcome.result()) return;

@@ -69,9 +69,11 @@ Orders orders_for(const Model& model, const Host& host) {
   if (!is_known(host)) return orders;
 
   orders.set_service(service_for(host));
-  for (const Vm* vm : *host.vms) add_guest(*vm, orders);
+  if (host.status->has_guest_orders) {
+    for (const Vm* vm : *host.vms) add_guest(*vm, orders);
+    for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
+  }
   for (const Migration* migration : *host.migrations) add_migration(host, *migration, orders);
-  for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
   for (auto& verdict : Judge(model).verdicts_for(host)) *orders.add_verdicts() = std::move(verdict);
   for (const wire::Outcome& outcome : host.report->outcomes()) {
     orders.add_acknowledged_outcomes(outcome.id());

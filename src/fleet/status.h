@@ -48,6 +48,7 @@ struct HostStatus {
   bool safe_to_reboot = false;
   bool rebooted_for_patch = false;
   bool keeps_only_lost_images = false;
+  bool has_guest_orders = false;  // a guest is to be created, verified or deleted there
   bool has_lied = false;
   bool has_disobedient_guest = false;
 
