@@ -184,7 +184,8 @@ inline elect() {
        offered[m] = image[m] == RUNNING; \
        image[m + 1] = (offered[m] && !off[m + 1] -> INCOMING : NONE) } \
   :: d_step { image[m] == RUNNING && image[m + 1] == INCOMING -> image[m] = FROZEN } \
-  :: d_step { image[m] == FROZEN && image[m + 1] == INCOMING -> image[m + 1] = SPLIT; started[m] = 1 } \
+  :: d_step { image[m] == FROZEN && image[m + 1] == INCOMING -> \
+       check(no_false_abort, store.move[m] != ABORTED); image[m + 1] = SPLIT; started[m] = 1 } \
   :: d_step { image[m] == FROZEN && image[m + 1] == SPLIT -> image[m + 1] = RUNNING; finished[m] = 1 } \
   :: d_step { image[m] == FROZEN && finished[m] -> image[m] = NONE; offered[m] = 0 } \
   :: d_step { image[m] == RUNNING && image[m + 1] == NONE && offered[m] -> offered[m] = 0 } \
