@@ -339,6 +339,8 @@ components:
         patch_level: {type: string}
         incarnation: {type: string}
         address: {type: string}
+        fallback_address: {type: string, description: Its address on the fallback network}
+        over_fallback: {type: boolean, description: It reaches the controllers only that way}
         memory_mib: {type: integer}
         used_mib: {type: integer}
         vms: {type: integer}
@@ -452,6 +454,10 @@ components:
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}
+        network: {type: string, enum: [main, fallback], description: The one that it is on now}
+        small_segments: {type: boolean, description: Large packets vanish on its path}
+        stuck_for_s: {type: number, description: 0 unless it has made no progress for 3 s}
+        likely_cause: {type: string, description: Why it is stuck}
         figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are"}
         blocked_vcpus: {type: integer, description: Absent while the figures are old}
         stall_s: {type: number, description: As last measured}
@@ -479,6 +485,7 @@ components:
         patch_level: {type: string, description: "For rolling: a host counts as patched once it reports this"}
         max_hosts_down: {type: integer, minimum: 1}
         bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
+        over_fallback: {type: boolean, description: Its moves may start over the fallback network}
         fill: {type: boolean, description: Start as many as the ceilings allow}
         dry_run: {type: boolean}
     Waiting:

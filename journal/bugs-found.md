@@ -79,3 +79,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A state that would not load lost the guest**, though its source was intact | moving between two QEMUs with different devices | the start is recorded only after the load (`disobedient_guests: a_state_that_does_not_load…`) |
 | **A guest stayed stopped for ever, reported `running`**, when its `Resume` was lost in an agent's restart | a check from outside | the agent compares and corrects every second (`disobedient_guests: a_stop_that_lands_after…`) |
 | A broken socket to a guest was never replaced: its move hung, or it never started | a check from outside | the same (`disobedient_guests: the_destinations_socket_breaks…` and two more) |
+| **A link that dropped large packets froze guests,** stalled their job beside healthy hosts, and nothing needed attention | a check from outside | [padded pings before the handover, small segments after it, and health judged by progress](../docs/paths.md) (`test_paths.py`) |
+| A move never resumed after its source's address had changed | a check from outside; the simulator then found the same for a refusal and an orphan | the leader passes the new address to every side that still dials (`paths: a_move_resumes_after_its_sources_address_has_changed`) |

@@ -244,3 +244,9 @@ The test of climbing back also lost its false queues of up to 200 ms. All five a
 limits, times and seeds; only the calls to the pacer differ. The later tests stay too, with their limits and seeds.
 The restored slow-link test earned its place at once: it failed two drafts of the [new pacer](congestion.md) that passed the eased
 one, and in which a link that had slowed was taken for other traffic.
+## Probes, in the wiretap and the simulator
+No assertion changed. The wiretap took each connection's first frame for its hello; it now passes a probe's pings
+through, and lists a connection as a lane from its hello. The simulator's lanes delivered a frame of many pages all at once,
+after up to a second of nothing, so a probe beat them and "no false pause" failed in 5 seeds of 224. A real lane reports each segment
+as it arrives, and the simulated urgent lane now does too. The same failure showed a fault in the core, which is fixed: it took the time spent
+installing an answer for silence.

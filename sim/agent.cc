@@ -23,7 +23,10 @@ host::State Agent::open_state() {
   wire::Report description;
   description.set_host(machine_.name);
   description.set_rack(fmt::format("r{}", machine_.node / 2));
-  description.set_address(machine_.name);
+  description.set_address(machine_.address());
+  if (world_.mix.fallback) description.set_fallback_address(machine_.fallback_address());
+  description.set_fallback_bulk_mbit(100);
+  description.set_fallback_rack_bulk_mbit(100);
   description.set_memory_pages(machine_.memory_pages);
   description.set_patch_level(machine_.patch_level);
   const bool rebooted = machine_.state.incarnation() == 0;
@@ -40,13 +43,17 @@ void Agent::tick() {
 // It may well find a replica that only believes that it leads.
 void Agent::keep_link() {
   if (link_ && link_->hears_peer()) link_heard_at_ = now();
-  if (link_ && now() - link_heard_at_ < 2s) return;
+  const bool may_go_back = link_ && link_->path().fallback && world_.random.percent(10) &&
+                           world_.network.connects(machine_.node, link_->peer().node());
+  if (link_ && now() - link_heard_at_ < 2s && !may_go_back) return;
   if (link_) link_->close();
   linked_ = false;
   link_heard_at_ = now();
   link_ = nullptr;
   for (size_t tries = 0; tries < world_.controllers.size() && !link_; ++tries) {
-    link_ = world_.random.pick(world_.controllers).accept(machine_);
+    Controller& controller = world_.random.pick(world_.controllers);
+    link_ = controller.accept(machine_, false);
+    if (!link_ && world_.mix.fallback) link_ = controller.accept(machine_, true);
   }
   if (!link_) return;
   link_->on_packet = [this](const Packet& packet) {
@@ -56,14 +63,19 @@ void Agent::keep_link() {
     }
     linked_ = std::holds_alternative<Handshake>(packet);
     if (!linked_) link_ = nullptr;
-    if (linked_ && newest_report_) link_->send(*newest_report_);
+    if (linked_ && newest_report_) send_report();
   };
   link_->send(Handshake{});
 }
 
 void Agent::publish(wire::Report report) {
   newest_report_ = std::move(report);
-  if (linked_) link_->send(*newest_report_);
+  if (linked_) send_report();
+}
+
+void Agent::send_report() {
+  newest_report_->set_over_fallback(link_->path().fallback);
+  link_->send(*newest_report_);
 }
 
 void Agent::replay_orders() {
@@ -128,9 +140,9 @@ std::shared_ptr<Inbound> Agent::make_inbound(Guest& guest) {
   return inbounds_.emplace_back(std::make_shared<Inbound>(world_, machine_, guest));
 }
 
-Socket& Agent::accept_lane(sim::Machine& caller) {
+Socket& Agent::accept_lane(sim::Machine& caller, migration::Path path) {
   Socket& theirs = world_.network.connect(Socket::Use::kLane, caller.node, caller.process,
-                                          machine_.node, machine_.process);
+                                          machine_.node, machine_.process, path);
   theirs.peer().on_packet = [this, &socket = theirs.peer()](const Packet& packet) {
     if (std::holds_alternative<Handshake>(packet)) socket.send(Handshake{});
     if (const auto* parcel = std::get_if<Parcel>(&packet)) on_first_frame(socket, parcel->frame);
@@ -139,6 +151,9 @@ Socket& Agent::accept_lane(sim::Machine& caller) {
 }
 
 void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
+  if (frame.message.has_ping()) {
+    return socket.send(Parcel{{frame.epoch, migration::pong_for(frame.message.ping())}});
+  }
   socket.on_packet = [](Packet&) {};
   const auto [source, farewell] = host_.switchboard().route(frame.message.hello());
   if (source) return static_cast<Outbound&>(*source).greet(socket, frame);

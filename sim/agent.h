@@ -14,7 +14,7 @@ class Agent final : public host::Machine {
 
   host::Host& host() { return host_; }
   // Gives the caller's end of a new connection.
-  Socket& accept_lane(sim::Machine& caller);
+  Socket& accept_lane(sim::Machine& caller, migration::Path path);
   void on_exit(Guest& guest);
   std::shared_ptr<Outbound> make_outbound(Guest& guest);
   std::shared_ptr<Inbound> make_inbound(Guest& guest);
@@ -39,6 +39,7 @@ class Agent final : public host::Machine {
   void tick();
   void keep_link();
   void on_orders(const wire::Orders& orders);
+  void send_report();
   void on_first_frame(Socket& socket, const wire::Frame& frame);
 
   World& world_;

@@ -113,14 +113,14 @@ void Controller::later(Duration delay, Task task) {
   });
 }
 
-Socket* Controller::accept(Machine& host) {
-  if (!process.alive() || process.frozen() || !world_.network.connects(host.node, node)) {
+Socket* Controller::accept(Machine& host, bool fallback) {
+  if (!process.alive() || process.frozen() || !world_.network.connects(host.node, node, fallback)) {
     return nullptr;
   }
   highest_term_ = std::max(highest_term_, host.state.highest_term());
   if (!cell_) return nullptr;
-  Socket& theirs =
-      world_.network.connect(Socket::Use::kControl, host.node, host.process, node, process);
+  Socket& theirs = world_.network.connect(Socket::Use::kControl, host.node, host.process, node,
+                                          process, {fallback});
   theirs.peer().on_packet = [this, &host, &socket = theirs.peer()](const Packet& packet) {
     on_packet(HostId(host.name), socket, packet);
   };

@@ -31,7 +31,7 @@ class Controller {
   void start();
   void kill();
   // Gives the host's end of a new link, or null if this replica doesn't take it.
-  Socket* accept(Machine& host);
+  Socket* accept(Machine& host, bool fallback);
   // Null unless it leads in fact, and can answer.
   const fleet::Cell* leading_cell() const;
   void command(const api::Command& command);

@@ -21,6 +21,10 @@ void Inbound::refuse(const std::string& reason) {
   step([&](Time) { core_.refuse(reason); });
 }
 
+void Inbound::on_route(const wire::Orders::Route& route) {
+  step([&](Time now) { core_.on_route(route, now); });
+}
+
 void Inbound::on_attached() {
   attached_ = true;
   const bool needs_memory = block_.inbound.phase == migration::DestinationPhase::kPrepared;
@@ -36,7 +40,10 @@ void Inbound::on_attached() {
 }
 
 void Inbound::carry_out(migration::Effect& effect) {
-  if (const auto* wanted = std::get_if<migration::Dial>(&effect)) return dial(wanted->lane);
+  if (const auto* wanted = std::get_if<migration::Dial>(&effect))
+    return dial(wanted->lane, wanted->to);
+  if (const auto* probe = std::get_if<migration::DialProbe>(&effect))
+    return dial(probe->probe, probe->to);
   if (!attached_) return;
   if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
     for (const PageRange& range : map->pages) {
@@ -51,25 +58,30 @@ void Inbound::carry_out(migration::Effect& effect) {
 Machine& Inbound::source() { return world_.machine(core_.spec().source()); }
 
 // Like the agent's dialer: a fresh SYN now and then, for as long as the epoch lasts.
-void Inbound::dial(LaneId lane) {
-  if (!core_.is_current(lane)) return;
+void Inbound::dial(LaneId lane, const migration::Endpoint& to) {
+  if (!core_.wants(lane)) return;
+  const migration::Path path{to.address == source().fallback_address(), to.small_segments};
   const auto fail = [this, lane] {
     step([&](Time now) { core_.on_lane_failed(lane, "can't connect", now); });
   };
-  if (!world_.network.connects(machine_.node, source().node)) {
-    return machine_.process.after(150ms, [this, lane] { dial(lane); });
+  if (!world_.network.connects(machine_.node, source().node, path.fallback) ||
+      (!path.fallback && to.address != source().address())) {
+    return machine_.process.after(150ms, [this, lane, to] { dial(lane, to); });
   }
   if (!source().agent) return machine_.process.after(2 * world_.mix.latency, fail);
 
-  Socket& socket = source().agent->accept_lane(machine_);
+  Socket& socket = source().agent->accept_lane(machine_, path);
   socket.on_packet = [this, lane, &socket, fail](const Packet& packet) {
     if (!std::holds_alternative<Handshake>(packet)) return fail();
-    if (!core_.is_current(lane)) return socket.close();
+    if (!core_.wants(lane)) return socket.close();
     lanes_[lane] = &socket;
     listen(lane, socket);
     step([&](Time now) { core_.on_lane_up(lane, now); });
   };
   socket.send(Handshake{});
+  machine_.process.after(world_.mix.latency / 2, [this, lane] {
+    step([&](Time now) { core_.on_lane_connected(lane, now); });
+  });
 }
 
 void Inbound::fill(Parcel& parcel, const migration::Send& /*send*/) {
@@ -80,12 +92,14 @@ void Inbound::fill(Parcel& parcel, const migration::Send& /*send*/) {
 
 void Inbound::replay_hello() {
   if (hellos_.empty() || !source().agent) return;
-  source().agent->accept_lane(machine_).send(world_.random.pick(hellos_));
+  source().agent->accept_lane(machine_, {}).send(world_.random.pick(hellos_));
 }
 
 // As in the agent, the bytes are written outside any step, so anything may happen meanwhile.
 void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
   std::optional<Install> install;
+  if (lane.is_probe())
+    return step([&](Time now) { install = core_.on_frame(lane, parcel.frame, now); });
   if (admit(lane, socket, [&](Time now) { install = core_.on_frame(lane, parcel.frame, now); })) {
     if (!parcel.pages.empty()) world_.reach("stale pages at the destination");
   }

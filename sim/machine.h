@@ -57,7 +57,11 @@ class Machine {
   void may_crash(CrashPoint point);
 
   const Node node;
+  std::string address() const { return fmt::format("{}:{}", name, renumberings); }
+  std::string fallback_address() const { return name + ":fallback"; }
+
   const std::string name;
+  uint32_t renumberings = 0;  // how often its address on the main network has changed
   const uint64_t memory_pages;
   bool powered = false;
   uint64_t boots = 0;

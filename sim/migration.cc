@@ -66,8 +66,15 @@ void Migration::perform(migration::Effect& effect) {
     ask_guest(*request);
   } else if (const auto* fence = std::get_if<migration::Fence>(&effect)) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fence->epoch) {
-      lanes_.extract(lanes_.begin()).mapped()->stop_sending();
+      Socket* socket = lanes_.extract(lanes_.begin()).mapped();
+      if (fence->hang_up) socket->stop_sending();
     }
+  } else if (const auto* close = std::get_if<migration::CloseProbe>(&effect)) {
+    if (const auto entry = lanes_.extract(close->probe)) entry.mapped()->close();
+  } else if (const auto* promotion = std::get_if<migration::PromoteProbe>(&effect)) {
+    world_.reach("probe replaced a channel");
+    Socket* socket = lanes_[promotion->lane] = lanes_.extract(promotion->probe).mapped();
+    listen(promotion->lane, *socket);
   } else if (const auto* note = std::get_if<migration::Note>(&effect)) {
     if (note->event == "progress") return;
     if (world_.tracing) {
@@ -104,7 +111,8 @@ void Migration::transmit(migration::Send& send) {
   if (lane == lanes_.end()) return;
   if (world_.tracing && !send.message.has_heartbeat()) {
     world_.trace("    {} {} lane {}.{} sends {}", machine_.name, side().spec().id(),
-                 send.lane.epoch.value, send.lane.index, send.message.ShortDebugString());
+                 send.lane.epoch.value, send.lane.index,
+                 send.message.ShortDebugString().substr(0, 400));
   }
   Parcel parcel{{.epoch = send.lane.epoch, .message = std::move(send.message)}};
   fill(parcel, send);
@@ -129,6 +137,9 @@ void Migration::finish(const wire::Outcome& outcome) {
 }
 
 void Migration::listen(LaneId lane, Socket& socket) {
+  if (lane.index == migration::kUrgentLane) {
+    socket.on_bytes = [this, lane] { step([&](Time now) { side().on_bytes(lane, now); }); };
+  }
   socket.on_packet = [this, lane, &socket](Packet& packet) {
     if (auto* parcel = std::get_if<Parcel>(&packet)) return on_parcel(lane, socket, *parcel);
     const auto found = lanes_.find(lane);

@@ -78,6 +78,7 @@ class Inbound final : public Migration {
 
   migration::Destination& side() override { return core_; }
   void refuse(const std::string& reason) override;
+  void on_route(const wire::Orders::Route& route) override;
   void on_attached();
   // Sends one of its earlier hellos again, on a connection that then goes quiet.
   void replay_hello();
@@ -89,7 +90,7 @@ class Inbound final : public Migration {
   void fill(Parcel& parcel, const migration::Send& send) override;
 
   Machine& source();
-  void dial(migration::LaneId lane);
+  void dial(migration::LaneId lane, const migration::Endpoint& to);
   void write(const migration::Install& install, const std::vector<Contents>& payload, Epoch epoch);
   void commit(const migration::Install& install);
 

@@ -20,6 +20,8 @@ Nemesis::Nemesis(World& world)
       {"reboot switch", &Nemesis::reboot_switch},
       {"reset", &Nemesis::reset},
       {"hang", &Nemesis::hang},
+      {"black hole", &Nemesis::black_hole},
+      {"renumber", &Nemesis::renumber},
       {"repeat packet", &Nemesis::repeat_packet},
       {"replay", &Nemesis::replay},
       {"freeze", &Nemesis::freeze},
@@ -91,13 +93,22 @@ void Nemesis::undo_after(Duration delay, Task undo) {
   });
 }
 
+Nemesis::Networks Nemesis::some_networks() {
+  if (!world_.mix.fallback) return Networks::kMain;
+  return world_.random.one_of(
+      {Networks::kMain, Networks::kMain, Networks::kFallback, Networks::kBoth});
+}
+
 void Nemesis::sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
-                    Duration length) {
+                    Duration length, Networks networks) {
   const auto change = [=, this](int cuts) {
     for (const Node a : from) {
       for (const Node b : to) {
-        world_.network.cut(a, b, cuts);
-        if (!one_way) world_.network.cut(b, a, cuts);
+        for (const bool fallback : {false, true}) {
+          if (networks == (fallback ? Networks::kMain : Networks::kFallback)) continue;
+          world_.network.cut(a, b, fallback, cuts);
+          if (!one_way) world_.network.cut(b, a, fallback, cuts);
+        }
       }
     }
   };
@@ -111,20 +122,21 @@ void Nemesis::sever(const std::vector<Node>& from, const std::vector<Node>& to, 
 void Nemesis::cut_host(Machine& host, Machine& /*other*/) {
   const bool one_way = world_.random.percent(40);
   const Duration length = a_while();
-  world_.random.percent(50) ? sever({host.node}, every_node_, one_way, length)
-                            : sever(every_node_, {host.node}, one_way, length);
+  const Networks networks = some_networks();
+  world_.random.percent(50) ? sever({host.node}, every_node_, one_way, length, networks)
+                            : sever(every_node_, {host.node}, one_way, length, networks);
 }
 
 void Nemesis::cut_pair(Machine& host, Machine& other) {
   const bool one_way = world_.random.percent(40);
-  sever({host.node}, {other.node}, one_way, a_while());
+  sever({host.node}, {other.node}, one_way, a_while(), some_networks());
 }
 
 void Nemesis::cut_control(Machine& host, Machine& /*other*/) {
   std::vector<Node> controllers;
   for (const Controller& controller : world_.controllers) controllers.push_back(controller.node);
   const bool one_way = world_.random.percent(40);
-  sever({host.node}, controllers, one_way, a_while());
+  sever({host.node}, controllers, one_way, a_while(), some_networks());
 }
 
 void Nemesis::flap(Machine& host, Machine& /*other*/) {
@@ -132,7 +144,7 @@ void Nemesis::flap(Machine& host, Machine& /*other*/) {
   const Duration up = world_.random.scale(1ms, 500ms);
   for (int turn = 0; turn < 4; ++turn) {
     undo_after(turn * (down + up),
-               [=, this, &host] { sever({host.node}, every_node_, false, down); });
+               [=, this, &host] { sever({host.node}, every_node_, false, down, some_networks()); });
   }
 }
 
@@ -141,7 +153,7 @@ void Nemesis::reboot_switch(Machine& host, Machine& /*other*/) {
   for (const Machine& machine : world_.machines) {
     if (machine.state.rack() == host.state.rack()) rack.push_back(machine.node);
   }
-  sever(rack, every_node_, false, a_while());
+  sever(rack, every_node_, false, a_while(), some_networks());
 }
 
 void Nemesis::reset(Machine& host, Machine& /*other*/) { world_.network.reset(host.node); }
@@ -149,6 +161,20 @@ void Nemesis::reset(Machine& host, Machine& /*other*/) { world_.network.reset(ho
 void Nemesis::hang(Machine& host, Machine& /*other*/) {
   const Duration length = a_while();
   undo_after(length, world_.network.hang(host.node));
+}
+
+void Nemesis::black_hole(Machine& host, Machine& /*other*/) {
+  world_.network.drop_large_packets(host.node, 1);
+  undo_after(a_while(), [this, &host] {
+    world_.network.drop_large_packets(host.node, -1);
+    world_.network.wake_stalled();
+  });
+}
+
+// The agent is restarted with another address, and nothing answers at the old one.
+void Nemesis::renumber(Machine& host, Machine& /*other*/) {
+  on_crash(host);
+  ++host.renumberings;
 }
 
 void Nemesis::repeat_packet(Machine& host, Machine& /*other*/) {

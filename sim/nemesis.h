@@ -33,8 +33,10 @@ class Nemesis {
   Duration a_while();
   void undo_after(Duration delay, Task undo);
   // Cuts the path from each of `from` to each of `to`, and back unless `one_way`.
+  enum class Networks { kMain, kFallback, kBoth };
+  Networks some_networks();
   void sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
-             Duration length);
+             Duration length, Networks networks = Networks::kBoth);
   void freeze_all(const std::vector<Process*>& processes);
   Controller& some_controller();
   // How many of the store's writes a rollback is to keep.
@@ -46,6 +48,8 @@ class Nemesis {
   void flap(Machine& host, Machine& other);
   void reboot_switch(Machine& host, Machine& other);
   void reset(Machine& host, Machine& other);
+  void black_hole(Machine& host, Machine& other);
+  void renumber(Machine& host, Machine& other);
   void hang(Machine& host, Machine& other);
   void repeat_packet(Machine& host, Machine& other);
   void replay(Machine& host, Machine& other);

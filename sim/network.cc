@@ -2,8 +2,13 @@
 
 namespace ferry::sim {
 
-Socket::Socket(Network& network, Use use, Node node, Process& owner)
-    : network_(network), stage_(network.stage_), use_(use), node_(node), owner_(owner) {}
+Socket::Socket(Network& network, Use use, Node node, Process& owner, migration::Path path)
+    : network_(network),
+      stage_(network.stage_),
+      use_(use),
+      node_(node),
+      owner_(owner),
+      path_(path) {}
 
 void Socket::send(Packet packet, Duration wire_time) {
   if (!sending_) return;
@@ -17,8 +22,16 @@ void Socket::enqueue(Packet packet, Duration wire_time) {
   const Duration latency = stage_.mix.latency;
   Time due = stage_.scheduler.now() + latency / 2 + stage_.random.up_to(latency);
   if (!inbox_.empty()) due = std::max(due, inbox_.back().due);
-  inbox_.push_back({due + wire_time, std::move(packet)});
-  if (!stalled_since_) pump_at(inbox_.front().due);
+  inbox_.push_back({due + wire_time, std::move(packet), due});
+  if (!stalled_since_) pump_at(next_bytes_at());
+}
+
+// A page takes three segments.
+Time Socket::next_bytes_at() const {
+  const Queued& next = inbox_.front();
+  if (!on_bytes) return next.due;
+  const Duration step = std::max<Duration>(stage_.mix.page_time / 3, 2ms);
+  return std::min(next.due, std::max(next.begins, stage_.scheduler.now()) + step);
 }
 
 void Socket::lose_tail() {
@@ -41,7 +54,13 @@ void Socket::set_busy(bool busy) {
   if (!busy) pump_at(stage_.scheduler.now());
 }
 
-bool Socket::blocked() const { return hangs_ > 0 || !network_.passes(peer_->node_, node_); }
+bool Socket::blocked() const {
+  if (hangs_ > 0 || !network_.passes(peer_->node_, node_, path_.fallback)) return true;
+  if (network_.black_holes_[node_] == 0 || path_ != migration::Path{} || inbox_.empty())
+    return false;
+  const auto* next = std::get_if<Parcel>(&inbox_.front().packet);
+  return next && (!next->pages.empty() || next->frame.message.ByteSizeLong() > kKiB);
+}
 
 bool Socket::hears_peer() const {
   return peer_->sending_ && !peer_->owner_.frozen() && !blocked() && !stalled_since_;
@@ -58,7 +77,12 @@ void Socket::pump_at(Time time) {
 void Socket::pump() {
   const Time now = stage_.scheduler.now();
   if (inbox_.empty() || (open_ && busy_)) return;
-  if (now < inbox_.front().due) return pump_at(inbox_.front().due);
+  if (now < inbox_.front().due) {
+    pump_at(next_bytes_at());
+    if (on_bytes && open_ && now > inbox_.front().begins && !blocked() && !owner_.frozen())
+      on_bytes();
+    return;
+  }
   if (blocked()) {
     if (!stalled_since_) stalled_since_ = now;
     return;
@@ -74,15 +98,16 @@ void Socket::pump() {
 
   Packet packet = std::move(inbox_.front().packet);
   inbox_.pop_front();
-  if (!inbox_.empty()) pump_at(inbox_.front().due);
+  if (!inbox_.empty()) pump_at(next_bytes_at());
   if (std::holds_alternative<Hangup>(packet)) close();
   const auto handler = on_packet;  // which may replace itself
   handler(packet);
 }
 
-Socket& Network::connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener) {
-  Socket& near = sockets_.emplace_back(*this, use, from, caller);
-  Socket& far = sockets_.emplace_back(*this, use, to, listener);
+Socket& Network::connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener,
+                         migration::Path path) {
+  Socket& near = sockets_.emplace_back(*this, use, from, caller, path);
+  Socket& far = sockets_.emplace_back(*this, use, to, listener, path);
   near.peer_ = &far;
   far.peer_ = &near;
   return near;

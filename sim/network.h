@@ -4,6 +4,7 @@
 #include <list>
 #include <variant>
 
+#include "migration/path.h"
 #include "sim/stage.h"
 #include "wire/control.pb.h"
 #include "wire/frame.h"
@@ -30,7 +31,7 @@ class Socket {
  public:
   enum class Use { kLane, kControl };
 
-  Socket(Network& network, Use use, Node node, Process& owner);
+  Socket(Network& network, Use use, Node node, Process& owner, migration::Path path);
 
   void send(Packet packet, Duration wire_time = 0ns);
   // Ends the stream; what has not left yet may be dropped. Reading goes on.
@@ -40,22 +41,27 @@ class Socket {
   void set_busy(bool busy);
 
   Socket& peer() const { return *peer_; }
+  migration::Path path() const { return path_; }
   Node node() const { return node_; }
   // Whether the peer's heartbeats would get through now.
   bool hears_peer() const;
 
   std::function<void(Packet&)> on_packet = [](Packet&) {};
+  // If set, it is called now and then while a long packet is arriving.
+  std::function<void()> on_bytes;
 
  private:
   friend class Network;
   struct Queued {
     Time due;
     Packet packet;
+    Time begins;  // when its first bytes arrive
   };
 
   void enqueue(Packet packet, Duration wire_time);
   void lose_tail();
   bool blocked() const;
+  Time next_bytes_at() const;
   void pump_at(Time time);
   void pump();
 
@@ -64,6 +70,7 @@ class Socket {
   const Use use_;
   const Node node_;
   Process& owner_;
+  const migration::Path path_;
   Socket* peer_ = nullptr;
   std::list<Queued> inbox_;
   bool open_ = true;
@@ -81,13 +88,21 @@ class Network {
 
   explicit Network(Stage& stage) : stage_(stage) {}
 
-  bool passes(Node from, Node to) const { return cuts_[from][to] == 0 && !off_[to]; }
-  bool connects(Node a, Node b) const { return passes(a, b) && passes(b, a); }
+  // There are two networks, and `fallback` says which is meant.
+  bool passes(Node from, Node to, bool fallback) const {
+    return cuts_[fallback][from][to] == 0 && !off_[to];
+  }
+  bool connects(Node a, Node b, bool fallback = false) const {
+    return passes(a, b, fallback) && passes(b, a, fallback);
+  }
   // Gives the caller's end. Sockets last as long as the network.
-  Socket& connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener);
+  Socket& connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener,
+                  migration::Path path);
 
   // `change` is 1 to cut and -1 to heal; after healing, wake the streams.
-  void cut(Node from, Node to, int change) { cuts_[from][to] += change; }
+  void cut(Node from, Node to, bool fallback, int change) { cuts_[fallback][from][to] += change; }
+  // Large packets on lanes vanish on their way to this node, on the main network.
+  void drop_large_packets(Node to, int change) { black_holes_[to] += change; }
   void wake_stalled();
   void set_power(Node node, bool on);
   // The node's process is gone. If it has power, its kernel tells the peers.
@@ -105,7 +120,8 @@ class Network {
 
   Stage& stage_;
   std::deque<Socket> sockets_;
-  std::array<std::array<int, kMaxNodes>, kMaxNodes> cuts_{};
+  std::array<std::array<std::array<int, kMaxNodes>, kMaxNodes>, 2> cuts_{};
+  std::array<int, kMaxNodes> black_holes_{};
   std::array<bool, kMaxNodes> off_{};
 };
 

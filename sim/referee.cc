@@ -149,6 +149,14 @@ void Referee::on_note(const wire::MigrationSpec& spec, const migration::Note& no
   if (note.event == "paused") {
     stage_.reach("pause");
     demand(faults_began_, "no false pause", "{} paused before any fault", spec.id());
+  } else if (note.event == "switched") {
+    const bool fallback = note.fields.front().json == R"("fallback")";
+    if (fallback) stage_.reach("moved to the fallback network");
+    if (says(note, "small_segments")) stage_.reach("moved to small segments");
+    if (!fallback && !says(note, "small_segments")) stage_.reach("went back to the best path");
+    demand(faults_began_, "no false pause", "{} changed its path before any fault", spec.id());
+  } else if (note.event == "source_moved") {
+    stage_.reach("followed the source's new address");
   } else if (note.event == "bad_frame") {
     stage_.reach("bad frame");
     demand(garbled_, "no false pause", "{} rejected a frame that its peer meant", spec.id());

@@ -9,6 +9,7 @@ Mix::Mix(Random& random)
       roomy(random.percent(80)),
       power_probe(random.percent(70)),
       hosts_file(random.percent(70)),
+      fallback(random.percent(40)),
       bulk_lanes(random.one_of({1, 1, 1, 2, 2, 8})),
       warm_percent(random.one_of({0, 50, 100})),
       latency(random.scale(20us, 40ms)),

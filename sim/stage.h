@@ -20,6 +20,7 @@ struct Mix {
   bool roomy;  // any host can take every guest
   bool power_probe;
   bool hosts_file;
+  bool fallback;  // there is a second network
   uint32_t bulk_lanes;
   uint64_t warm_percent;  // of jobs
   Duration latency;

@@ -29,6 +29,8 @@ constexpr std::array<Description, static_cast<size_t>(Counter::kCount)> kCounter
     {"refused_orders", "Orders that were stale, malformed or for another host."},
     {"disk_errors", "Failures to write the run folder or the data folder."},
     {"pauses", "Established channels that were given up."},
+    {"probes", "Connections that were tried beside a channel, for a late answer or a better path."},
+    {"path_switches", "Changes of a migration's network or segment size."},
     {"page_faults", "Faults of incoming guests."},
     {"page_bytes_sent", "Bytes of non-zero pages sent."},
     {"page_bytes_received", "Bytes of non-zero pages received."},
@@ -67,6 +69,7 @@ std::string Counters::metrics(const wire::Report& report) const {
   for (const wire::MigrationReport& migration : report.migrations()) {
     migrations
         .Add({{"role", lower_case(wire::Role_Name(migration.role()))},
+              {"network", migration.fallback() ? "fallback" : "main"},
               {"state", lower_case(wire::MigrationState_Name(migration.state()))}})
         .Increment();
     blocked.Increment(migration.blocked_vcpus());

@@ -18,6 +18,8 @@ enum class Counter {
   kRefusedOrders,
   kDiskErrors,
   kPauses,
+  kProbes,
+  kPathSwitches,
   kPageFaults,
   kPageBytesSent,
   kPageBytesReceived,

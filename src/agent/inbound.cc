@@ -19,6 +19,10 @@ void Inbound::refuse(const std::string& reason) {
   step([&](Time) { core_.refuse(reason); });
 }
 
+void Inbound::on_route(const wire::Orders::Route& route) {
+  step([&](Time now) { core_.on_route(route, now); });
+}
+
 void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults) {
   bool needs_memory = false;
   const bool live = step([&](Time) {
@@ -81,13 +85,24 @@ void Inbound::carry_out(const migration::Effect& effect) {
   if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
     for (const migration::PageRange& range : map->pages) faults_->map(range);
   } else if (const auto* wanted = std::get_if<migration::Dial>(&effect)) {
-    dial(wanted->lane);
+    dial(wanted->lane, wanted->to);
+  } else if (const auto* probe = std::get_if<migration::DialProbe>(&effect)) {
+    runtime_.counters.add(Counter::kProbes);
+    dial(probe->probe, probe->to);
   } else if (std::holds_alternative<migration::ReleaseMemory>(effect)) {
     faults_->release();
   }
 }
 
-void Inbound::dial(LaneId id) {
+bool Inbound::wants(LaneId id) {
+  const auto held = lock();
+  return core_.wants(id);
+}
+
+void Inbound::dial(LaneId id, const migration::Endpoint& to) {
+  const auto on_connected = [self = self(), id] {
+    self->step([&](Time now) { self->core_.on_lane_connected(id, now); });
+  };
   const auto on_done = [self = self(), id](const Result<std::shared_ptr<net::Lane>>& lane) {
     if (lane) {
       (*lane)->move_to(self->reactor_for(id.index),
@@ -97,13 +112,11 @@ void Inbound::dial(LaneId id) {
     }
   };
   net::dial_lane(runtime_.handshakes, runtime_.credentials,
-                 {.address = spec().source_address(),
+                 {.address = to.address,
+                  .small_segments = to.small_segments,
                   .peer = {"host", spec().source()},
-                  .still_wanted = [self = self(), id] { return self->is_current(id.epoch); },
-                  .on_connected =
-                      [self = self(), id] {
-                        self->step([&](Time now) { self->core_.on_lane_connected(id, now); });
-                      },
+                  .still_wanted = [self = self(), id] { return self->wants(id); },
+                  .on_connected = on_connected,
                   .on_done = on_done,
                   .is_urgent = id.index == migration::kUrgentLane});
 }
@@ -111,7 +124,7 @@ void Inbound::dial(LaneId id) {
 // A lane that comes too late is not kept, and so closes.
 void Inbound::on_dialed(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   step([&](Time now) {
-    if (!core_.is_current(id)) return;
+    if (!core_.wants(id)) return;
     migration::Record& record = block_->inbound();
     const Duration today = unix_time();
     if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {

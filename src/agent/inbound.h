@@ -14,6 +14,7 @@ class Inbound final : public Migration {
           std::shared_ptr<memory::GuestMemory> memory, Listener listener);
 
   void refuse(const std::string& reason) override;
+  void on_route(const wire::Orders::Route& route) override;
   // The guest has answered. Nothing is asked of it before this.
   void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);
   // Stops reading its faults.
@@ -27,7 +28,8 @@ class Inbound final : public Migration {
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
   void reserve_memory();
   void read_faults();
-  void dial(migration::LaneId id);
+  void dial(migration::LaneId id, const migration::Endpoint& to);
+  bool wants(migration::LaneId id);
   void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
 
   const std::shared_ptr<const memory::ControlBlock> block_;

@@ -89,6 +89,9 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
   description.set_rack(options.rack);
   description.set_cell(options.cell);
   description.set_address(options.listen);
+  description.set_fallback_address(options.fallback_listen);
+  description.set_fallback_bulk_mbit(options.fallback_bulk_mbit);
+  description.set_fallback_rack_bulk_mbit(options.fallback_rack_bulk_mbit);
   description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
   if (!options.real_vms.folders.empty()) {
     description.mutable_hypervisor()->set_unavailable("the host has yet to hear from its QEMU");

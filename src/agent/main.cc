@@ -94,7 +94,8 @@ bool lock_code_in_memory() {
           [&machine, orders = std::move(orders)] { machine.host().on_leaders_orders(orders); });
     };
     controller.emplace(control_loop, *credentials, options.controllers, on_orders,
-                       std::bind_front(&Runtime::refuse_connection, &runtime));
+                       std::bind_front(&Runtime::refuse_connection, &runtime),
+                       options.fallback_controllers);
     controller->serve_consoles([&](wire::ConsoleRequest request, auto reply) {
       runtime.host.post([&machine, request = std::move(request), reply = std::move(reply)] {
         reply(machine.read_console(request));

@@ -40,11 +40,6 @@ wire::MigrationReport Migration::report() {
   return last_report_ ? *last_report_ : side().report(net::now());
 }
 
-bool Migration::is_current(Epoch epoch) {
-  const auto held = lock();
-  return !side().ended() && side().epoch() == epoch;
-}
-
 net::Reactor& Migration::reactor_for(uint32_t lane) const {
   return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec().id()));
 }
@@ -92,9 +87,14 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
       auto entry = lanes_.extract(lanes_.begin());
       net::Reactor& reactor = reactor_for(entry.key().index);
-      reactor.post([self = shared_from_this(), &reactor, lane = entry.mapped()] {
-        self->drain_fenced(reactor, lane);
+      reactor.post([self = shared_from_this(), &reactor, lane = entry.mapped(), fenced] {
+        self->drain_fenced(reactor, lane, fenced.hang_up);
       });
+    }
+  };
+  const auto close = [&](const migration::CloseProbe& closed) {
+    if (auto entry = lanes_.extract(closed.probe)) {
+      runtime_.urgent.post([lane = entry.mapped()] { lane->close(); });
     }
   };
   const auto note = [&](migration::Note& noted) {
@@ -103,16 +103,19 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
   const auto hold = [&](const migration::Hold& held) {
     deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
   };
+  const auto promote = [&](const migration::PromoteProbe& promotion) {
+    plan_promotion(promotion, deeds);
+  };
   const auto orphan = [&](const migration::Orphan& orphaned) {
     listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
   };
-  std::visit(
-      Overloaded{fence, note, hold, orphan, [&](migration::Send& send) { plan_send(send, deeds); },
-                 [&](const migration::End& end) { plan_end(end.outcome, deeds); },
-                 [&](const auto&) {
-                   deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
-                 }},
-      effect);
+  std::visit(Overloaded{fence, close, promote, note, hold, orphan,
+                        [&](migration::Send& send) { plan_send(send, deeds); },
+                        [&](const migration::End& end) { plan_end(end.outcome, deeds); },
+                        [&](const auto&) {
+                          deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
+                        }},
+             effect);
 }
 
 // Under the lock, as the order of requests matters.
@@ -123,6 +126,21 @@ void Migration::ask_guest(migration::AskGuest& request) {
       self->step([&](Time) { self->side().on_guest_answer(answer); });
     }
   });
+}
+
+// In step with plan_send, so that the lane has its new name before its hello goes out.
+void Migration::plan_promotion(const migration::PromoteProbe& promotion, std::vector<Deed>& deeds) {
+  const std::shared_ptr<net::Lane> lane = lanes_.extract(promotion.probe).mapped();
+  lanes_[promotion.lane] = lane;
+  Deed deed = [self = shared_from_this(), id = promotion.lane, lane] {
+    self->listen(id, lane);
+    // It may have broken just now, under its old name.
+    if (lane->closed()) {
+      self->step([&](Time now) { self->side().on_lane_failed(id, "the stream ended", now); });
+    }
+  };
+  runtime_.urgent.is_current() ? deeds.push_back(std::move(deed))
+                               : runtime_.urgent.post(std::move(deed));
 }
 
 net::Lane::Outgoing Migration::encode(const migration::Send& send) {
@@ -167,6 +185,7 @@ void Migration::write_note(const migration::Note& note) {
   fields.insert(fields.end(), note.fields.begin(), note.fields.end());
   // Counted first, so that a counter is never behind the log.
   if (note.event == "paused") runtime_.counters.add(Counter::kPauses);
+  if (note.event == "switched") runtime_.counters.add(Counter::kPathSwitches);
   if (note.event == "bad_frame") runtime_.counters.add(Counter::kBadFrames);
   if (note.event == "stale_frame") runtime_.counters.add(Counter::kStaleFramesRejected);
   log_info(note.event, fields);
@@ -181,6 +200,10 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   if (runtime_.revoked_keys.contains(peer_key_)) {
     reactor_for(id.index).post([self = shared_from_this()] { self->poll(); });
   }
+  listen(id, lane);
+}
+
+void Migration::listen(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   id.index == migration::kUrgentLane ? lane->mark_urgent() : lane->mark_bulk();
   const auto self = shared_from_this();
   const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
@@ -208,7 +231,8 @@ void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
 }
 
 // The lane may outlive the migration, and must not keep its memory alive.
-void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane) {
+void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                             bool hang_up) {
   runtime_.drain.take(
       reactor, lane,
       [&runtime = runtime_, weak = weak_from_this(), fields = log_fields()](Epoch epoch) {
@@ -219,7 +243,7 @@ void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::L
         runtime.counters.add(Counter::kStaleFramesRejected);
         log_info("stale_frame", line);
       });
-  lane->stop_sending();
+  if (hang_up) lane->stop_sending();
 }
 
 }  // namespace ferry::agent

@@ -45,9 +45,10 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   // Inside a step, on the lane's reactor: the lane now serves this migration.
   void add_lane(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
   // On the lane's reactor: its frames are rejected and counted from now on.
-  void drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane);
+  void drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                    bool hang_up = true);
   net::Reactor& reactor_for(uint32_t lane) const;
-  bool is_current(Epoch epoch);
+  std::unique_lock<std::mutex> lock();
 
   Runtime& runtime_;
   // Under the lock. A destination has none until its guest has attached.
@@ -56,10 +57,11 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
  private:
   using Deed = std::function<void()>;
 
-  std::unique_lock<std::mutex> lock();
   // Under the lock: turns an effect into what is to be done once it is released.
   void plan(migration::Effect& effect, std::vector<Deed>& deeds);
   void ask_guest(migration::AskGuest& request);
+  void plan_promotion(const migration::PromoteProbe& promotion, std::vector<Deed>& deeds);
+  void listen(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
   void plan_send(migration::Send& send, std::vector<Deed>& deeds);
   void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
   void write_note(const migration::Note& note);

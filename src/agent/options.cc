@@ -48,6 +48,19 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   app.add_option("--controllers", options.controllers, "IP:PORT,... of the controllers")
       ->delimiter(',')
       ->check(address);
+  app.add_option("--fallback-listen", options.fallback_listen,
+                 "IP:PORT for lanes on the management network")
+      ->check(address);
+  app.add_option("--fallback-controllers", options.fallback_controllers,
+                 "The controllers on that network, in the same order")
+      ->delimiter(',')
+      ->check(address);
+  app.add_option("--fallback-bulk-mbit", options.fallback_bulk_mbit,
+                 "The most bulk transfer on this host's link to that network")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--fallback-rack-bulk-mbit", options.fallback_rack_bulk_mbit,
+                 "The most on its rack's uplink there")
+      ->check(CLI::PositiveNumber);
   app.add_option("--huge-dir", options.huge_dir, "A tmpfs mounted with huge=always, for images");
   app.add_option("--record-dir", options.record_dir, "Where guests write their own records");
   app.add_option("--guest-program", options.guest_program,
@@ -82,6 +95,11 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
+    if (const size_t count = options.fallback_controllers.size();
+        count != 0 && count != options.controllers.size()) {
+      throw CLI::ValidationError(
+          "--fallback-controllers needs one address for each of --controllers");
+    }
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& mistake) {

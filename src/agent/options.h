@@ -21,6 +21,10 @@ struct Options {
   std::string rack = "default";
   std::string cell = "default";
   std::vector<std::string> controllers;
+  std::string fallback_listen;
+  std::vector<std::string> fallback_controllers;
+  uint32_t fallback_bulk_mbit = 100;
+  uint32_t fallback_rack_bulk_mbit = 250;
   std::filesystem::path huge_dir;
   std::filesystem::path record_dir;
   std::filesystem::path guest_program;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/probes.h"
 #include "agent/runtime.h"
 #include "host/switchboard.h"
 #include "net/lane_listener.h"
@@ -15,9 +16,13 @@ class Reception {
 
  private:
   void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
+  // `reactor` is the lane's present one.
+  void on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                const wire::Frame& frame);
 
   Runtime& runtime_;
   const host::Switchboard& switchboard_;
+  Probes probes_;
   net::LaneListener listener_;
 };
 

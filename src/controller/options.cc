@@ -28,6 +28,9 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--store", options.store, "etcd's client ports")->required()->delimiter(',');
   app.add_option("--listen", options.listen, "For agents and other controllers")->check(address);
   app.add_option("--advertise", options.advertise, "That port as they reach it")->check(address);
+  app.add_option("--fallback-listen", options.fallback_listen,
+                 "For agents, on the management network")
+      ->check(address);
   app.add_option("--api-listen", options.api_listen, "For the API and dashboard")->check(address);
   app.add_option("--metrics-listen", options.metrics_listen, "For monitoring, in plain HTTP")
       ->check(address);

@@ -17,6 +17,7 @@ struct Options {
   std::vector<std::string> store;
   std::string listen = "0.0.0.0:7400";
   std::string advertise;
+  std::string fallback_listen;
   std::string api_listen = "0.0.0.0:7443";
   std::string metrics_listen;
   std::string power_probe;

@@ -10,7 +10,7 @@ ferry_library(ferry_planner
 
 # Lowest layer first.
 ferry_library(ferry_fleet
-  compatibility.cc decisions.cc model.cc
+  compatibility.cc decisions.cc model.cc routes.cc
   observer.cc observer_claims.cc judge_guests.cc judge_hosts.cc reconciler.cc invariants.cc views.cc
   jobs.cc dispatch.cc commands.cc orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
@@ -19,5 +19,5 @@ ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS fe
 
 ferry_test(fleet_test
   cell_test.cc census_test.cc dead_ends_test.cc jobs_test.cc verdicts_test.cc
-  planner/planner_test.cc real_vms_test.cc
+  planner/planner_test.cc real_vms_test.cc routes_test.cc
   LINKS ferry_fleet_testing)

@@ -71,6 +71,7 @@ struct Cell::Parts {
       observer.tick();
       reconciler.forget_old_records();
       abort_stuck_migrations(model);
+      route_migrations(model);
       settle();
     }
     if (!model.cell->ready) return;

@@ -49,6 +49,21 @@ ConcernWords words_for(Concern::Kind kind) {
     case Concern::false_report:
       return {"Hosts report on guests that are not theirs",
               "Their claims are refused. Find out whether their keys were stolen.", "hosts", true};
+    case Concern::moves_stuck:
+      return {"Moves are stuck",
+              "Ask 'ferry migration explain' about each. Do not reboot their hosts.", "migrations",
+              true};
+    case Concern::moves_on_fallback:
+      return {"Moves are on the fallback network",
+              "Their guests run. Mend the main network, and they go back to it.", "migrations",
+              false};
+    case Concern::moves_on_small_segments:
+      return {"Large packets vanish",
+              "Moves carry on with small ones. Check the MTU between their hosts.", "migrations",
+              false};
+    case Concern::hosts_on_fallback:
+      return {"Hosts are heard only over the fallback network",
+              "They get no new moves until their main network is mended.", "hosts", false};
     default:
       return {"Something needs attention", "Ask a newer controller.", "hosts", false};
   }

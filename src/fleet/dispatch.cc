@@ -9,10 +9,23 @@
 #include "fleet/planner/rehearsal.h"
 #include "fleet/planner/waves.h"
 #include "fleet/reconciler.h"
+#include "fleet/routes.h"
 #include "fleet/views.h"
 
 namespace ferry::fleet {
 namespace {
+
+// A host that is heard only over the fallback network gets no new move, unless a job asks for that.
+bool lacks_network(const Model& model, const Host& host) {
+  const auto asks = [&](const auto& entry) {
+    const Job& job = entry.second;
+    if (!job.active() || !job.request().over_fallback()) return false;
+    const Members<Vm> named = model.vms_called(job.request().vm());
+    return model.job_of(host) == &job || job.request().destination() == host.name() ||
+           std::ranges::any_of(named, [&](const Vm* vm) { return &vm->host() == &host; });
+  };
+  return host.report->over_fallback() && std::ranges::none_of(model.jobs(), asks);
+}
 
 using HostStage = Layout::Host::Stage;
 using FlowStage = Layout::Flow::Stage;
@@ -165,7 +178,7 @@ class Survey {
         {.rack = rack->second,
          .free_pages = record.memory_pages - used,
          .link_mbit = host.report->link_mbit(),
-         .steady = host.status->steady && !record.quarantined,
+         .steady = host.status->steady && !record.quarantined && !lacks_network(model_, host),
          .open = host.status->takes_guests && !(joins && phase == Phase::EMPTYING),
          .job = index_of(job),
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
@@ -248,7 +261,8 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
   spec.set_generation(vm.status->recorded.generation);
   spec.set_source(source.name());
   spec.set_source_incarnation(source.status->recorded.incarnation);
-  spec.set_source_address(source.report->address());
+  set_addresses(spec, *source.report, *destination.report);
+  spec.set_start_over_fallback(job.request().over_fallback());
   spec.set_destination(destination.name());
   spec.set_destination_incarnation(destination.status->recorded.incarnation);
   spec.set_mode(mode_of(job));

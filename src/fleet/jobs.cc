@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fleet/reconciler.h"
+#include "fleet/routes.h"
 #include "fleet/views.h"
 
 namespace ferry::fleet {
@@ -170,7 +171,10 @@ std::string why_stuck(const Model& model, const Migration& migration) {
   Migration::Patience& patience = migration.patience;
   const bool heard =
       migration.source->status->reachable && migration.destination->status->reachable;
-  if (heard && progress.source && progress.source->ready()) {
+  if (progress.destination && is_barred(*progress.destination))
+    return progress.destination->obstacle();
+  const bool waits_in_vain = progress.destination && is_stuck(*progress.destination);
+  if (heard && progress.source && progress.source->ready() && !waits_in_vain) {
     patience.last_healthy_at = model.awake();
   }
   const Duration stuck = model.awake() - patience.last_healthy_at;
@@ -187,7 +191,8 @@ std::string why_stuck(const Model& model, const Migration& migration) {
   const Duration allowance = model.settings.stuck_prepare + from_seconds(3 * gib);
   // Patience grows, so that hosts which are merely slow get there in the end.
   if (stuck <= allowance * (1 + (*migration.vm)->attempts->failed)) return "";
-  return "the hosts did not reach each other in time";
+  return "the hosts did not reach each other in time" +
+         (waits_in_vain ? ": " + progress.destination->obstacle() : "");
 }
 
 }  // namespace

@@ -142,6 +142,9 @@ std::string Judge::explain(const Host& host) const {
   if (record.cordoned() && !record.patch_failure().empty()) {
     return "its patch failed: " + record.patch_failure();
   }
+  if (state == api::in_service && host.report->over_fallback()) {
+    return "it is heard only over the fallback network";
+  }
   if (state == api::in_service) return status.steady ? "" : "its link was down just now";
   if (state == api::patching || state == api::safe_to_reboot) return "";
   for (const wire::GuestReport& image : host.report->guests()) {

@@ -94,6 +94,7 @@ struct Host : Entity {
     Stamp sent = 0;
     Time sent_at;
     std::string orders;
+    std::vector<wire::Orders::Route> routes;
     Stamp echo_wanted = 0;
     bool due = false;
   };

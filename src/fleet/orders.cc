@@ -1,6 +1,7 @@
 #include "fleet/orders.h"
 
 #include "fleet/judge.h"
+#include "fleet/routes.h"
 
 namespace ferry::fleet {
 namespace {
@@ -75,6 +76,7 @@ Orders orders_for(const Model& model, const Host& host) {
   }
   for (const Migration* migration : *host.migrations) add_migration(host, *migration, orders);
   for (auto& verdict : Judge(model).verdicts_for(host)) *orders.add_verdicts() = std::move(verdict);
+  orders.mutable_routes()->Add(host.mail.routes.begin(), host.mail.routes.end());
   for (const wire::Outcome& outcome : host.report->outcomes()) {
     orders.add_acknowledged_outcomes(outcome.id());
   }
@@ -98,6 +100,18 @@ void call_on_destinations(Model& model) {
   }
 }
 
+void route_migrations(Model& model) {
+  std::vector<const wire::Report*> reports;
+  for (const auto& [id, host] : model.hosts()) reports.push_back(&*host.report);
+  Routes routes = plan_routes(reports);
+  for (const auto& [id, host] : model.hosts()) {
+    auto planned = routes.extract(id);
+    if (!planned && host.mail.routes.empty()) continue;
+    host.mail.routes = planned ? std::move(planned.mapped()) : std::vector<wire::Orders::Route>();
+    model.review_orders(host);
+  }
+}
+
 void issue_orders(Model& model) {
   for (const Host* host : std::exchange(model.orders_due, {})) {
     Host::Mail& mail = host->mail;
@@ -108,8 +122,8 @@ void issue_orders(Model& model) {
     // An echo is not enough: an agent that has just restarted drops what it is told about a guest
     // that has yet to answer it.
     const bool unfinished = host->status->as_of < mail.sent || orders.migrate_size() > 0 ||
-                            orders.verdicts_size() > 0 || orders.remove_size() > 0 ||
-                            orders.acknowledged_outcomes_size() > 0;
+                            orders.verdicts_size() > 0 || orders.routes_size() > 0 ||
+                            orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0;
     const bool repeat = unfinished && model.now() - mail.sent_at >= kResendAfter;
     if (content == mail.orders && mail.sent >= mail.echo_wanted && !repeat) continue;
 

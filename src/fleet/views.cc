@@ -4,9 +4,21 @@
 
 #include "fleet/concerns.h"
 #include "fleet/reconciler.h"
+#include "fleet/routes.h"
 
 namespace ferry::fleet {
 namespace {
+
+// The destination knows best, while it can be heard.
+const wire::MigrationReport* freshest_report(const Migration& migration) {
+  const Progress& progress = *migration.progress;
+  if (progress.destination && migration.destination->status->reachable) return progress.destination;
+  return migration.source->status->reachable ? progress.source : nullptr;
+}
+
+bool is_on_fallback(const Host& host) {
+  return host.report->over_fallback() && host.status->reachable;
+}
 
 // What the host of its present copy says of its process.
 const wire::GuestCondition& condition_of(const Vm& vm) {
@@ -167,6 +179,7 @@ void write_counts(const std::map<State, uint32_t>& counts,
 }
 
 void add_concerns(const Host& host, api::CellStatus& status) {
+  if (is_on_fallback(host)) add_concern(status, api::Concern::hosts_on_fallback, host.id);
   if (host.status->has_lied) add_concern(status, api::Concern::false_report, host.id);
   if (!host.status->has_disobedient_guest) return;
   for (const wire::GuestReport& image : host.report->guests()) {
@@ -209,6 +222,8 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_hypervisor(describe(host.report->hypervisor()));
   view.set_incarnation(status.recorded.incarnation);
   view.set_address(host.report->address());
+  view.set_fallback_address(host.report->fallback_address());
+  view.set_over_fallback(is_on_fallback(host));
   view.set_memory_mib(to_mib(status.recorded.memory_pages));
   view.set_used_mib(to_mib(status.used_pages));
   view.set_vms(host.report->guests_size());
@@ -259,6 +274,7 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
   view.set_blocked_vcpus(view.blocked_vcpus());
   if (view.figures_age_s() > 0) view.clear_blocked_vcpus();
   if (!status.ended()) {
+    if (const auto* report = freshest_report(migration)) show_path(view, *report);
     view.set_presumed_lost(!(*migration.vm)->status->suspicion.empty());
     if (migration.source->status->missed && migration.destination->status->missed) {
       const Duration unheard =
@@ -340,6 +356,9 @@ api::CellStatus status_of(const Model& model) {
   write_counts(model.totals->vms, *status.mutable_vms());
   write_counts(model.totals->migrations, *status.mutable_migrations());
   for (const auto& [id, host] : model.hosts()) add_concerns(host, status);
+  for (const Migration* migration : model.totals->in_flight) {
+    if (const auto* report = freshest_report(*migration)) add_path_concerns(status, *report);
+  }
   for (const std::string& name : model.shared_names()) {
     const Members<Vm>& named = model.vms_by_name().at(name);
     for (const Vm* vm : named) {

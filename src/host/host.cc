@@ -32,6 +32,10 @@ void Host::obey(const wire::Orders& orders) {
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
   for (const auto& order : orders.migrate()) migrate(order);
+  for (const auto& route : orders.routes()) {
+    const auto found = migrations_.find(MigrationId(route.migration()));
+    if (found != migrations_.end()) found->second->on_route(route);
+  }
   for (const auto& verdict : orders.verdicts()) judge(verdict);
 }
 
@@ -56,7 +60,7 @@ wire::Report Host::report() {
   for (const auto& [key, guest] : guests_) *report.add_guests() = guest->report();
   for (const auto& [id, migration] : migrations_) {
     wire::MigrationReport entry = migration->report();
-    if (!entry.orphaned()) *report.add_migrations() = std::move(entry);
+    *(entry.orphaned() ? report.add_orphans() : report.add_migrations()) = std::move(entry);
   }
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   return report;

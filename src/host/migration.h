@@ -36,6 +36,7 @@ class Migration {
 
   // For a destination. A refusal has no effect once the guest has started.
   virtual void refuse(const std::string& /*reason*/) {}
+  virtual void on_route(const wire::Orders::Route& /*route*/) {}
   // Its outcome has been taken.
   virtual void retire() {}
 

@@ -12,6 +12,9 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   state.set_rack(description.rack());
   state.set_cell(description.cell());
   state.set_address(description.address());
+  state.set_fallback_address(description.fallback_address());
+  state.set_fallback_bulk_mbit(description.fallback_bulk_mbit());
+  state.set_fallback_rack_bulk_mbit(description.fallback_rack_bulk_mbit());
   state.set_memory_pages(description.memory_pages());
   state.set_link_mbit(description.link_mbit());
   state.set_rack_uplink_mbit(description.rack_uplink_mbit());

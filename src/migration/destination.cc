@@ -55,6 +55,7 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
       resuming_(record.epoch > 0),
       jitter_(record.receiver + record.epoch) {
   FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
+  finder_.set_addresses(spec().source_address(), spec().source_fallback_address());
   // The last agent may have died between recording a step and taking it.
   if (record_.orphaned && (phase() == Phase::kStarted || phase() == Phase::kRefused)) {
     announce_orphan(now);
@@ -74,8 +75,17 @@ bool Destination::committed() const {
 }
 
 std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (lane.is_probe()) {
+    finder_.on_probe_frame(lane, frame.message, now);
+    return std::nullopt;
+  }
   if (!admit_frame(lane, now)) return std::nullopt;
   if (!frame.message.has_farewell()) on_source_answered();
+  // A heartbeat answers nothing: it comes even if all that we send is lost.
+  if (!frame.message.has_heartbeat()) {
+    finder_.on_heard(lane.index, now);
+    if (!frame.message.has_pong()) pinger_.on_answer(lane.index);
+  }
   if (frame.message.has_heartbeat()) {
     take_ration(frame.message.heartbeat().ration_bytes_per_s(), now);
   } else if (frame.message.has_pages()) {
@@ -93,6 +103,9 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
 
 Result<> Destination::on_message(const Message& message, Time now) {
   switch (message.body_case()) {
+    case Message::kPong:
+      pinger_.on_pong(message.pong(), now);
+      return {};
     case Message::kWelcome:
       return on_welcome(message, now);
     case Message::kMapPartTaken:
@@ -212,8 +225,10 @@ void Destination::advance(Time now) {
   // Pages that are being installed may be the last, so the verdict waits for them.
   if (gate_.idle()) conclude(now);
   if (ended() || source_gone_) return;
+  give_way(now);
   keep_channel(now);
   pull(now);
+  watch_progress(now);
 }
 
 void Destination::conclude(Time now) {
@@ -277,6 +292,10 @@ wire::MigrationReport Destination::report(Time now) const {
     report.set_state(has_lane(kUrgentLane) ? wire::RECONCILING : wire::PAUSED);
   }
   report.set_orphaned(record_.orphaned);
+  if (stuck_since_ && now - *stuck_since_ >= 1s) {
+    report.set_stuck_for_ms((now - *stuck_since_) / 1ms);
+    report.set_obstacle(obstacle(now));
+  }
   report.set_pages_missing(gate_.held().missing());
   report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
   const uint64_t stall_ns = record_.stall_ns + puller_.waiting(now).count();

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "migration/path_finder.h"
+#include "migration/pinger.h"
 #include "migration/puller.h"
 #include "migration/side.h"
 #include "wire/frame.h"
@@ -23,7 +25,12 @@ class Destination final : public Side {
   void on_prepared();
   // TCP has connected. Giving up during the handshake would waste it, so the wait starts afresh.
   void on_lane_connected(LaneId lane, Time now);
+  // Whether this lane or probe is still worth dialling.
+  bool wants(LaneId lane) const;
   void on_lane_up(LaneId lane, Time now);
+  void on_bytes(LaneId lane, Time now) override;
+  void on_lane_failed(LaneId lane, std::string_view reason, Time now) override;
+  void on_route(const wire::Orders::Route& route, Time now);
   // If this gives an install, write its pages and then call on_installed or on_install_failed.
   [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
   void on_installed(const Install& install, Time now);
@@ -91,9 +98,19 @@ class Destination final : public Side {
 
   // destination_channel.cc: dialling and reconciling.
   void keep_channel(Time now);
+  void say_hello(uint32_t lane, bool planned, Time now);
   Result<> on_welcome(const wire::LaneMessage& message, Time now);
   Result<> send_map_part(Time now);
   void agree(uint64_t bytes, bool full_map, Time now);
+
+  // destination_paths.cc: pings and probes.
+  Pinger::Awaited awaited() const;
+  bool has_all_lanes() const;
+  void give_way(Time now);
+  void take_probe(const PathFinder::Choice& choice, Time now);
+  void watch_progress(Time now);
+  bool is_barred() const;
+  std::string obstacle(Time now) const;
 
   // destination_transfer.cc: pages.
   Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
@@ -108,6 +125,9 @@ class Destination final : public Side {
   const uint32_t lanes_;
   Gate gate_;
   Puller puller_;
+  Pinger pinger_;
+  PathFinder finder_;
+  std::optional<Time> stuck_since_;
   std::variant<Down, Dialing, SendingMap, Agreed> channel_;
   std::variant<Arriving, Loading> state_;
   wire::Stance hello_stance_ = wire::STANCE_PREPARED;

@@ -23,6 +23,7 @@ void Destination::on_channel_closed(Time now) {
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;
   installed_at_.reset();
+  pinger_.restart();
 }
 
 void Destination::keep_channel(Time now) {
@@ -51,7 +52,12 @@ void Destination::keep_channel(Time now) {
     puller_.abandon_fetches();
     open_channel(Epoch(epoch().value + 1));
     channel_ = Dialing{.give_up_at = now + settings().silence_limit};
-    emit(Dial{{epoch(), kUrgentLane}});
+    if (const std::optional<PathFinder::Choice> choice = finder_.choice(now)) {
+      take_probe(*choice, now);
+    } else {
+      finder_.on_asked(now);
+      emit(Dial{{epoch(), kUrgentLane}, finder_.endpoint(path())});
+    }
   }
   if (auto* agreed = std::get_if<Agreed>(&channel_)) {
     const wire::Word current = word();
@@ -63,14 +69,22 @@ void Destination::keep_channel(Time now) {
 }
 
 void Destination::on_lane_connected(LaneId lane, Time now) {
-  if (!is_current(lane) || lane.index != kUrgentLane) return;
+  if (lane.is_probe()) return finder_.on_probe_connected(lane, now);
+  if (!is_current(lane) || lane.index != kUrgentLane || has_lane(kUrgentLane)) return;
+  finder_.on_dial_connected(now);
   channel_ = Dialing{.give_up_at = now + silence_limit(now), .connected = true};
 }
 
 void Destination::on_lane_up(LaneId lane, Time now) {
+  if (lane.is_probe()) return finder_.on_probe_up(lane, now);
   if (!is_current(lane)) return;
-  attach_lane(lane.index, now);
-  wire::LaneMessage& message = send(lane.index, now).message;
+  if (lane.index == kUrgentLane) finder_.on_dial_done();
+  say_hello(lane.index, false, now);
+}
+
+void Destination::say_hello(uint32_t lane, bool planned, Time now) {
+  attach_lane(lane, now);
+  wire::LaneMessage& message = send(lane, now).message;
   wire::Hello& hello = *message.mutable_hello();
   hello.set_version(wire::kProtocolVersion);
   hello.set_migration(spec().id());
@@ -79,10 +93,13 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   hello.set_receiver(record_.receiver);
   hello.set_lock(wire::lock_for(record_.secret.view()));
   hello.set_pages(image_pages());
-  hello.set_lane(lane.index);
+  hello.set_lane(lane);
   hello.set_lanes(lanes_);
-  if (lane.index != kUrgentLane) return;
+  if (lane != kUrgentLane) return;
 
+  hello.set_fallback(path().fallback);
+  hello.set_small_segments(path().small_segments);
+  hello.set_planned(planned);
   *hello.mutable_word() = word();
   hello_stance_ = hello.word().stance();
   *hello.mutable_ledger() = puller_.ledger();
@@ -134,7 +151,10 @@ Result<> Destination::send_map_part(Time now) {
 void Destination::agree(uint64_t bytes, bool full_map, Time now) {
   if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
   channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 4 * settings().silence_limit};
-  for (uint32_t lane = 1; lane < lanes_; ++lane) emit(Dial{{epoch(), lane}});
+  for (uint32_t lane = 1; lane < lanes_; ++lane) {
+    emit(Dial{{epoch(), lane}, finder_.endpoint(path())});
+  }
+  if (phase() == DestinationPhase::kPrepared) pinger_.demand_proof();
 }
 
 // A time already passed is waiting on something else, whose arrival brings a poll.
@@ -143,6 +163,8 @@ Time Destination::deadline() const {
   const auto consider = [&](Time time) {
     if (time > advanced_at_ && !ended()) first = std::min(first, time);
   };
+  consider(pinger_.deadline());
+  consider(finder_.deadline(advanced_at_));
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
   if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());

@@ -17,6 +17,7 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
   agreed->proceeding = true;
   if (phase() != DestinationPhase::kPrepared) return {};
   record_.may_be_committed = true;
+  pinger_.demand_proof();  // again, for we may have waited long for our turn
   if (spec().mode() == wire::WARM && record_.data_pages == 0) note("warming");
   record_.data_pages = std::clamp<uint64_t>(proceed.data_pages(), 1, image_pages());
   puller_.on_busy_pages(*busy);
@@ -63,7 +64,8 @@ void Destination::pull(Time now) {
     if (!fetch) break;
     *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
   }
-  if (proceeding && puller_.warm_pass_done() && !std::exchange(agreed->said_ready, true)) {
+  if (proceeding && puller_.warm_pass_done() && pinger_.proved() &&
+      !std::exchange(agreed->said_ready, true)) {
     send(kUrgentLane, now).message.mutable_ready();
   }
 }
@@ -111,6 +113,9 @@ Result<Install> Destination::claim(const wire::Frame& frame) {
 
 void Destination::on_installed(const Install& install, Time now) {
   note_progress(gate_.commit(install), now);
+  stuck_since_.reset();
+  forget_failure();
+  finder_.on_progress(now);
   duplicates_ += install.duplicates;
   auto [to_map, waited] = puller_.settle(install.fetch, now);
   record_.stall_ns += waited.count();

@@ -11,6 +11,7 @@
 
 #include "base/log.h"
 #include "migration/page_range.h"
+#include "migration/path.h"
 #include "wire/control.pb.h"
 #include "wire/lane.pb.h"
 
@@ -22,6 +23,11 @@ constexpr uint32_t kMaxLanes = 9;
 struct LaneId {
   Epoch epoch;
   uint32_t index = kUrgentLane;
+
+  // A probe is no lane of any channel. It is named by a number that no epoch ever reaches.
+  static constexpr uint64_t kFirstProbe = uint64_t{1} << 63;
+  static LaneId probe(uint64_t number) { return {Epoch(kFirstProbe + number)}; }
+  bool is_probe() const { return epoch.value >= kFirstProbe; }
 
   auto operator<=>(const LaneId&) const = default;
 };
@@ -41,13 +47,29 @@ struct Send {
   PageRanges payload;        // read from the image when the socket can take it
   std::optional<Pace> pace;  // the lane's, from now on
 };
-// Connect to the source, and answer with on_lane_up or on_lane_failed.
+// Connect to the source, and answer with on_lane_connected and then on_lane_up, or with
+// on_lane_failed.
 struct Dial {
+  LaneId lane;
+  Endpoint to;
+};
+// The same for a probe, whose frames are sent and handed in like a lane's.
+struct DialProbe {
+  LaneId probe;
+  Endpoint to;
+};
+struct CloseProbe {
+  LaneId probe;
+};
+// The probe's connection is this lane from now on.
+struct PromoteProbe {
+  LaneId probe;
   LaneId lane;
 };
 // Stop dialling and sending for this epoch. Frames that still arrive are to be handed in.
 struct Fence {
   Epoch epoch;
+  bool hang_up = true;  // if not, the peer ends the streams once it has the next epoch's hello
 };
 // What a side wants of its guest. The agent keeps at it through broken sockets, and reports back
 // with Side::on_guest_answer().
@@ -98,8 +120,8 @@ struct End {
   wire::Outcome outcome;
 };
 
-using Effect =
-    std::variant<Send, Dial, Fence, AskGuest, MapPages, ReleaseMemory, Hold, Note, Orphan, End>;
+using Effect = std::variant<Send, Dial, DialProbe, CloseProbe, PromoteProbe, Fence, AskGuest,
+                            MapPages, ReleaseMemory, Hold, Note, Orphan, End>;
 using Effects = std::vector<Effect>;
 
 }  // namespace ferry::migration

@@ -215,6 +215,12 @@ void Puller::on_ledger_heard(bool agreed) {
   if (!agreed) credited_.clear();
 }
 
+bool Puller::installs_urgent_answer() const {
+  return std::ranges::any_of(questions_, [](const auto& entry) {
+    return entry.second.lane == kUrgentLane && entry.second.answered;
+  });
+}
+
 bool Puller::warm_pass_done() const {
   return !warm_ || (warm_order_exhausted_ && questions_.empty());
 }

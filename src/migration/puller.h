@@ -50,6 +50,9 @@ class Puller {
   wire::Ledger ledger() const;
   void on_ledger_heard(bool agreed);
 
+  bool awaits_answers() const { return !questions_.empty(); }
+  // An answer from the urgent lane is being installed, so that lane is not being read.
+  bool installs_urgent_answer() const;
   bool warm_pass_done() const;
   uint32_t blocked_vcpus() const;
   // The waits that are not over yet, summed over vCPUs.

@@ -114,7 +114,7 @@ bool Side::admit_frame(LaneId lane, Time now) {
     count_stale_frame(lane.epoch);
     return false;
   }
-  on_bytes(lane, now);
+  Side::on_bytes(lane, now);
   return true;
 }
 
@@ -140,12 +140,30 @@ void Side::mark_established() {
 void Side::close_channel(std::string_view reason, Time now) {
   if (!std::exchange(open_, false)) return;
   emit(Fence{epoch()});
+  last_failure_ = reason;
   if (!paused_since_) {
     paused_since_ = now;
     count_pause();
     note("paused", {{"reason", reason}, {"committed", committed()}});
   }
   on_channel_closed(now);
+}
+
+void Side::retire_channel(Time now) {
+  if (!std::exchange(open_, false)) return;
+  emit(Fence{epoch(), role_ == wire::SOURCE});
+  on_channel_closed(now);
+}
+
+void Side::set_path(Path path) {
+  if (std::exchange(path_, path) == path) return;
+  congested_until_ = {};
+  note("switched",
+       {{"network", path.fallback ? "fallback" : "main"}, {"small_segments", path.small_segments}});
+}
+
+bool Side::may_hand_over() const {
+  return !path_.small_segments && (!path_.fallback || spec_.start_over_fallback());
 }
 
 Send& Side::send(uint32_t lane, Time now) {
@@ -186,6 +204,8 @@ wire::MigrationReport Side::report(Time now) const {
   report.set_data_pages(record_.data_pages);
   report.set_data_pages_arrived(record_.data_pages_arrived);
   report.set_congested(is_congested(now));
+  report.set_fallback(path_.fallback);
+  report.set_small_segments(path_.small_segments);
   report.set_pauses(record_.pauses);
   report.set_stale_frames(record_.stale_frames);
   if (paused_since_) report.set_paused_for_ms(std::max<Duration>(now - *paused_since_, 1ms) / 1ms);

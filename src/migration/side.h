@@ -31,8 +31,8 @@ class Side {
   virtual ~Side() = default;
 
   // Part of a frame has arrived, so the lane is slow and not silent.
-  void on_bytes(LaneId lane, Time now);
-  void on_lane_failed(LaneId lane, std::string_view reason, Time now);
+  virtual void on_bytes(LaneId lane, Time now);
+  virtual void on_lane_failed(LaneId lane, std::string_view reason, Time now);
   // The peer broke the protocol. It costs this channel and nothing else.
   void on_bad_frame(LaneId lane, std::string_view reason, Time now);
   // A frame came on a lane that was fenced.
@@ -52,6 +52,7 @@ class Side {
   bool is_current(LaneId lane) const { return open_ && lane.epoch == epoch(); }
   // The path has lately been overloaded, so a late answer is no sign that it is broken.
   bool is_congested(Time now) const { return now < congested_until_; }
+  Path path() const { return path_; }
   bool ended() const { return ended_; }
 
  protected:
@@ -76,6 +77,14 @@ class Side {
   // From here on, losing the channel counts as a pause.
   void mark_established();
   void close_channel(std::string_view reason, Time now);
+  // Fences a channel that works, for one on a better path. It is a pause only if that one fails.
+  void retire_channel(Time now);
+  // Why the last channel closed, unless pages have arrived since.
+  const std::string& last_failure() const { return last_failure_; }
+  void forget_failure() { last_failure_.clear(); }
+  void set_path(Path path);
+  // A guest is handed over only on the best path, since it is safe where it is.
+  bool may_hand_over() const;
   bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
 
   // The message is filled in through the result, which is valid until the next effect.
@@ -112,6 +121,8 @@ class Side {
   const Settings settings_;
   bool open_ = false;
   bool ended_ = false;
+  Path path_;
+  std::string last_failure_;
   std::array<std::optional<Lane>, kMaxLanes> lanes_;
   std::optional<Time> paused_since_;
   Time polled_at_;

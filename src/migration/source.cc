@@ -131,7 +131,7 @@ bool Source::sees_every_write() {
 }
 
 void Source::hand_over(Time now) {
-  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && !stopping_ &&
+  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && may_hand_over() && !stopping_ &&
       sees_every_write()) {
     auto& agreed = std::get<Agreed>(channel_);
     if (!std::exchange(agreed.proceeding, true)) {
@@ -195,7 +195,7 @@ wire::MigrationReport Source::report(Time now) const {
   } else {
     report.set_state(heard_started_ ? wire::TRANSFERRING : wire::HANDOVER);
   }
-  report.set_ready(lanes_are_up());
+  report.set_ready(lanes_are_up() && may_hand_over());
   report.set_released(allowed_);
   report.set_pages_missing(phase() == Phase::kCompleted ? 0 : server_.missing());
   return report;

@@ -27,7 +27,7 @@ Result<> Source::check_hello(const HostId& peer, Epoch epoch, const wire::Hello&
   if (hello.receiver() == 0 || is_second_block(hello)) {
     return fail("not the control block that was prepared");
   }
-  if (epoch.value == 0 || epoch.value > record_.epoch + kMaxEpochLeap) {
+  if (epoch.value == 0 || LaneId{epoch}.is_probe() || epoch.value > record_.epoch + kMaxEpochLeap) {
     return fail("an impossible epoch");
   }
   if (hello.lanes() < 2 || hello.lanes() > kMaxLanes || hello.lane() >= hello.lanes()) {
@@ -55,7 +55,7 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
   const LaneId lane{hello_epoch, hello.lane()};
   if (hello_epoch > epoch()) {
     // Promise 3: a higher epoch displaces even a channel that looks healthy.
-    close_channel("the destination dialled again", now);
+    hello.planned() ? retire_channel(now) : close_channel("the destination dialled again", now);
     resuming_ = record_.receiver != 0;
     if (!resuming_) record_.lock.assign(hello.lock());
     record_.receiver = hello.receiver();
@@ -68,7 +68,13 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
     return fail("a repeated hello");
   }
   attach_lane(lane.index, now);
-  if (lane.index == kUrgentLane) channel_ = Greeted{hello};
+  if (lane.index == kUrgentLane) {
+    if (hello.fallback() != path().fallback) {
+      pacer_.change_path(spec().destination() + (hello.fallback() ? "/fallback" : ""));
+    }
+    set_path({hello.fallback(), hello.small_segments()});
+    channel_ = Greeted{hello};
+  }
   if (lanes_are_up()) note("connected");
   return lane;
 }
@@ -107,6 +113,10 @@ void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
   if (!admit_frame(lane, now)) return;
   if (sample && pacing_) pacer_.on_sample(lane.index, *sample, now);
   if (frame.message.has_heartbeat()) return;
+  if (frame.message.has_ping()) {
+    send(lane.index, now).message = pong_for(frame.message.ping());
+    return;
+  }
   Result<> handled = fail("a message before the welcome");
   if (std::holds_alternative<Agreed>(channel_) || std::holds_alternative<TakingMap>(channel_)) {
     handled = frame.message.has_fetch() ? serve(lane.index, frame.message.fetch(), now)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "wire/frame.h"
 
@@ -27,6 +28,14 @@ void Window::restart() {
   lanes_ = 1;
   in_flight_ = 0;
   ration_free_at_ = {};
+}
+
+void Window::limit(uint32_t mbit, Time now) {
+  const bool holds = mbit != 0 && (operators_cap_mbit_ == 0 || mbit < operators_cap_mbit_);
+  const uint32_t before = std::exchange(cap_mbit_, holds ? mbit : operators_cap_mbit_);
+  // The debt is in bytes, and is paid off at the new rate.
+  if (ready_at_ > now)
+    ready_at_ = cap_mbit_ == 0 ? now : now + (ready_at_ - now) * before / cap_mbit_;
 }
 
 uint64_t Window::allowance(Time now) const {

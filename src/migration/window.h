@@ -13,7 +13,11 @@ namespace ferry::migration {
 class Window {
  public:
   // cap_mbit: 0 for none.
-  explicit Window(uint32_t cap_mbit, uint32_t seed = 1) : cap_mbit_(cap_mbit), jitter_(seed) {}
+  explicit Window(uint32_t cap_mbit, uint32_t seed = 1)
+      : operators_cap_mbit_(cap_mbit), cap_mbit_(cap_mbit), jitter_(seed) {}
+
+  // A second cap, of which the lower holds; 0 for none.
+  void limit(uint32_t mbit, Time now);
 
   // A new channel starts small. The cap's debt stays.
   void restart();
@@ -41,7 +45,8 @@ class Window {
   uint64_t slice_pages() const;
   void charge_ration(uint64_t pages, Time now);
 
-  const uint32_t cap_mbit_;
+  const uint32_t operators_cap_mbit_;
+  uint32_t cap_mbit_;
   std::minstd_rand jitter_;
   uint64_t pages_ = kLeastPages;
   double data_share_ = 1;  // of the pages asked for lately

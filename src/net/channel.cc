@@ -141,7 +141,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 
   void beat() {
     if (++silent_beats_ >= (open_ ? kSilentBeatsLimit : kHandshakeBeatsLimit)) {
-      return finish(open_ ? "silence" : "the handshake took too long");
+      return finish(open_ ? kSilence : kSlowHandshake);
     }
     if (open_ && unsent_.empty()) send("");
   }
@@ -250,8 +250,9 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 }  // namespace
 
 Result<ChannelPtr> Channel::dial(EventLoop& loop, const Credentials& credentials,
-                                 const std::string& address, Handlers handlers) {
-  auto socket = start_connecting(address);
+                                 const std::string& address, Handlers handlers,
+                                 bool small_segments) {
+  auto socket = start_connecting(address, small_segments);
   if (!socket) return fail(socket.error());
   auto channel =
       std::make_shared<TlsChannel>(loop, credentials, std::move(*socket), std::move(handlers));

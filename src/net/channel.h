@@ -22,6 +22,9 @@ using ChannelPtr = std::shared_ptr<Channel>;
 class Channel {
  public:
   static constexpr size_t kMaxFrameBytes = 32 * kMiB;
+  // The reasons for closing when nothing arrives.
+  static constexpr const char* kSilence = "silence";
+  static constexpr const char* kSlowHandshake = "the handshake took too long";
 
   // Called on the loop's thread, and never from inside dial or accept.
   struct Handlers {
@@ -33,7 +36,8 @@ class Channel {
 
   // One short attempt.
   static Result<ChannelPtr> dial(EventLoop& loop, const Credentials& credentials,
-                                 const std::string& address, Handlers handlers);
+                                 const std::string& address, Handlers handlers,
+                                 bool small_segments = false);
   // The handshake checks all but the dates of the caller's certificates. That is left to on_open,
   // so that a refusal can name the caller.
   static ChannelPtr accept(EventLoop& loop, const Credentials& credentials, Fd socket,

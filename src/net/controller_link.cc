@@ -15,24 +15,31 @@ constexpr Duration kRedialPause = 100ms;
 // After a controller has turned us away, or was too busy. Handshakes cost too much to repeat at the
 // usual pace.
 constexpr Duration kRefusedPause = 400ms;
+constexpr Duration kMainNetworkRetry = 1s;
+const std::string kUnwanted = "no longer wanted";
 
 }  // namespace
 
 // Any controller can be the guide: it stays connected and says who leads whenever that changes, so
 // an election costs each host two handshakes however long it takes. A guide that leads is the
 // leader. Meanwhile one attempt at a time goes to the guide's leader, or in search of a guide.
+//
+// A controller that doesn't answer on the main network is tried on the fallback network. While the
+// guide is reached that way, its main address is tried now and then, and takes over if it answers.
 class ControllerLink::State {
  public:
   State(EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
-        OnOrders on_orders, OnImpostor on_impostor)
+        OnOrders on_orders, OnImpostor on_impostor, std::vector<std::string> fallbacks)
       : loop_(loop),
         credentials_(credentials),
         controllers_(std::move(controllers)),
+        fallbacks_(std::move(fallbacks)),
         on_orders_(std::move(on_orders)),
         on_impostor_(std::move(on_impostor)),
         next_controller_(std::random_device{}()),
         redial_(loop) {
     FERRY_CHECK(!controllers_.empty());
+    FERRY_CHECK(fallbacks_.empty() || fallbacks_.size() == controllers_.size());
   }
 
   void report(wire::Report report) {
@@ -68,7 +75,7 @@ class ControllerLink::State {
 
  private:
   static void drop(ChannelPtr& channel) {
-    if (channel) std::exchange(channel, nullptr)->close("no longer wanted");
+    if (channel) std::exchange(channel, nullptr)->close(kUnwanted);
   }
 
   void take_report() {
@@ -83,20 +90,46 @@ class ControllerLink::State {
     hello_.mutable_hello()->set_highest_term(message.report().highest_term());
     newest_report_ = message.SerializeAsString();
     if (first) dial();
-    if (has_leader) guide_->send_newest(newest_report_);
+    if (has_leader) send_report();
+  }
+
+  // Two encoded messages in a row decode as one, with the fields of both.
+  void send_report() {
+    wire::ToController mark;
+    mark.mutable_report()->set_over_fallback(true);
+    guide_->send_newest(newest_report_ + (guide_over_fallback_ ? mark.SerializeAsString() : ""));
   }
 
   void dial() {
-    if (attempt_ || (guide_ && leader_address_.empty())) return;
-    const std::string& address =
-        guide_ ? leader_address_ : controllers_[next_controller_++ % controllers_.size()];
+    if (attempt_) return;
+    if (!guide_) return attempt(controllers_[next_controller_++ % controllers_.size()], false);
+    if (!leader_address_.empty()) return attempt(leader_address_, false);
+    if (guide_over_fallback_) attempt(guide_address_, false);
+  }
+
+  // `address` is always the one on the main network.
+  void attempt(std::string address, bool over_fallback) {
+    attempt_address_ = std::move(address);
+    attempt_over_fallback_ = over_fallback;
     auto channel = Channel::dial(
-        loop_, credentials_, address,
+        loop_, credentials_, over_fallback ? *fallback_for(attempt_address_) : attempt_address_,
         {.on_open = std::bind_front(&State::on_open, this),
          .on_frame = std::bind_front(&State::on_frame, this),
-         .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); }});
-    if (!channel) return dial_after(kRedialPause);
+         .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); }},
+        small_segments_);
+    if (!channel) return on_unanswered();
     attempt_ = *channel;
+  }
+
+  const std::string* fallback_for(const std::string& address) const {
+    const size_t index = std::ranges::find(controllers_, address) - controllers_.begin();
+    return index < fallbacks_.size() ? &fallbacks_[index] : nullptr;
+  }
+
+  void on_unanswered() {
+    if (guide_ && attempt_address_ == guide_address_) return dial_after(kMainNetworkRetry);
+    if (attempt_over_fallback_ || !fallback_for(attempt_address_)) return dial_after(kRedialPause);
+    attempt(attempt_address_, true);
   }
 
   void dial_after(Duration pause) {
@@ -132,12 +165,15 @@ class ControllerLink::State {
     if (channel == attempt_) {
       drop(guide_);
       guide_ = std::exchange(attempt_, nullptr);
+      guide_address_ = attempt_address_;
+      guide_over_fallback_ = attempt_over_fallback_;
     }
     drop(attempt_);
     has_leader = leader.here();
     leader_address_ = leader.here() ? "" : leader.address();
     if (has_leader && keys_.has_keys()) guide_->send(keys_.SerializeAsString());
-    if (has_leader) return guide_->send_newest(newest_report_);
+    if (has_leader && guide_over_fallback_) dial_after(kMainNetworkRetry);
+    if (has_leader) return send_report();
     // Two controllers may point at each other for a moment.
     if (redirected_again) return dial_after(kRefusedPause);
     dial();
@@ -145,9 +181,14 @@ class ControllerLink::State {
 
   void on_close(const ChannelPtr& channel, const std::string& reason) {
     if (reason.find("certificate verify failed") != std::string::npos) on_impostor_(reason);
+    // A connection that opens and then falls silent may have met a link that drops large packets.
+    // Small segments cost a control connection little, so the next one doesn't wait for proof.
+    if (channel->was_connected() && reason != kUnwanted) {
+      small_segments_ = reason == Channel::kSilence || reason == Channel::kSlowHandshake;
+    }
     if (channel == attempt_) {
       attempt_ = nullptr;
-      dial_after(channel->was_connected() ? kRefusedPause : kRedialPause);
+      channel->was_connected() ? dial_after(kRefusedPause) : on_unanswered();
     } else if (channel == guide_) {
       guide_ = nullptr;
       has_leader = false;
@@ -158,6 +199,7 @@ class ControllerLink::State {
   EventLoop& loop_;
   const Credentials& credentials_;
   const std::vector<std::string> controllers_;
+  const std::vector<std::string> fallbacks_;
   const OnOrders on_orders_;
   const OnImpostor on_impostor_;
   const std::shared_ptr<bool> stopped_ = std::make_shared<bool>(false);
@@ -173,15 +215,21 @@ class ControllerLink::State {
   size_t next_controller_;
   Timer redial_;
   ChannelPtr guide_;
+  std::string guide_address_;
+  bool guide_over_fallback_ = false;
   std::string leader_address_;
   ChannelPtr attempt_;
+  std::string attempt_address_;
+  bool attempt_over_fallback_ = false;
+  bool small_segments_ = false;
 };
 
 ControllerLink::ControllerLink(EventLoop& loop, const Credentials& credentials,
                                std::vector<std::string> controllers, OnOrders on_orders,
-                               OnImpostor on_impostor)
+                               OnImpostor on_impostor, std::vector<std::string> fallbacks)
     : state_(std::make_unique<State>(loop, credentials, std::move(controllers),
-                                     std::move(on_orders), std::move(on_impostor))) {}
+                                     std::move(on_orders), std::move(on_impostor),
+                                     std::move(fallbacks))) {}
 
 ControllerLink::~ControllerLink() { state_->stop(); }
 

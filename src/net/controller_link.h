@@ -24,10 +24,12 @@ class ControllerLink {
   // Likewise: something that is not one of our controllers answered.
   using OnImpostor = std::function<void(const std::string& reason)>;
 
-  // `controllers` holds at least one "IP:PORT". The loop and the credentials outlive the link.
+  // `controllers` holds at least one "IP:PORT". `fallbacks` is empty, or has the same
+  // controllers' addresses on the fallback network. The loop and the credentials outlive the link.
   ControllerLink(
       EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
-      OnOrders on_orders, OnImpostor on_impostor = [](const std::string&) {});
+      OnOrders on_orders, OnImpostor on_impostor = [](const std::string&) {},
+      std::vector<std::string> fallbacks = {});
   ~ControllerLink();
 
   // Replaces any report still unsent. The newest is sent again to each new leader.

@@ -149,7 +149,7 @@ void Lane::on_ready() {
   if (stopwatch_) stopwatch_->collect();
   const Result<bool> received = stream_->receive();
   if (!received) return break_off({received.error(), false});
-  if (established_) return read_frames();
+  if (established_) return read_frames(*received);
 
   const Result<bool> done = stream_->handshake();
   write_frames();
@@ -161,12 +161,12 @@ void Lane::on_ready() {
   peer_validity_ = stream_->peer_validity();
   peer_key_ = stream_->peer_key();
   std::shared_ptr(handlers_)->on_handshake();
-  if (reactor_ != nullptr) read_frames();
+  if (reactor_ != nullptr) read_frames(false);
 }
 
-void Lane::read_frames() {
+// Bytes that have arrived are a sign of life even if they finish no TLS record.
+void Lane::read_frames(bool unreported_bytes) {
   if (!urgent_) set_quick_acknowledgement(stream_->fd(), true);
-  bool unreported_bytes = false;
   while (true) {
     const std::span<std::byte> bytes = frame_.room(expected_, filled_);
     const Result<size_t> size = stream_->read(bytes.subspan(filled_));

@@ -39,6 +39,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   // Stops reading here, and runs `then` on the other reactor, where it may be attached.
   void move_to(Reactor& reactor, Reactor::Task then);
   void close();
+  bool closed() const { return !stream_; }
 
   // Known once the handshake is done. The dates are for the lane's migration to judge.
   const Identity& peer() const { return peer_; }
@@ -70,7 +71,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Stopwatch::Laps take_laps(Duration usual, Duration least);
   void detach();
   void on_ready();
-  void read_frames();
+  void read_frames(bool unreported_bytes);
   void wake_at(size_t bytes);
   void write_frames();
   void batch_while_sending(size_t bytes);

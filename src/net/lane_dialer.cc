@@ -49,7 +49,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   }
 
   void add_socket() {
-    Result<Fd> socket = start_connecting(request_.address);
+    Result<Fd> socket = start_connecting(request_.address, request_.small_segments);
     if (!socket) return report_failure(socket.error());
     keep_sockets(kLongestRoundTrip / syn_interval() - 1);
     const int fd = racing_.emplace_back(std::move(*socket)).get();

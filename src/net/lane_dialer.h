@@ -6,6 +6,7 @@ namespace ferry::net {
 
 struct DialRequest {
   std::string address;
+  bool small_segments = false;
   Identity peer;
   // Asked now and then; once false, the attempt ends without an answer.
   std::function<bool()> still_wanted;

@@ -26,7 +26,7 @@ Result<> LaneListener::listen(EventLoop& accept_loop, const std::string& address
         [this, shared = std::make_shared<Fd>(std::move(socket))] { admit(std::move(*shared)); });
   });
   if (!listener) return fail(listener.error());
-  listener_ = std::move(*listener);
+  listeners_.push_back(std::move(*listener));
   return {};
 }
 

@@ -20,6 +20,7 @@ class LaneListener {
   LaneListener(Reactor& reactor, const Credentials& credentials, Handlers handlers)
       : reactor_(reactor), credentials_(credentials), handlers_(std::move(handlers)) {}
 
+  // Once for each address.
   Result<> listen(EventLoop& accept_loop, const std::string& address);
 
  private:
@@ -33,7 +34,7 @@ class LaneListener {
   Reactor& reactor_;
   const Credentials& credentials_;
   const Handlers handlers_;
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   std::map<std::string, Strangers> strangers_;  // by address
   size_t stranger_count_ = 0;
 };

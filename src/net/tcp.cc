@@ -17,6 +17,8 @@ using Endpoint = asio::ip::tcp::endpoint;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kBacklog = 4096;
+// With its headers, this fits the 576 bytes that every IPv4 link is expected to carry.
+constexpr int kSmallSegmentBytes = 512;
 constexpr Duration kPauseWithoutDescriptors = 200ms;
 
 Result<Endpoint> parse(const std::string& address) {
@@ -55,10 +57,14 @@ Result<> check_address(const std::string& address) {
   return {};
 }
 
-Result<Fd> start_connecting(const std::string& address) {
+Result<Fd> start_connecting(const std::string& address, bool small_segments) {
   const auto endpoint = parse(address);
   if (!endpoint) return fail(endpoint.error());
   auto socket = new_socket(*endpoint);
+  if (socket && small_segments) {
+    setsockopt(socket->get(), IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes,
+               sizeof kSmallSegmentBytes);
+  }
   if (socket && connect(socket->get(), endpoint->data(), endpoint->size()) != 0 &&
       errno != EINPROGRESS) {
     return fail_with_errno("connect");

@@ -15,7 +15,8 @@ namespace ferry::net {
 Result<> check_address(const std::string& address);
 
 // The socket turns writable once the attempt has ended, well or badly.
-Result<Fd> start_connecting(const std::string& address);
+// Small segments, which hold for both directions, get through a link that drops large packets.
+Result<Fd> start_connecting(const std::string& address, bool small_segments = false);
 
 // Hands each new connection to `on_accept`, on the loop's thread, until it is destroyed.
 class Listener {

@@ -183,14 +183,16 @@ class Wiretap:
             lane = TappedLane(Stream.dial(destination, source, host_keys(destination)), near)
         except OSError:
             return connection.close()
-        self.lanes.append(lane)
         threading.Thread(target=self._relay, args=[lane, lane.source, near], daemon=True).start()
         self._relay(lane, near, lane.source)
 
     def _relay(self, lane, inward, onward):
         for frame in inward.frames():
-            lane.hello = lane.hello or frame
-            if not self.rule(lane, frame, onward):
+            if frame.kind == "hello" and not lane.hello:
+                lane.hello = frame
+                self.lanes.append(lane)
+            # Until its hello, a connection is a probe and no lane.
+            if not lane.hello or not self.rule(lane, frame, onward):
                 onward.send(frame)
         if not lane.deaf:
             onward.close()

@@ -7,15 +7,24 @@
 namespace ferry::cli {
 namespace {
 
+std::string state_cell(const Json& migration) {
+  if (flag(migration, "presumed_lost")) return "presumed_lost";
+  const std::string state = text(migration, "state");
+  if (state != "paused" && number(migration, "stuck_for_s") > 0) return state + " (stuck)";
+  return text(migration, "network") == "fallback" ? state + " (fallback)" : state;
+}
+
+std::string network_text(const Json& migration) {
+  if (!field(migration, "ended_at").is_null()) return "";
+  return text(migration, "network") +
+         (flag(migration, "small_segments") ? ", small packets only" : "");
+}
+
 Row migration_row(const Json& migration) {
-  return {text(migration, "id"),
-          text(migration, "vm"),
-          text(migration, "source"),
-          text(migration, "destination"),
-          flag(migration, "presumed_lost") ? "presumed_lost" : text(migration, "state"),
-          percent_text(fraction_done(migration)),
-          text(migration, "pauses"),
-          stall_text(migration)};
+  return {text(migration, "id"),     text(migration, "vm"),
+          text(migration, "source"), text(migration, "destination"),
+          state_cell(migration),     percent_text(fraction_done(migration)),
+          text(migration, "pauses"), stall_text(migration)};
 }
 
 // One character for every two parts of the image: '.' holds nothing, '#' everything.
@@ -54,6 +63,7 @@ std::string timeline(const Json& migration) {
 std::string migration_details(const Json& migration) {
   const double done = fraction_done(migration);
   const double age_s = number(migration, "figures_age_s");
+  const double stuck_s = number(migration, "stuck_for_s");
   return details({
              {"Migration", text(migration, "id")},
              {"Job", text(migration, "job")},
@@ -62,6 +72,9 @@ std::string migration_details(const Json& migration) {
              {"Route", route(migration)},
              {"Mode", text(migration, "mode")},
              {"State", with_reason(migration_state(migration), migration)},
+             {"Stuck",
+              stuck_s > 0 ? duration_text(stuck_s) + ": " + text(migration, "likely_cause") : ""},
+             {"Network", network_text(migration)},
              {"Figures", age_s > 0 ? duration_text(age_s) + " old: the destination is silent" : ""},
              {"Progress", fmt::format("{} {}, {}", bar(done, 20), percent_text(done),
                                       bytes_text(number(migration, "bytes_done")))},

@@ -77,6 +77,9 @@ class JobCommand {
         ->type_name("MODE")
         ->check(CLI::IsMember({"postcopy", "warm"}));
     add_count("--bandwidth-mbit", "bandwidth_mbit", "A cap for each migration");
+    command.add_flag_callback(
+        "--over-fallback", [set = setter("over_fallback")] { set(true); },
+        "Start moves even where only the management network works");
     on_run(command, [&client, submission = submission_] { return submit(client, *submission); });
   }
 

@@ -56,12 +56,29 @@ const std::map<std::string, Explanation, std::less<>> kByState{
       "created anew."}},
 };
 
+constexpr const char* kStuckBeforeHandover =
+    "Remove that cause, or other moves between {source} and {destination} will meet it too. {vm} "
+    "is not at risk, and its job will try again.";
+constexpr const char* kStuckAfterHandover =
+    "Remove that cause, and the move carries on by itself. Do not reboot {source} or "
+    "{destination}: that would lose {vm}.";
+
 std::string particulars(const Json& migration) {
   const std::string state = text(migration, "state");
   const auto count = [&](const char* key) { return number(migration, key); };
   std::string more;
   if (const auto reason = text(migration, "reason"); !reason.empty()) {
     more += " The reason given: " + reason + ".";
+  }
+  if (count("stuck_for_s") > 0) {
+    more += fmt::format(" It has made no progress for {}. The likely cause: {}.",
+                        duration_text(count("stuck_for_s")), text(migration, "likely_cause"));
+  } else if (text(migration, "network") == "fallback") {
+    more +=
+        " The main network failed, so it is on the fallback network: faults are served at "
+        "once, and the rest goes slowly. It goes back when the main network is steady.";
+  } else if (flag(migration, "small_segments")) {
+    more += " Large packets vanish on its path, so it is using small ones. Check the MTU.";
   }
   if (state == "lost" && count("pages_missing") > 0) {
     more += fmt::format(" {} ({}) never arrived.", counted(count("pages_missing"), "page"),
@@ -105,8 +122,11 @@ Explanation explain(const Json& migration) {
                        fmt::arg("paused_for", duration_text(number(migration, "paused_for_s"))),
                        fmt::arg("took", duration_text(took)));
   };
+  // A paused move is stuck too, and has advice of its own.
+  const bool stuck = number(migration, "stuck_for_s") > 0 && state != "paused" && !presumed_lost;
+  const char* advice = state == "preparing" ? kStuckBeforeHandover : kStuckAfterHandover;
   return {filled_in(words->second.story) + particulars(migration),
-          filled_in(words->second.next_step)};
+          filled_in(stuck ? advice : words->second.next_step)};
 }
 
 }  // namespace ferry::cli

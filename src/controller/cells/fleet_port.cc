@@ -140,10 +140,13 @@ FleetPort::FleetPort(const Services& services, Desks& desks)
     : services_(services), desks_(desks), loops_(thread_count()) {}
 
 Result<> FleetPort::listen() {
-  auto listener = net::Listener::open(accept_loop_, services_.options.listen,
-                                      [this](Fd socket) { admit(std::move(socket)); });
-  if (!listener) return fail(listener.error());
-  listener_ = std::move(*listener);
+  for (const std::string& address : {services_.options.listen, services_.options.fallback_listen}) {
+    if (address.empty()) continue;
+    auto listener =
+        net::Listener::open(accept_loop_, address, [this](Fd socket) { admit(std::move(socket)); });
+    if (!listener) return fail(listener.error());
+    listeners_.push_back(std::move(*listener));
+  }
   return {};
 }
 

@@ -38,7 +38,7 @@ class FleetPort {
   std::mutex mutex_;
   std::map<std::string, size_t> calls_;
   size_t all_calls_ = 0;
-  std::unique_ptr<net::Listener> listener_;
+  std::vector<std::unique_ptr<net::Listener>> listeners_;
 };
 
 }  // namespace ferry::controller

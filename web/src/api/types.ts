@@ -44,6 +44,8 @@ export interface Host {
   patched?: boolean;
   patch_level?: string;
   address?: string;
+  fallback_address?: string;
+  over_fallback?: boolean;
   memory_mib: number;
   used_mib: number;
   vms: number;
@@ -103,6 +105,10 @@ export interface Migration {
   epoch: number;
   pauses: number;
   paused_for_s: number;
+  network?: "main" | "fallback";
+  small_segments?: boolean;
+  stuck_for_s?: number;
+  likely_cause?: string;
   figures_age_s?: number;
   blocked_vcpus?: number;
   stall_s: number;

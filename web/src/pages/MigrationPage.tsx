@@ -137,6 +137,12 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
             <p class="story">
               {storyOf(m)} {m.reason && `${sentence(m.reason)}.`}
             </p>
+            {!!m.stuck_for_s && (
+              <p>
+                It has made no progress for {duration(m.stuck_for_s)}. The likely cause:{" "}
+                {m.likely_cause}.
+              </p>
+            )}
             {!!m.figures_age_s && (
               <p>
                 These figures are {duration(m.figures_age_s)} old, because {m.destination} can't be
@@ -157,6 +163,13 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                 Pauses: (
                   <>
                     {m.pauses} {isPaused(m) && <small>this one {duration(m.paused_for_s)}</small>}
+                  </>
+                ),
+                Network: m.ended_at ? (
+                  "–"
+                ) : (
+                  <>
+                    {m.network} {m.small_segments && <small>small packets only</small>}
                   </>
                 ),
                 Epoch: m.epoch,

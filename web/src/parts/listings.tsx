@@ -21,11 +21,21 @@ export const arrived = (m: Migration) =>
 
 export const stateOf = (m: Migration) => (m.presumed_lost ? "presumed_lost" : m.state);
 
+/** What is unusual about the way that its pages go, if anything. */
+const pathNote = (m: Migration) =>
+  [
+    !!m.stuck_for_s && !isPaused(m) && `stuck ${duration(m.stuck_for_s)}`,
+    m.network === "fallback" && "on the fallback network",
+    m.small_segments && "with small packets",
+  ]
+    .filter(Boolean)
+    .join(", ");
+
 const urgency = (m: Migration) =>
   [
     m.state === "lost",
     m.presumed_lost,
-    isPaused(m),
+    isPaused(m) || !!m.stuck_for_s,
     m.state === "postcopy",
     !m.ended_at,
     true,
@@ -48,6 +58,7 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
           <>
             <State is={stateOf(m)} />{" "}
             {isPaused(m) && m.paused_for_s > 0 && duration(m.paused_for_s)}
+            {pathNote(m) && <small> {pathNote(m)}</small>}
           </>
         ),
         From: (m) => m.source,
