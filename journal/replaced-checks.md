@@ -250,3 +250,10 @@ through, and lists a connection as a lane from its hello. The simulator's lanes 
 after up to a second of nothing, so a probe beat them and "no false pause" failed in 5 seeds of 224. A real lane reports each segment
 as it arrives, and the simulated urgent lane now does too. The same failure showed a fault in the core, which is fixed: it took the time spent
 installing an answer for silence.
+
+## A hang that holds nothing for the destination
+`link_faults: a_hung_stream_delivers_its_pages_late[WARM]` waited in vain for a stale frame at the destination. The logs showed that none
+had been sent: the hang fell between two faults, and the channel was replaced after 40 ms, before the source's next heartbeat. The
+test had relied on heartbeats piling up for 1.5 s. It is now `a_hung_stream_delivers_its_frames_late`, with the same assertions in two forms. One lands the
+hang as before, and looks for the stale frames at the source. The other freezes the source until a fault waits in its socket, so that the
+hang is sure to hold pages, and looks at the destination.

@@ -83,18 +83,27 @@ def test_frozen_host(mode, side):
 
 
 @both_modes
+@pytest.mark.parametrize("receiver", ["source", "destination"])
 @sandboxed
-def test_a_hung_stream_delivers_its_pages_late(mode):
+def test_a_hung_stream_delivers_its_frames_late(mode, receiver):
     bed, move = midway(mode, write_percent=100)
+    receiver = getattr(move, receiver)
+    # A hang is noticed before the next heartbeat. To be sure that it holds answers, and not only
+    # questions, the source is kept from answering a fault until the hang has landed.
+    frozen = receiver is bed.b and bed.fault("pause", bed.a.name)
+    if frozen:
+        move.vm.blocks_on(bed.b)
     hang = bed.fault("hang", move.path)
     began = time.time()
+    if frozen:
+        frozen.end()
     bed.release()
     move.resumes(began, after_epoch=1)
     move.wait("finished")
     move.vm.runs_on(bed.b)
     hang.end()
-    until(lambda: counter(bed.b, "stale_frames_rejected"), "stale frames")
-    assert move.wait("stale_frame", host=bed.b.name)["frame_epoch"] == 1
+    until(lambda: counter(receiver, "stale_frames_rejected"), "stale frames")
+    assert move.wait("stale_frame", host=receiver.name)["frame_epoch"] == 1
     move.completes()
 
 
