@@ -12,6 +12,7 @@ from lab.check import chaos as chaos_report
 from lab.check import report, summary
 from lab.draw import page
 from lab.errors import LabError
+from lab.linux import image
 from lab.plan import Plan
 from lab.plan.scenario import FAULT_KEYS, MODES
 from lab.records import Records
@@ -22,7 +23,9 @@ from lab.run.runner import Runner
 from lab.share import commands as share_commands
 
 DEMO = Path(__file__).with_name("demo.json")
+DEMOS = {"model": DEMO, "linux": DEMO.with_name("demo-linux.json")}
 CHAOS = Path(__file__).with_name("chaos") / "fleet.json"
+CHAOS_OF_LINUX = CHAOS.with_name("fleet-linux.json")
 _FAULT_OPTIONS = {
     "for_s": float,
     "network": str,
@@ -44,6 +47,11 @@ def _runnable_plan(path, seed=None, mode=None):
         system.tool(name)
     for name in ("ferry", "ferry-agent", "ferry-controller", "ferry-guest", "ferry-verify"):
         system.program(name)
+    if plan.has_linux:
+        if reason := image.missing_rights():
+            raise LabError(reason)
+        system.program("ferry-qemu")
+        image.build()  # now, as it downloads, and the sandbox has no network
     return plan
 
 
@@ -78,8 +86,13 @@ def run(options):
     return _conclude(sandbox.run(run_and_judge), options.report)
 
 
+def demonstrate(options):
+    options.scenario = DEMOS[options.kind]
+    return run(options)
+
+
 def chaos(options):
-    plan = _runnable_plan(CHAOS, options.seed)
+    plan = _runnable_plan(CHAOS_OF_LINUX if options.linux else CHAOS, options.seed)
     keep, front_door = _clear_the_way(options), FrontDoor()
 
     def run_and_judge():
@@ -128,10 +141,11 @@ def _parser():
 
     running = command("run", run, "run a scenario and judge it")
     running.add_argument("scenario", type=Path)
-    demo = command("demo", run, "evacuate a small fleet through three faults")
-    demo.set_defaults(scenario=DEMO)
+    demo = command("demo", demonstrate, "move a few guests through faults")
+    demo.add_argument("kind", nargs="?", choices=DEMOS, default="model", help="of guest")
     storming = command("chaos", chaos, "evacuate without end, through random faults")
     storming.add_argument("--minutes", type=float, default=15)
+    storming.add_argument("--linux", action="store_true", help="with real VMs, and their clients")
     checking = command("check", check, "judge the records that `run --keep` left")
     checking.add_argument("folder", type=Path)
     for each in (running, demo, storming, checking):

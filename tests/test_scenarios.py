@@ -13,10 +13,11 @@ from concurrent.futures import Future
 import pytest
 
 from lab import system
-from lab.__main__ import DEMO
+from lab.__main__ import DEMO, DEMOS
+from lab.linux import image
 from lab.plan import Plan, placement
 
-PATHS = [DEMO, *sorted(system.REPOSITORY.glob("scenarios/*.json"))]
+PATHS = [*DEMOS.values(), *sorted(system.REPOSITORY.glob("scenarios/*.json"))]
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16  # then all should run, and the time only guards against a crawl
 BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 8))
@@ -32,7 +33,8 @@ class Entry:
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
-        self.cores = min(CORES, 4 + processes // 30)
+        real_vms = sum(guest.is_linux for guest in self.plan.guests.values())
+        self.cores = min(CORES, 4 + processes // 30 + real_vms // 2)
         data_gib = sum(guest.data_bytes for guest in self.plan.guests.values()) / 2**30
         faults_s = sum(fault.for_s or 0 for fault in self.plan.scenario.faults)
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
@@ -64,6 +66,8 @@ class Scheduler:
         needed_mib = entry.plan.memory_mib
         if entry.path.stem in LEFT_OUT:
             entry.outcome.set_result(LEFT_OUT[entry.path.stem])
+        elif entry.plan.has_linux and (reason := image.missing_rights()):
+            entry.outcome.set_result(f"can't run, as {reason}")
         elif needed_mib > self._memory_mib:
             entry.outcome.set_result(f"needs {needed_mib / 1024:.0f} GiB of memory")
         elif time.monotonic() + entry.guessed_s > self._deadline:

@@ -74,9 +74,16 @@ class Clients:
         while not self._stopping.wait(_POLL_S):
             status, said = self._ask("GET", f"/v1/vms/{name}")
             if status == 404 or said.get("state") == "failed":
-                self._ask("POST", "/v1/vms", guest.request | {"host": draws.choice(hosts)})
+                self._ask(
+                    "POST",
+                    "/v1/vms",
+                    self._deployment.request_for(guest) | {"host": draws.choice(hosts)},
+                )
             elif said.get("state") not in ("creating", "unknown"):
-                return
+                break
+        if guest.is_linux:
+            given_up = lambda: name in self._observer.lost or self._stopping.is_set()
+            self._deployment.tenants.serve(guest, given_up)
 
     def _cell_of(self, host):
         places = self._deployment.topology.hosts

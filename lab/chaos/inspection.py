@@ -4,11 +4,14 @@ import collections
 import contextlib
 import os
 import queue
+import time
 from pathlib import Path
 
-from lab.fleet.host import guest_in
+from lab.fleet.host import guest_in, image_holder
 
 _REPLAY_PATIENCE_S = 5
+# Reading a real VM back takes seconds. A wrong value stays wrong, so it need not follow each move.
+_READ_BACK_EVERY_S = 20
 
 
 class Replayer:
@@ -17,6 +20,7 @@ class Replayer:
         self._deployment = deployment
         self._guests = guests
         self._arrivals = queue.Queue()
+        self._read_back_at = collections.defaultdict(float)
         deployment.feed.listeners.append(self._observe)
 
     def step(self):
@@ -27,12 +31,21 @@ class Replayer:
             return
         host = self._deployment.hosts[arrival["host"]]
         for vm, generation, _ in host.guests():
-            if vm == arrival["vm"]:
-                replay = host.verify(vm, generation, self._guests[vm].workload, _REPLAY_PATIENCE_S)
+            if vm == arrival["vm"] and self._is_due(guest := self._guests[vm]):
+                patience_s = _READ_BACK_EVERY_S if guest.is_linux else _REPLAY_PATIENCE_S
+                replay = self._deployment.verify(host, guest, generation, patience_s)
                 self._deployment.records.add(
                     "replays", host=host.name, vm=vm, generation=generation, replay=replay
                 )
                 self.passed += replay["ok"]
+
+    def _is_due(self, guest):
+        if not guest.is_linux:
+            return True
+        rested = time.monotonic() > self._read_back_at[guest.name] + _READ_BACK_EVERY_S
+        if due := rested and self._deployment.tenants.is_filled(guest.name):
+            self._read_back_at[guest.name] = time.monotonic()
+        return due
 
     def _observe(self, line):
         if line["event"] == "finished":
@@ -42,7 +55,7 @@ class Replayer:
 def leftovers(host):
     """All that a host at rest has, and that belongs to none of its guests."""
     guests = host.guests()
-    pids = {pid for _, _, pid in guests}
+    pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
     found = [f"process {pid}" for pid in set(host.pids()) - pids - {host.process.pid}]
     found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
     in_use = {name for pid in pids for name in _nameless_files(pid)}

@@ -2,7 +2,7 @@
 
 import collections
 
-from lab.check import conduct, figures, growth
+from lab.check import clients, conduct, figures, growth
 from lab.check.history import History
 from lab.check.promises import PROMISES
 from lab.check.recovery import Recovery
@@ -14,7 +14,7 @@ def make(records):
     sizes = growth.measure(history)
     broken = {promise: list(check(history, recoveries)) for promise, check in PROMISES.items()}
     violations = sum(broken.values(), [])
-    for check in (*conduct.OF_ANY_RUN, _replays, _jobs, _answers, _leftovers):
+    for check in (*conduct.OF_ANY_RUN, _replays, _jobs, _answers, _leftovers, clients.breaches):
         violations += check(history)
     violations += growth.breaches(sizes)
     firings = history.read("firings")
@@ -33,6 +33,7 @@ def make(records):
         "guests": figures.count_guests(history),
         **figures.of_migrations(history, recoveries),
         **figures.of_counters(history),
+        **clients.figures(history, recoveries),
         "quarters": sizes,
     }
 

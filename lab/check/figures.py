@@ -9,11 +9,13 @@ SPREAD_KEYS = ("count", "mean", "p50", "p99", "max")
 SPREADS = (
     "stall_s calm_stall_s blackout_ms fault_wait_us resume_s unblock_s split_s lost_report_s"
     " lost_work_s huge_mapped_percent reconcile_bytes"
+    " client_wait_ms clock_error_s"
 ).split()
 NUMBERS = (
     "job_s link_bound_s time_over_bound moves_per_guest peak_in_flight peak_paused pauses"
     " false_pauses stale_frames_rejected duplicate_pages_dropped page_bytes wire_bytes"
     " agent_cpu_s_per_gib agent_rss_mib controller_rss_mib cross_traffic_share cross_flow_mbit"
+    " client_errors guest_warnings"
 ).split()
 GUEST_COUNTS = ("total", "moved", "verified", "lost", "stranded")
 PATHS = {

@@ -23,7 +23,11 @@ class History:
         for birth in records.read("births"):
             like = self.plan.guests[birth["like"]]
             self.plan.guests[birth["vm"]] = like.successor(birth["vm"], birth["seed"])
+        for line in records.read("images"):
+            self.plan.measure(line["vm"], line["data_bytes"])
         self.read = records.read
+        self.clients = records.read("clients")
+        self.guests_dir = records.guests_dir
         self.moments = moments
         self.job_start = moments["job_start"]["time"]
         self.end = moments["end"]["time"]

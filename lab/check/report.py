@@ -1,6 +1,6 @@
 """The report on one run."""
 
-from lab.check import conduct, figures, losses, sharing
+from lab.check import clients, conduct, figures, losses, sharing
 from lab.check.history import History
 from lab.check.promises import PROMISES
 from lab.check.recovery import Recovery
@@ -22,9 +22,11 @@ def make(records):
         | {"lost_report_s": figures.spread(_loss_delays_s(history))}
         | figures.of_costs(history)
         | sharing.figures(history)
+        | clients.figures(history, recoveries)
     )
     broken = {promise: list(check(history, recoveries)) for promise, check in PROMISES.items()}
     violations = sum(broken.values(), []) + list(conduct.breaches(history, found))
+    violations += clients.breaches(history)
     scenario = history.plan.scenario
     return {
         "name": scenario.name,

@@ -17,6 +17,8 @@ def lines(report):
         yield f"  {'held  ' if held else 'BROKEN'}  {number}. {promise} ({seen})"
     yield ""
     yield _of_chaos(report) if "migrations" in report else _of_job(report)
+    if report["clock_error_s"]["count"]:
+        yield _of_real_vms(report)
     violations = report["violations"]
     yield from (f"  - {violation}" for violation in violations[:_MOST_VIOLATIONS])
     if violations[_MOST_VIOLATIONS:]:
@@ -30,6 +32,16 @@ def _of_job(report):
         f"  {guests['moved']} of {guests['total']} guests moved in {report['job_s']:.1f} s."
         f" Stall for each: {stall['mean']:.3f} s mean, {stall['p99']:.3f} s p99;"
         f" {report['calm_stall_s']['mean']:.3f} s mean outside faults."
+    )
+
+
+def _of_real_vms(report):
+    waits = report["client_wait_ms"]
+    calm = f" The longest wait in a calm move: {waits['max']:.0f} ms." if waits["count"] else ""
+    return (
+        f"  Real VMs: {report['client_errors']} errors at their clients,"
+        f" {report['guest_warnings']} warnings in their kernels' logs, and clocks"
+        f" within {report['clock_error_s']['max']:.3f} s.{calm}"
     )
 
 

@@ -8,11 +8,12 @@ from lab.fleet.api import Api
 from lab.fleet.controller import Controller
 from lab.fleet.migrations import Migrations
 from lab.fleet.testbed import Testbed
+from lab.linux.tenants import Tenants
 from lab.plan.topology import CONTROL_PORT, FALLBACK, MAIN
 
 
 class Deployment(Testbed):
-    def __init__(self, fleet, hold_points=(), keep=None, seed=0):
+    def __init__(self, fleet, hold_points=(), keep=None, seed=0, real_vms=False):
         super().__init__(fleet, hold_points, keep, seed)
         self.controllers = {
             name: Controller(place, self.filters, self.records, self.topology, fleet.power_probe)
@@ -25,6 +26,7 @@ class Deployment(Testbed):
             flags |= system.known_flags("ferry-agent", others)
         for host in self.hosts.values():
             host.flags |= flags
+        self.tenants = Tenants(self.hosts, self.records) if real_vms else None
         self.api = Api(self.controllers.values(), self.records)
         self.migrations = Migrations()
         self.feed.listeners.append(self.migrations.observe)
@@ -35,6 +37,8 @@ class Deployment(Testbed):
             controller.start()
         self.start_agents()
         self._wait_for(self._all_hosts_known, "the controllers to list every host", 90)
+        if self.tenants:
+            self._wait_for(self._all_hosts_offer_real_vms, "the hosts to offer real VMs", 60)
 
     def create(self, guests):
         """Returns once they all run."""
@@ -42,6 +46,19 @@ class Deployment(Testbed):
             list(pool.map(self._create, guests.values()))
         patience_s = 60 + sum(guest.resident_mib for guest in guests.values()) / 100
         self._wait_for(lambda: self._all_running(guests), "the guests to boot", patience_s)
+        if real := [guest for guest in guests.values() if guest.is_linux]:
+            with ThreadPoolExecutor(len(real)) as pool:
+                list(pool.map(self.tenants.serve, real))
+
+    def request_for(self, guest):
+        machine = {"machine": self.tenants.machine_of(guest)} if guest.is_linux else {}
+        return guest.request | machine
+
+    def verify(self, host, guest, generation, timeout_s=600):
+        """Whether its memory is right: `ok` is true, or false, or there is an `error`."""
+        if guest.is_linux:
+            return self.tenants.verify(guest.name, timeout_s)
+        return host.verify(guest.name, generation, guest.workload, timeout_s)
 
     def leader(self):
         """The name of the controller that leads the first cell, if a working one does."""
@@ -74,8 +91,15 @@ class Deployment(Testbed):
         hosts = self.api.items("/v1/hosts") or []
         return sum(host["reachable"] for host in hosts) == len(self.hosts)
 
+    def _all_hosts_offer_real_vms(self):
+        offers = [host.get("hypervisor", "") for host in self.api.items("/v1/hosts") or [{}]]
+        for offer in offers:
+            if offer.startswith("unavailable") and "yet to hear" not in offer:
+                raise LabError(f"a host's hypervisor is {offer}")
+        return all(offer.startswith("QEMU") for offer in offers)
+
     def _create(self, guest):
-        self.api.insist("POST", "/v1/vms", guest.request)
+        self.api.insist("POST", "/v1/vms", self.request_for(guest))
 
     def _all_running(self, guests):
         vms = self.api.items("/v1/vms") or []

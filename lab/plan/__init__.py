@@ -1,6 +1,7 @@
 """A scenario with all that follows from it, worked out before anything starts."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
 from lab.errors import LabError
@@ -30,6 +31,15 @@ class Plan:
         if mode is not None:
             document["job"]["mode"] = mode
         return cls(document)
+
+    @property
+    def has_linux(self):
+        return any(guest.is_linux for guest in self.guests.values())
+
+    def measure(self, vm, data_bytes):
+        self.guests[vm] = replace(self.guests[vm], measured_bytes=data_bytes)
+        if vm in self.to_move:
+            self.to_move[vm] = self.guests[vm]
 
     def require_memory(self):
         available_mib = placement.memory_available_mib()

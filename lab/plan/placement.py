@@ -10,6 +10,7 @@ from lab.plan.scenario import Group
 MIB = 1 << 20
 # What a process takes beside guest memory, with some slack.
 _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
+_QEMU_MIB = 160  # with its translated code, and its client
 _DELAY_LINE_MIB = 80
 # Older guests refuse these, so they are left out while they have these, their default values.
 NEWER_KEYS = {"accessed_bits": "page", "zeroing_percent": 0}
@@ -21,6 +22,11 @@ class Guest:
     host: str
     group: Group
     seed: int
+    measured_bytes: int | None = None  # of a real VM, once it has been filled
+
+    @property
+    def is_linux(self):
+        return self.group.kind == "linux"
 
     @property
     def workload(self):
@@ -30,17 +36,20 @@ class Guest:
 
     @property
     def request(self):
-        """What creates it through the API."""
+        """What creates it through the API, but for a real VM's machine."""
         group = self.group
-        return {
-            "id": self.name,
-            "host": self.host,
-            "memory_mib": group.memory_mib,
-            "vcpus": group.vcpus,
-            "huge_pages": group.huge_pages,
-            "priority": group.priority,
-            "workload": self.workload,
-        } | ({"anti_affinity": group.anti_affinity} if group.anti_affinity else {})
+        return (
+            {
+                "id": self.name,
+                "host": self.host,
+                "memory_mib": group.memory_mib,
+                "vcpus": group.vcpus,
+                "huge_pages": group.huge_pages,
+                "priority": group.priority,
+            }
+            | ({} if self.is_linux else {"workload": self.workload})
+            | ({"anti_affinity": group.anti_affinity} if group.anti_affinity else {})
+        )
 
     def successor(self, name, seed):
         """A new guest of its kind, which may be put on any host."""
@@ -49,11 +58,15 @@ class Guest:
     @property
     def data_bytes(self):
         """Its non-zero bytes at boot. Writes only add to them."""
+        if self.is_linux:
+            return self.measured_bytes or self.group.memory_mib * MIB
         return round(self.group.memory_mib * MIB * (1 - self.group.workload.zero_percent / 100))
 
     @property
     def resident_mib(self):
         """A huge page is whole as soon as any of it is written."""
+        if self.is_linux:
+            return self.group.memory_mib + _QEMU_MIB
         return self.group.memory_mib if self.group.huge_pages else 1.25 * self.data_bytes / MIB
 
 

@@ -11,6 +11,8 @@ MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")
 CONTROLLER_TARGETS = ("leader", "all_controllers")
 MODES = ("postcopy", "hybrid", "warm")  # the last two are one mode
 
+LEAST_LINUX_MIB = 192
+
 # For each fault: the keys that it needs, and those that it may have.
 FAULT_KEYS = {
     "cut": ({"for_s"}, {"one_way"}),
@@ -90,6 +92,7 @@ class Workload:
 @dataclass(frozen=True, kw_only=True)
 class Group:
     count: int = key(whole(), 1)
+    kind: str = key(one_of("model", "linux"), "model")
     memory_mib: int = key(whole(1), 1024)
     vcpus: int = key(whole(1), 1)
     on: tuple = key(list_of(text), ("all",))
@@ -187,6 +190,11 @@ def parse(document):
             refuse(where, "'from' and 'to' must be two hosts")
         if entry.off_s and not entry.on_s:
             refuse(where, "'off_s' needs 'on_s'")
+    for index, group in enumerate(scenario.guests):
+        if group.kind == "linux" and (group.memory_mib < LEAST_LINUX_MIB or group.memory_mib % 2):
+            refuse(
+                f"scenario.guests[{index}]", f"Linux needs an even {LEAST_LINUX_MIB} MiB or more"
+            )
     for index, fault in enumerate(scenario.faults):
         where = f"scenario.faults[{index}]"
         if fault.when is None or set(schema.given(fault.when)) not in TRIGGER_KEYS:

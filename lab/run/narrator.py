@@ -41,3 +41,20 @@ class Narrator:
         erase = "\r\033[K" if self._on_terminal else ""
         with self._lock:
             print(f"{erase}{clock:8}  {text}", end=ending, file=sys.stderr, flush=True)
+
+
+class ClientWatch:
+    """Tells how the client of a lone real VM is faring."""
+
+    def __init__(self, tenants, observer, say):
+        self._observer, self._say = observer, say
+        self._lines = []
+        tenants.on_requests = lambda _, line: self._lines.append(line)
+
+    def step(self):
+        lines, self._lines = self._lines, []
+        ((vm, said),) = self._observer.latest.items()
+        answers = sum(line["count"] for line in lines)
+        longest_ms = max((1e3 * (line["answered"] - line["sent"]) for line in lines), default=0)
+        seen = f"{answers} answers, the slowest in {longest_ms:.0f} ms" if lines else "waiting"
+        self._say(f"{vm} is {said['state']} on {said['host']}; its client: {seen}")

@@ -9,9 +9,11 @@ from lab.chores import Chores
 from lab.fleet import credentials
 from lab.fleet.deployment import Deployment
 from lab.network.cross_traffic import CrossTraffic
+from lab.linux.tenants import count_data_bytes
 from lab.run import director
 from lab.run.kernel_view import KernelView
 from lab.run.mappings import HugeMappings
+from lab.run.narrator import ClientWatch
 from lab.run.observer import Observer
 from lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
@@ -26,7 +28,9 @@ class BaseRunner:
         self._plan = plan
         self._narrator = narrator
         self._front_door = front_door
-        self._fleet = Deployment(plan.scenario.fleet, hold_points, keep, plan.scenario.seed)
+        self._fleet = Deployment(
+            plan.scenario.fleet, hold_points, keep, plan.scenario.seed, plan.has_linux
+        )
         self.records = self._fleet.records
         self._chores = Chores()
         self._observer = Observer(self._fleet, narrator.say)
@@ -42,11 +46,19 @@ class BaseRunner:
         self._narrator.say(f"dashboard: {address}")
         self._narrator.say(f"booting {len(plan.guests)} guests")
         fleet.create(plan.guests)
+        self._measure_real_vms()
         if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
         self._chores.once(KernelView(fleet).follow, self._chores.stopping)
         time.sleep(plan.scenario.job.warmup_s)
+
+    def _measure_real_vms(self):
+        for host in self._fleet.hosts.values():
+            for vm, _, pid in host.guests():
+                if self._plan.guests[vm].is_linux:
+                    self._plan.measure(vm, data_bytes := count_data_bytes(pid))
+                    self.records.add("images", vm=vm, data_bytes=data_bytes)
 
     def _mark(self, moment, **facts):
         self._fleet.watch()
@@ -84,7 +96,7 @@ class BaseRunner:
         self._observer.step()
         fleet.on_hosts(lambda host: host.record_counters())
         self._mark("end")
-        self._narrator.say("replaying every guest from its seed")
+        self._narrator.say("checking every guest's memory")
         copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]
         with ThreadPoolExecutor(max(2, os.cpu_count() // 2)) as pool:
             list(pool.map(lambda copy: self._examine(*copy), copies))
@@ -93,7 +105,7 @@ class BaseRunner:
     def _examine(self, host, vm, generation, pid):
         replay = None
         if vm not in self._observer.lost:
-            replay = host.verify(vm, generation, self._plan.guests[vm].workload)
+            replay = self._fleet.verify(host, self._plan.guests[vm], generation)
         self.records.add(
             "copies", host=host.name, vm=vm, generation=generation, pid=pid, replay=replay
         )
@@ -138,6 +150,8 @@ class Runner(BaseRunner):
         self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
         self._chores.every(0.5, StoreKeeper(fleet, say).step)
         self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
+        if fleet.tenants and len(self._plan.guests) == 1:
+            self._chores.every(1, ClientWatch(fleet.tenants, self._observer, say).step)
         if job.kind == "rolling":
             self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
         else:

@@ -104,7 +104,7 @@ def _answer_one(control, answer_for):
 class Standing:
     def __init__(self, plan, folder, doors, front_door):
         self._folder = folder
-        self._fleet = fleet = Deployment(plan.scenario.fleet, keep=folder)
+        self._fleet = fleet = Deployment(plan.scenario.fleet, keep=folder, real_vms=plan.has_linux)
         self._landed = []
         self._open = True
         self._urls = []

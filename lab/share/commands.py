@@ -39,6 +39,8 @@ def add_to(command):
 def _lay_out(options):
     plan = Plan.load(options.scenario)
     report.require_known_paths(plan.scenario.expect)
+    if plan.has_linux:
+        raise LabError("a share runs no real VMs, as their network spans only one machine")
     if plan.scenario.faults:
         raise LabError("a share does no faults: do them from outside, and give them to `merge`")
     return plan, Layout(plan.topology, options.machines.split(","), options.racks_from)

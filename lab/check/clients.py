@@ -1,0 +1,68 @@
+"""What the clients of real VMs saw, and what those VMs' kernels logged."""
+
+import collections
+
+from lab.check.figures import spread
+from lab.linux import image
+from lab.linux.tenants import console_of
+
+# A client may feel a move just before its first log line, and until its mappings are back.
+_BEFORE_S, _AFTER_S = 0.1, 1
+
+
+def figures(history, recoveries):
+    lines = _lines_by_event(history)
+    waits_ms = [
+        1e3 * _longest_wait_s(lines["requests"][r.migration.vm], start, end)
+        for r in recoveries
+        if r.migration.has("finished") and lines["requests"][r.migration.vm]
+        for start, end in [(r.migration.took_off - _BEFORE_S, r.migration.landed + _AFTER_S)]
+        if not any(a < end and start < b for a, b in r.disturbed)
+    ]
+    return {
+        "client_wait_ms": spread(waits_ms),
+        "client_errors": len(list(_errors(history))),
+        "guest_warnings": sum(len(image.kernel_trouble(text)) for _, text in _consoles(history)),
+        "clock_error_s": spread(list(_clock_errors_s(history, lines["filled"]))),
+    }
+
+
+def breaches(history):
+    for line in _errors(history):
+        yield f"the client of {line['vm']}: {line['error']}"
+    for vm, text in _consoles(history):
+        for line in image.kernel_bugs(text)[:3]:
+            yield f"{vm} logged: {line.strip()}"
+
+
+def _lines_by_event(history):
+    lines = collections.defaultdict(lambda: collections.defaultdict(list))
+    for line in history.clients:
+        lines[line["event"]][line["vm"]].append(line)
+    return lines
+
+
+def _longest_wait_s(requests, start, end):
+    during = (r for r in requests if r["answered"] >= start and r["sent"] <= end)
+    return max((r["answered"] - r["sent"] for r in during), default=0)
+
+
+def _errors(history):
+    """A guest that is lost takes its connection with it, but may never give a wrong answer."""
+    for line in history.clients:
+        if line["event"] == "error":
+            if line["vm"] not in history.reported_lost or line["error"].startswith("key "):
+                yield line
+
+
+def _consoles(history):
+    for name, guest in history.plan.guests.items():
+        if guest.is_linux:
+            yield name, console_of(name, history.guests_dir)
+
+
+def _clock_errors_s(history, filled):
+    for vm, (first,) in filled.items():
+        copy = history.running_copy(vm)
+        if copy and "clock_s" in (copy["replay"] or {}):
+            yield abs(copy["replay"]["clock_s"] - first["clock_s"])

@@ -1,0 +1,112 @@
+"""A fleet's real VMs: their network, their descriptions, and a checking client for each.
+
+What the clients see goes into the record `clients`, and what the guests print into `guests/`.
+"""
+
+import json
+import os
+import queue
+import subprocess
+import sys
+import threading
+import time
+
+from lab import system
+from lab.fleet.host import GUEST_RECORD_DIR
+from lab.linux import image
+from lab.linux.network import BRIDGE, TenantNetwork
+
+_KEYS_IN_MIB = 256
+_IMAGE_FD = 4
+_ZEROS = bytes(4096)
+_BOOT_PATIENCE_S = 300  # emulated, on a machine that may be crowded
+
+
+def console_of(vm, folder=GUEST_RECORD_DIR):
+    """All that a guest has printed, on every host."""
+    files = sorted(folder.glob(f"{vm}.*.console"), key=lambda path: int(path.name.split(".")[-2]))
+    return "".join(path.read_text(errors="replace") for path in files)
+
+
+def count_data_bytes(pid):
+    """The non-zero pages of a guest's image, which for a real VM only looking can tell."""
+    with open(f"/proc/{pid}/fd/{_IMAGE_FD}", "rb") as file:
+        pages = iter(lambda: file.read(len(_ZEROS)), b"")
+        return sum(len(page) for page in pages if page != _ZEROS)
+
+
+class Tenants:
+    def __init__(self, hosts, records):
+        """Before the agents start."""
+        self._records = records
+        self._image = image.build()
+        self._network = TenantNetwork(hosts)
+        self._addresses = {}
+        self._users = {}
+        self.on_requests = lambda vm, line: None
+        for host in hosts.values():
+            host.flags |= {"vm-folders": self._image, "vm-bridges": BRIDGE}
+
+    def machine_of(self, guest):
+        if guest.name not in self._addresses:
+            self._addresses[guest.name] = self._network.new_address()
+        return image.machine(self._image, self._addresses[guest.name], BRIDGE)
+
+    def serve(self, guest, given_up=lambda: False):
+        """Returns once the guest has booted, a third of it is filled, and its client is at work."""
+        name = guest.name
+        booted = lambda: image.READY in console_of(name) or given_up()
+        system.wait_until(booted, f"Linux to boot in {name}", _BOOT_PATIENCE_S, 0.2)
+        if given_up():
+            return
+        keys = guest.group.memory_mib * _KEYS_IN_MIB // 3
+        user = self._users[name] = _User(self._addresses[name], keys, guest.workload)
+        threading.Thread(target=self._listen, args=[name, user], daemon=True).start()
+        filled = lambda: user.filled.is_set() or user.process.poll() is not None or given_up()
+        system.wait_until(filled, f"{name} to be filled", _BOOT_PATIENCE_S, 0.2)
+
+    def verify(self, vm, timeout_s):
+        """As Host.verify: its client reads every key back, and its kernel has logged no bug."""
+        verdict = self._users[vm].check(timeout_s)
+        if bugs := image.kernel_bugs(console_of(vm)):
+            return {"ok": False, "kernel": bugs[:3]}
+        return verdict
+
+    def is_filled(self, vm):
+        return vm in self._users and self._users[vm].filled.is_set()
+
+    def _listen(self, vm, user):
+        for line in map(json.loads, user.process.stdout):
+            self._records.add("clients", vm=vm, **line)
+            if line["event"] == "filled":
+                user.filled.set()
+            elif line["event"] == "checked":
+                user.verdicts.put((line["number"], line["verdict"]))
+            elif line["event"] == "requests":
+                self.on_requests(vm, line)
+        error = f"its client exited: {user.process.stderr.read().strip()[-200:]}"
+        self._records.add("clients", vm=vm, event="error", error=error)
+
+
+class _User:
+    def __init__(self, address, keys, workload):
+        command = [sys.executable, "-m", "lab.linux.user", address, str(keys), json.dumps(workload)]
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        self.process = subprocess.Popen(command, cwd=system.REPOSITORY, text=True, **pipes)
+        self.filled = threading.Event()
+        self.verdicts = queue.Queue()
+        self._checks = 0
+        self._lock = threading.Lock()
+
+    def check(self, timeout_s):
+        with self._lock:
+            self._checks += 1
+            deadline = time.monotonic() + timeout_s
+            try:
+                os.write(self.process.stdin.fileno(), b"\n")
+                while True:  # an earlier check may have been given up, and answered since
+                    number, verdict = self.verdicts.get(timeout=max(0, deadline - time.monotonic()))
+                    if number == self._checks:
+                        return verdict
+            except (OSError, queue.Empty):
+                return {"ok": False, "error": f"its client had not read back after {timeout_s} s"}
