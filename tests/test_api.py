@@ -23,7 +23,7 @@ from tests.rigs.small_fleet import (
 
 pytestmark = pytest.mark.xdist_group("api")  # they share one fleet, in this order
 
-NEEDS_A_REAL_VM = ("GET", "/v1/vms/{id}/console")  # test_linux_fleet.py uses it
+NEEDS_A_REAL_VM = ("GET", "/v1/vms/{id}/console")  # test_linux_fleet.py has one
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}
 

@@ -12,7 +12,9 @@ from lab import sandbox, system
 from tests.rigs import disobedient_guest
 from tests.rigs.agents import Agents, Move, both_modes, midway, sandboxed
 from tests.rigs.disobedient_guest import Habit
+from tests.rigs.operator_desk import answer, create, on_fleet
 from tests.rigs.peers import Wiretap
+from tests.rigs.programs import ferry
 
 PIDFD_GETFD = 438
 LIMIT_S = 30  # a guest is given 5 s to answer
@@ -145,6 +147,22 @@ def test_a_hung_guest_is_reported_as_such():
     soon(lambda: trouble(vm, bed.a) == "UNRESPONSIVE", "the truth")
     os.kill(pid, signal.SIGCONT)
     soon(lambda: trouble(vm, bed.a) == "NONE", "its recovery")
+
+
+@pytest.mark.parallel
+@on_fleet()
+def test_an_operator_is_told_of_a_hung_guest_and_its_job_carries_on_when_it_recovers(fleet):
+    create("web", "r0h0", "8M")
+    ((_, _, pid),) = fleet.hosts["r0h0"].guests()
+    os.kill(pid, signal.SIGSTOP)
+    soon(lambda: answer("vm", "show", "web")["state"] == "unresponsive", "the truth")
+    assert "stopped or unresponsive" in ferry("status", code=None).stdout
+    job = fleet.api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["r0h0"]})
+    path = f"/v1/jobs/{job['id']}"
+    soon(lambda: "did not stop" in str(answer("migrations", "--state", "aborted")), "the reason")
+    os.kill(pid, signal.SIGCONT)
+    soon(lambda: fleet.api.get(path)["state"] == "completed", "the job to end")
+    ferry("vm", "verify", "web")
 
 
 @sandboxed

@@ -47,10 +47,13 @@ class Tenants:
         for host in hosts.values():
             host.flags |= {"vm-folders": self._image, "vm-bridges": BRIDGE}
 
-    def machine_of(self, guest):
+    def address_of(self, guest):
         if guest.name not in self._addresses:
             self._addresses[guest.name] = self._network.new_address()
-        return image.machine(self._image, self._addresses[guest.name], BRIDGE)
+        return self._addresses[guest.name]
+
+    def machine_of(self, guest):
+        return image.machine(self._image, self.address_of(guest), BRIDGE)
 
     def serve(self, guest, given_up=lambda: False):
         """Returns once the guest has booted, a third of it is filled, and its client is at work."""
@@ -60,7 +63,7 @@ class Tenants:
         if given_up():
             return
         keys = guest.group.memory_mib * _KEYS_IN_MIB // 3
-        user = self._users[name] = _User(self._addresses[name], keys, guest.workload)
+        user = self._users[name] = _User(self.address_of(guest), keys, guest.workload)
         threading.Thread(target=self._listen, args=[name, user], daemon=True).start()
         filled = lambda: user.filled.is_set() or user.process.poll() is not None or given_up()
         system.wait_until(filled, f"{name} to be filled", _BOOT_PATIENCE_S, 0.2)

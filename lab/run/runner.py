@@ -19,6 +19,7 @@ from lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
 # For the last words of a migration, and for a death to be noticed, once every fault has ended.
 SETTLE_S = 30
+CLIENTS_LINGER_S = 2  # so that they see the last move's aftermath too
 
 
 class BaseRunner:
@@ -134,6 +135,7 @@ class Runner(BaseRunner):
             self._wait(self._director.finished, float("inf"))
             self._wait(self._settled, SETTLE_S)
             self._wait(mappings.step, SETTLE_S)
+            time.sleep(CLIENTS_LINGER_S if self._fleet.tenants else 0)
         self._director.cut_short()
         self._chores.stop()
         self._take_stock()
