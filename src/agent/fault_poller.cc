@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kLongestGapPolled = 2500us;
 constexpr Duration kJudgingInterval = 10ms;
 constexpr Duration kShortRoundTrip = 700us;
+constexpr Duration kQuickAnswer = 300us;
 
 }  // namespace
 
@@ -31,12 +32,17 @@ void FaultPoller::on_blocked() {
   urgent_.poll_until(std::max(answer_expected_by_, next_expected_by_));
 }
 
+void FaultPoller::on_guest_asked() {
+  if (!cpu_.has_spare() || !has_spare_cores()) return;
+  urgent_.poll_until(std::max({net::now() + kQuickAnswer, answer_expected_by_, next_expected_by_}));
+}
+
 void FaultPoller::on_served(net::Lane& lane) {
   const Time now = net::now();
   if (now - judged_at_ >= kJudgingInterval) {
     judged_at_ = now;
-    worthwhile_ = lane.usual_round_trip() < kShortRoundTrip && cpu_.has_spare() &&
-                  has_spare_cores();
+    worthwhile_ =
+        lane.usual_round_trip() < kShortRoundTrip && cpu_.has_spare() && has_spare_cores();
   }
   // Both are capped, so that one long silence is soon forgotten.
   const Duration gap = std::min(now - std::exchange(served_at_, now), 8 * kLongestGapPolled);

@@ -16,6 +16,8 @@ class FaultPoller {
 
   // A destination has read a fault.
   void on_blocked();
+  // A guest has been told to stop or to load, and every vCPU waits for its answer.
+  void on_guest_asked();
   // A source has answered a fault's fetch, or a destination has installed the answer.
   void on_served(net::Lane& lane);
 

@@ -37,9 +37,12 @@ void GuestLink::close() {
 }
 
 void GuestLink::ask(migration::AskGuest request, host::Supervisor::Reply reply) {
+  const bool in_blackout = request.request == migration::GuestRequest::kStop ||
+                           request.request == migration::GuestRequest::kLoad;
   const std::lock_guard lock(mutex_);
   supervisor_.ask(std::move(request), std::move(reply));
   reply_later(work());
+  if (in_blackout && runtime_.urgent.is_current()) runtime_.poller.on_guest_asked();
 }
 
 void GuestLink::tick() {

@@ -1,10 +1,12 @@
 #include "guest/server.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "wire/packet.h"
 
 namespace ferry::guest {
@@ -14,6 +16,9 @@ using Command = wire::GuestCommand;
 using Status = wire::GuestStatus;
 
 constexpr size_t kMaxConnections = 64;
+// Run follows Load within microseconds, and going to sleep between them would lengthen the
+// blackout.
+constexpr Duration kRunSpin = 300us;
 
 }  // namespace
 
@@ -39,7 +44,10 @@ void Server::wait_and_receive() {
   }
   const pollfd& listener = watched.emplace_back(kListenerFd, POLLIN);
   const pollfd& progress = watched.emplace_back(machine_.progress_fd(), POLLIN);
-  if (::poll(watched.data(), watched.size(), -1) < 0) return;
+  const bool expects_run = awaits_run_ && now() < loaded_at_ + kRunSpin;
+  const int ready = ::poll(watched.data(), watched.size(), expects_run ? 0 : -1);
+  if (ready == 0) ::sched_yield();
+  if (ready <= 0) return;
 
   for (size_t index = 0; index < connections_.size(); ++index) {
     if (watched[index].revents != 0) receive(connections_[index]);
@@ -106,6 +114,7 @@ Result<> Server::load(const std::string& bytes) {
     Result<State> state = decode_state(bytes);
     const Result<> loaded = state ? machine_.load(std::move(*state)) : fail(state.error());
     awaits_run_ = loaded.has_value();
+    loaded_at_ = now();
     if (loaded) return {};
     load_failure_ = loaded.error();
   }

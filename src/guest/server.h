@@ -49,6 +49,7 @@ class Server {
   uint64_t agent_ = 0;       // the newest connection that has tried to change anything
   bool stopped_ = false;     // by an agent; it outlasts that agent's connection
   bool awaits_run_ = false;  // it has loaded a state, and has not run since
+  Time loaded_at_;
   std::string load_failure_;
 };
 
