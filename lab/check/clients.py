@@ -12,13 +12,7 @@ _BEFORE_S, _AFTER_S = 0.1, 1
 
 def figures(history, recoveries):
     lines = _lines_by_event(history)
-    waits_ms = [
-        1e3 * _longest_wait_s(lines["requests"][r.migration.vm], start, end)
-        for r in recoveries
-        if r.migration.has("finished") and lines["requests"][r.migration.vm]
-        for start, end in [(r.migration.took_off - _BEFORE_S, r.migration.landed + _AFTER_S)]
-        if not any(a < end and start < b for a, b in r.disturbed)
-    ]
+    waits_ms = [1e3 * s for s in _calm_waits_s(recoveries, lines["requests"])]
     return {
         "client_wait_ms": spread(waits_ms),
         "client_errors": len(list(_errors(history))),
@@ -42,9 +36,20 @@ def _lines_by_event(history):
     return lines
 
 
-def _longest_wait_s(requests, start, end):
-    during = (r for r in requests if r["answered"] >= start and r["sent"] <= end)
-    return max((r["answered"] - r["sent"] for r in during), default=0)
+def _calm_waits_s(recoveries, requests):
+    """A wait may have begun in the guest's last move, so that move's faults count too."""
+    disturbed = collections.defaultdict(list)
+    for recovery in recoveries:
+        disturbed[recovery.migration.vm] += recovery.disturbed
+    for move in (r.migration for r in recoveries if r.migration.has("finished")):
+        start, end = move.took_off - _BEFORE_S, move.landed + _AFTER_S
+        waits = [(r["sent"], r["answered"]) for r in requests[move.vm]]
+        if waits := [
+            (sent, answered) for sent, answered in waits if answered >= start and sent <= end
+        ]:
+            start, end = min(start, waits[0][0]), max(end, waits[-1][1])
+            if not any(a < end and start < b for a, b in disturbed[move.vm]):
+                yield max(answered - sent for sent, answered in waits)
 
 
 def _errors(history):
