@@ -134,6 +134,12 @@ void Guest::run() {
   repeat_faults();
 }
 
+void Guest::shut_down() {
+  if (!running()) return;
+  run_ = Status::SHUT_DOWN;
+  referee_.on_shut_down(*this);
+}
+
 void Guest::stop_by_itself() {
   if (running()) run_ = Status::STOPPED;
 }

@@ -54,6 +54,7 @@ class Guest final : public migration::SourceMemory {
   void receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer);
   // It stops unasked, as a hypervisor does at a disk error.
   void stop_by_itself();
+  void shut_down();
 
   // The userfaultfd.
   void map(migration::PageRange range);
@@ -73,6 +74,7 @@ class Guest final : public migration::SourceMemory {
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
   bool running() const { return run_ == Status::RUNNING && process.alive(); }
+  bool has_shut_down() const { return run_ == Status::SHUT_DOWN; }
   bool awaits_pages() const { return registered_; }
   std::string name() const { return fmt::format("{}.{}@h{}", spec.vm(), generation, node); }
 

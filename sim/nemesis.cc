@@ -247,6 +247,7 @@ void Nemesis::disobey(Machine& /*host*/, Machine& /*other*/) {
 void Nemesis::upset_guest(Machine& host, Machine& /*other*/) {
   for (const auto& [key, guest] : host.guests) {
     if (world_.random.percent(30)) guest->stop_by_itself();
+    if (world_.random.percent(10)) guest->shut_down();
     if (guest->hang_up && world_.random.percent(60)) guest->hang_up();
   }
 }

@@ -53,6 +53,8 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "state would not load",
     "load waited for a page",
     "guest overdue",
+    "shut down with pages missing",
+    "shutdown reported",
     "guest's socket broken",
     "dead agent's command refused",
     "agent died between effects",

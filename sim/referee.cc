@@ -208,6 +208,11 @@ void Referee::on_destroyed(const Guest& guest) {
   demand(vm.doomed, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
 }
 
+void Referee::on_shut_down(const Guest& guest) {
+  if (guest.awaits_pages()) stage_.reach("shut down with pages missing");
+  vm_of(guest).doomed = true;
+}
+
 void Referee::on_killed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   const bool needed = needs(vm, guest);
@@ -260,6 +265,11 @@ void Referee::on_event(const api::Event& event) {
     demand(vm.misled || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
+  } else if (event.kind() == "vm" && event.state() == "shut_down") {
+    const Vm& vm = vms_.at(event.vm_uid());
+    stage_.reach("shutdown reported");
+    demand(vm.owner->has_shut_down(), kTrueOutcome, "the API says that {} has shut down",
+           vm.owner->name());
   } else if (event.kind() == "vm" && event.message().find("retracted") != std::string::npos) {
     stage_.reach("loss retracted");
     demand(vms_.at(event.vm_uid()).misled, kNoFalseLoss, "the loss of {} was not final",
@@ -323,6 +333,7 @@ std::string Referee::unrest(const std::string& name, const Vm& vm,
     // Nothing can tell of a guest that has left no trace on a host or in the store.
     const bool told = !view ? vm.deleted || !vm.in_store
                             : view->state() == api::Vm::lost ||
+                                  (view->state() == api::Vm::shut_down && owner.has_shut_down()) ||
                                   (view->state() == api::Vm::failed && !vm.in_store);
     return told ? "" : "is lost, and shown as " + shown;
   }

@@ -42,6 +42,7 @@ class Referee {
 
   // What may excuse something later.
   void on_fault() { faults_began_ = true; }
+  void on_shut_down(const Guest& guest);
   void on_killed(const Guest& guest);
   void on_ledger_broken(const std::string& vm);
   void on_rollback();

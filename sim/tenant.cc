@@ -41,13 +41,9 @@ void Tenant::attach() {
                });
 }
 
-void Tenant::supervise() {
-  if (link_) link_->tick();
-}
+void Tenant::supervise() { link_->tick(); }
 
-wire::GuestCondition Tenant::condition() const {
-  return link_ ? link_->condition() : wire::GuestCondition();
-}
+wire::GuestCondition Tenant::supervised_condition() const { return link_->condition(); }
 
 void Tenant::note_what_was_found() {
   const DestinationPhase in = inbound_record().phase;

@@ -19,7 +19,7 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   Result<> launch(const std::string& workload) override;
   void attach() override;
   void supervise() override;
-  wire::GuestCondition condition() const override;
+  wire::GuestCondition supervised_condition() const override;
   Result<> verify(OnVerified) override { return fail("the referee checks every access"); }
   void kill() override;
   bool save_epitaph(const wire::Outcome& epitaph) override;

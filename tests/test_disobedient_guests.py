@@ -145,6 +145,8 @@ def test_a_hung_guest_is_reported_as_such():
     vm = bed.boot(8)
     os.kill(pid := vm.pid(bed.a), signal.SIGSTOP)
     soon(lambda: trouble(vm, bed.a) == "UNRESPONSIVE", "the truth")
+    bed.heal(bed.fault("crash", bed.a.name))
+    soon(lambda: trouble(vm, bed.a) == "UNRESPONSIVE", "the truth from a new agent")
     os.kill(pid, signal.SIGCONT)
     soon(lambda: trouble(vm, bed.a) == "NONE", "its recovery")
 

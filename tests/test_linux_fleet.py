@@ -4,6 +4,7 @@ import json
 import os
 import time
 
+import jsonschema
 import pytest
 
 from lab import sandbox
@@ -17,6 +18,7 @@ from lab.plan.scenario import Fleet, Group
 from tests.rigs.agents import until
 from tests.rigs.operator_desk import answer, in_background
 from tests.rigs.programs import ferry
+from tests.rigs.small_fleet import OPERATIONS
 
 pytestmark = pytest.mark.parallel
 WEB = Guest("web", "r0h0", Group(kind="linux", memory_mib=192), seed=1)
@@ -60,6 +62,9 @@ def ending_of(job):
 def test_a_vm_goes_only_where_it_can_run_and_its_console_follows_it():
     def check(fleet, press):
         assert web()["machine"]["type"].startswith("pc-q35-")
+        for path in ("/v1/vms/{id}", "/v1/vms/{id}/console"):
+            promised = OPERATIONS["GET", path]["responses"]["200"]["content"]["application/json"]
+            jsonschema.validate(fleet.api.get(path.format(id="web")), promised["schema"])
         follower = in_background("vm", "console", "web", "--follow")
         job = submit(fleet, kind="migrate", vm="web", destination="r0h1")
         why = lambda: str(job().get("waiting"))

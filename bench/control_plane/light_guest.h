@@ -23,7 +23,7 @@ class LightGuest final : public host::Guest, public std::enable_shared_from_this
   Result<> launch(const std::string&) override { return {}; }
   void attach() override;
   void supervise() override {}
-  wire::GuestCondition condition() const override { return {}; }
+  wire::GuestCondition supervised_condition() const override { return {}; }
   Result<> verify(OnVerified) override { return fail("it has no memory"); }
   void kill() override {}
   bool save_epitaph(const wire::Outcome&) override { return true; }

@@ -46,7 +46,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void clear_copied() override;
   void attach() override;
   void supervise() override;
-  wire::GuestCondition condition() const override;
+  wire::GuestCondition supervised_condition() const override;
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;

@@ -51,13 +51,9 @@ void Guest::on_attach_answer(Fd& socket) {
   machine_.host().on_attached(shared_from_this());
 }
 
-void Guest::supervise() {
-  if (link_) link_->tick();
-}
+void Guest::supervise() { link_->tick(); }
 
-wire::GuestCondition Guest::condition() const {
-  return link_ ? link_->condition() : wire::GuestCondition();
-}
+wire::GuestCondition Guest::supervised_condition() const { return link_->condition(); }
 
 Result<> Guest::take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds) {
   if (fds.size() <= kControlBlock) return fail("the guest handed over too few descriptors");

@@ -1,5 +1,7 @@
 #include "host/guest.h"
 
+#include "host/supervisor.h"
+
 namespace ferry::host {
 namespace {
 
@@ -62,17 +64,34 @@ wire::GuestReport::State Guest::state() const {
   return stage_ == Stage::kLaunched ? wire::GuestReport::BOOTING : wire::GuestReport::RUNNING;
 }
 
+void Guest::tick() {
+  if (stage_ == Stage::kFound) {
+    ++ticks_unheard_;
+  } else if (stage_ != Stage::kLaunched) {
+    supervise();
+  }
+}
+
+wire::GuestCondition Guest::condition() const {
+  if (stage_ != Stage::kFound && stage_ != Stage::kLaunched) return supervised_condition();
+  wire::GuestCondition condition;
+  if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {
+    condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);
+    condition.set_reason("the guest has not answered since its agent started");
+  }
+  return condition;
+}
+
 wire::GuestReport Guest::report() const {
   wire::GuestReport report;
   *report.mutable_spec() = spec_;
   report.set_generation(generation_.value);
   report.set_state(state());
-  if (stage_ == Stage::kFound) return report;
-
   report.set_arrived_by(arrived_by_);
   if (const wire::GuestCondition now = condition(); now.ByteSizeLong() > 0) {
     *report.mutable_condition() = now;
   }
+  if (stage_ == Stage::kFound) return report;
   if (report.state() == wire::GuestReport::FROZEN || report.state() == wire::GuestReport::KEPT) {
     const std::string id = outbound_record().spec().id();
     if (is_valid_name(id)) report.set_leaving_by(id);

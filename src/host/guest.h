@@ -62,7 +62,10 @@ class Guest {
   void inherit_epitaph(wire::Outcome epitaph) { epitaph_ = std::move(epitaph); }
   void replace_epitaph(wire::Outcome epitaph);
 
-  // Gives the condition that was current at the last call, if there was one since it attached.
+  // As its Supervisor says; or unresponsive, if it was found and has not answered since.
+  wire::GuestCondition condition() const;
+  void tick();
+  // Gives the condition that was current at the last call, if there was one.
   std::optional<wire::GuestCondition> remember(const wire::GuestCondition& condition) {
     return std::exchange(last_condition_, condition);
   }
@@ -80,9 +83,6 @@ class Guest {
   // Brings Host::on_attached() or Host::on_unreachable(). From the former on, a Supervisor keeps
   // the process doing what the control block says.
   virtual void attach() = 0;
-  // Gives the Supervisor its tick.
-  virtual void supervise() = 0;
-  virtual wire::GuestCondition condition() const = 0;
   // Checks its memory, and answers later.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
@@ -97,6 +97,9 @@ class Guest {
 
   [[nodiscard]] virtual bool save_epitaph(const wire::Outcome& epitaph) = 0;
   virtual void erase_epitaph() = 0;
+  // Its Supervisor's tick and verdict, once it has attached.
+  virtual void supervise() = 0;
+  virtual wire::GuestCondition supervised_condition() const = 0;
   virtual MigrationPtr make_outbound() = 0;
   virtual MigrationPtr make_inbound() = 0;
 
@@ -104,7 +107,8 @@ class Guest {
   const wire::VmSpec spec_;
   const Generation generation_;
   Stage stage_ = Stage::kNew;
-  std::string arrived_by_;  // the migration that made this copy, if one did
+  uint32_t ticks_unheard_ = 0;  // in kFound
+  std::string arrived_by_;      // the migration that made this copy, if one did
   wire::Outcome epitaph_;
   std::optional<wire::GuestCondition> last_condition_;
   MigrationPtr inbound_;

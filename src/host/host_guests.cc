@@ -110,18 +110,17 @@ void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
 
 void Host::supervise(const GuestPtr& guest) {
   using Condition = wire::GuestCondition;
-  if (guest->stage() == Stage::kFound || guest->stage() == Stage::kLaunched) return;
-  guest->supervise();
+  guest->tick();
   const Condition now = guest->condition();
+  if (guest->stage() == Stage::kFound && now.trouble() == Condition::NONE) return;
   const std::optional<Condition> before = guest->remember(now);
   const auto note = [&](Level level, std::string_view event) {
     machine_.note(level, event, {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
     report_soon();
   };
-  // A guest that arrives brings its count with it.
-  const bool was_here =
-      before && guest->state() != wire::GuestReport::INCOMING && !guest->inbound();
-  if (was_here && now.reboots() > before->reboots()) note(Level::kInfo, "guest_rebooted");
+  // A guest that is found, or arrives, brings its count with it.
+  const bool counted = before && before->trouble() == Condition::NONE && !guest->inbound();
+  if (counted && now.reboots() > before->reboots()) note(Level::kInfo, "guest_rebooted");
   if (now.trouble() != before.value_or(Condition()).trouble()) {
     if (now.trouble() == Condition::NONE) {
       note(Level::kInfo, "guest_recovered");

@@ -115,6 +115,12 @@ void Supervisor::answer(Request request, Kind kind, std::string text) {
   if (kind != Kind::kOverdue) asked.reset();
 }
 
+// Write-protecting an image takes about 11 ms for each GiB, during which the guest runs.
+uint32_t Supervisor::extra_ticks_to_track() const {
+  constexpr uint64_t kPagesInATick = 4 * kGiB / kPageBytes;
+  return outbound_.spec().vm().pages() / kPagesInATick;
+}
+
 void Supervisor::tick() {
   may_connect_ = may_correct_ = true;
   ++silent_ticks_;
@@ -123,7 +129,9 @@ void Supervisor::tick() {
   wrong_ticks_ = wrong ? wrong_ticks_ + 1 : 0;
   for (const Request request : {Request::kTrack, Request::kStop, Request::kLoad}) {
     std::optional<Pending>& asked = pending(request);
-    if (asked && ++asked->ticks % kOverdueTicks == 0) {
+    if (!asked) continue;
+    const uint32_t extra = request == Request::kTrack ? extra_ticks_to_track() : 0;
+    if (++asked->ticks % (kOverdueTicks + extra) == 0) {
       answer(request, Kind::kOverdue, link_error_.empty() ? "it does not answer" : link_error_);
     }
   }
@@ -193,9 +201,10 @@ wire::GuestCondition Supervisor::condition() const {
   };
   // A gap that lasts for less than a tick is a command on its way.
   const bool lasting = wrong_ticks_ > 1;
+  const uint32_t extra = unanswered_ == Command::kTrack ? extra_ticks_to_track() : 0;
   if (status_.run() == Status::SHUT_DOWN) {
     set(Condition::SHUT_DOWN, "the guest shut itself down");
-  } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks) {
+  } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks + extra) {
     set(Condition::UNRESPONSIVE,
         link_error_.empty() ? "the guest does not answer its agent" : link_error_);
   } else if (lasting && duty() == Duty::kRun && status_.run() != Status::RUNNING) {

@@ -64,6 +64,7 @@ class Supervisor {
   };
 
   Duty duty() const;
+  uint32_t extra_ticks_to_track() const;
   std::optional<wire::GuestCommand> next_command();
   void judge_answer(std::string state);
   void answer(Request request, migration::GuestAnswer::Kind kind, std::string text);

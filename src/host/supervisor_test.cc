@@ -129,6 +129,20 @@ TEST_F(SupervisorTest, DoesNotCommitOnTheAnswerToAnEarlierStop) {
   EXPECT_EQ(answers.at(0).text, "state");
 }
 
+TEST_F(SupervisorTest, GivesAGiantLongerToBeginTracking) {
+  wire::Orders::Migrate order;
+  order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);
+  outbound.begin(order);
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kTrack);
+  next();
+  wait(2 * Supervisor::kOverdueTicks);
+  next();
+  EXPECT_THAT(answers, testing::IsEmpty());
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+}
+
 TEST_F(SupervisorTest, RefusesAStopFromAGuestThatHasStoppedTrackingItsWrites) {
   outbound.phase = SourcePhase::kOffered;
   attach(Status::RUNNING);

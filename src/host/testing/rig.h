@@ -33,7 +33,7 @@ struct NotedGuest final : Guest {
   Result<> launch(const std::string&) override { return {}; }
   void attach() override { deeds.push_back("attach"); }
   void supervise() override {}
-  wire::GuestCondition condition() const override { return says; }
+  wire::GuestCondition supervised_condition() const override { return says; }
   Result<> verify(OnVerified then) override {
     on_verified = std::move(then);
     return {};

@@ -65,7 +65,16 @@ export function GuestList({ query }: Props) {
   const vms = usePoll(state, () =>
     getAll<Vm>("/vms", { partial: "true", ...(state && { state }) }),
   );
-  const states = ["running", "migrating", "unknown", "presumed_lost", "lost"];
+  const states = [
+    "running",
+    "migrating",
+    "stopped",
+    "unresponsive",
+    "shut_down",
+    "unknown",
+    "presumed_lost",
+    "lost",
+  ];
   return (
     <Panel
       title="Guests"
