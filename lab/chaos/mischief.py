@@ -6,12 +6,11 @@ import random
 import threading
 
 from lab.fleet import targets
-from lab.plan.scenario import PHASES, Fault, Share
+from lab.plan.scenario import NETWORK_FAULTS, PHASES, Fault, Share
 
 # These are cut off and frozen like the rest but never killed, so that a leak has time to show.
 SPARED = {"c0", "r0h0", "r0h1", "r0h2", "r3h0", "r3h1", "r3h2"}
 
-_MEAN_GAP_S = 0.7
 _AIMED_AT_A_PHASE = 0.4  # of the faults whose target is one migration's
 _ON_A_MIGRATION = ("source", "destination", "migration")
 _DISKS = ("kept", "empty", "old")
@@ -36,6 +35,21 @@ _MENU = (
     (1, "crash", ("controller",)),
     (1, "power_off", ("controller",)),
 )
+# Faults that leave a way round: smaller segments, or the other network.
+_PARTIAL_MENU = (
+    (8, "black_hole", ("migration", "destination", "host", "rack")),
+    (8, "cut", ("migration", "source", "destination", "rack")),
+    (3, "flap", ("migration", "source", "rack")),
+    (3, "switch_reboot", ("rack",)),
+    (3, "hang", ("migration", "destination")),
+    (1, "cut", ("leader",)),
+)
+
+# These are drawn side by side. Name -> (the mean gap in seconds, the menu, the networks to hit)
+SERIES = {
+    "fault": (0.7, _MENU, ("both",)),
+    "partial fault": (2, _PARTIAL_MENU, ("main", "main", "main", "fallback", "both")),
+}
 
 
 class Mischief:
@@ -53,12 +67,13 @@ class Mischief:
     def count(self):
         return len(self._landed)
 
-    def run(self):
+    def run(self, series):
+        mean_gap_s, menu, networks = SERIES[series]
         for number in itertools.count():
-            draws = random.Random(f"{self._seed}/fault {number}")
-            if self._over.wait(draws.expovariate(1 / _MEAN_GAP_S)):
+            draws = random.Random(f"{self._seed}/{series} {number}")
+            if self._over.wait(draws.expovariate(1 / mean_gap_s)):
                 return
-            fault = self._draw(draws)
+            fault = self._draw(draws, menu, networks[number % len(networks)])
             if fault.target in _ON_A_MIGRATION and draws.random() < _AIMED_AT_A_PHASE:
                 self._ambushes[draws.choice(PHASES)].append((fault, draws))
             else:
@@ -78,8 +93,8 @@ class Mischief:
             if machine.undisturbed and not getattr(machine, "disk_lost", False):
                 machine.remember_disk()
 
-    def _draw(self, draws):
-        _, do, kinds = draws.choices(_MENU, [weight for weight, _, _ in _MENU])[0]
+    def _draw(self, draws, menu, network):
+        _, do, kinds = draws.choices(menu, [weight for weight, _, _ in menu])[0]
         topology = self._deployment.topology
         kind = draws.choice(kinds)
         target = {
@@ -90,14 +105,18 @@ class Mischief:
         }.get(kind, kind)
         # Most are near the silence limit, where one side notices and the other doesn't.
         keys = {"for_s": min(20, draws.lognormvariate(0.5, 0.9))}
-        if do in ("cut", "flap"):
+        if do in ("cut", "black_hole", "flap"):
             keys["one_way"] = draws.choice((None, None, "in", "out"))
+        if do == "black_hole":
+            keys["mtu"] = draws.choice((576, 1280, 1400))
         if do == "flap":
             keys |= {"down_s": draws.uniform(0.1, 2), "up_s": draws.uniform(0.02, 0.5)}
         if do == "slow":
             keys |= {"mbit": draws.choice((20, 50)), "loss_percent": draws.choice((None, 1, 5))}
         if do in ("crash", "power_off"):
             keys["disk"] = draws.choice(_DISKS)
+        if do in NETWORK_FAULTS:
+            keys["network"] = network
         return Fault(do=do, target=target, **keys)
 
     def _on_hold(self, hold):

@@ -6,7 +6,7 @@ import time
 
 from lab.chaos import inspection
 from lab.chaos.clients import Clients
-from lab.chaos.mischief import Mischief
+from lab.chaos.mischief import SERIES, Mischief
 from lab.plan.scenario import PHASES
 from lab.run.runbook import StoreKeeper
 from lab.run.runner import SETTLE_S, BaseRunner
@@ -61,7 +61,8 @@ class ChaosRunner(BaseRunner):
         for number, errand in enumerate(errands + [clients.browse] * _BROWSERS):
             self._gone_home.append(threading.Event())
             chores.once(self._serve, errand, self._draws(number), self._gone_home[-1])
-        chores.once(self._mischief.run)
+        for series in SERIES:
+            chores.once(self._mischief.run, series)
 
     def _draws(self, client):
         return random.Random(f"{self._plan.scenario.seed}/client {client}")
