@@ -73,7 +73,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |
 | **Every incoming guest froze** while the log's reader stalled; and a hung disk kept a move from resuming | a check from outside; then reading all that the page threads call | [threads for the log, the disk and accepting](slow-host.md) (`test_slow_host.py`) |
 | A tmpfs that was full for a moment left a guest unmovable, or **killed it** when it touched a hole | a check from outside; then its test | holes are never read, and a dense image has none (`test_slow_host.py`) |
-| **A leader could order a source to free pages that a split guest still needed**, after a reused name, a restored store or one host's false report | a check from outside: 8 of 8 guests in one evacuation | [a proof that the source checks](completion-proof.md) (`endings: no_order_frees_an_image…`) |
+| **A leader could order a source to free pages that a split guest still needed**, after a reused name, a restored store or one host's false report | a check from outside: 8 of 8 guests in one evacuation | [a proof that the source checks](completion-proof.md) (`false_completions`, whose four tests fail on `d9a3d6e`; `endings: no_order_frees_an_image…`) |
 | **A false `declare-dead` of a source destroyed its split guests**, and left those in mid-handover unable ever to run | the simulator excused it | the destination is orphaned, and keeps everything (`endings: a_source_that_was_called_dead_by_mistake…`) |
 | **A source committed though its guest had refused to stop**, so the guest was reported frozen while it ran | moving a real QEMU with a device that can't migrate | [only a stopped guest with a state is committed](obeying-guests.md) (`disobedient_guests: a_guest_that_does_not_stop…`) |
 | **A state that would not load lost the guest**, though its source was intact | moving between two QEMUs with different devices | the start is recorded only after the load (`disobedient_guests: a_state_that_does_not_load…`) |

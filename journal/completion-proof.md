@@ -41,5 +41,7 @@ single place, for a deletion that was asked of that very leader. A guest's own d
 The simulator's excuse for destroying a guest after a false declaration is gone, and the Spin model now checks every promise after any false verdict.
 - A first version took an orphan for a dead destination. The leader then told the returning source so, which kept its image and was
   dialled again, for ever (3 seeds of 20,000). An orphan counts as gone only while its source does.
+- A source aborted, moved its guest elsewhere and then died, before the first destination had heard. That orphan stayed for ever beside a healthy
+  guest (1 seed in 150,000), so a leader may now dismiss an orphan that never started.
 - The model showed that a finished destination which is wrongly told that its source is dead leaves the proof to the controller. The
   code had that relay, and the model lacked it.

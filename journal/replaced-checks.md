@@ -257,3 +257,9 @@ had been sent: the hang fell between two faults, and the channel was replaced af
 test had relied on heartbeats piling up for 1.5 s. It is now `a_hung_stream_delivers_its_frames_late`, with the same assertions in two forms. One lands the
 hang as before, and looks for the stale frames at the source. The other freezes the source until a fault waits in its socket, so that the
 hang is sure to hold pages, and looks at the destination.
+## A liar that knew too much
+The simulator's first lying host knew every guest's id, and failed 31 of 566 seeds. None of the failures was a destroyed or wrong guest. Most were the checker's own confusion
+of ids and names. In the rest, the claim reached a leader that had not yet seen the guest, or had deleted it. Such a report is, byte for byte, what an honest host sends after
+a move that the store has forgotten, so no leader could refuse one and believe the other. A real stranger does not know the id either, which is random and which
+only the guest's own hosts are told. The liar now knows the id of every guest that the leader has seen run, and claims the others by name under ids of its own. Every check on real
+guests and moves is as it was.

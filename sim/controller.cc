@@ -1,5 +1,6 @@
 #include "sim/controller.h"
 
+#include "sim/liar.h"
 #include "sim/world.h"
 
 namespace ferry::sim {
@@ -102,6 +103,7 @@ void Controller::step_down(std::string_view reason) {
   if (!cell_) return;
   world_.trace("c{} steps down: {}", node, reason);
   cell_.reset();
+  seen_running_.clear();
   seat_ = 0;
   links_.clear();
   world_.network.close_all(node);
@@ -131,7 +133,7 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
   const Time now = process.now();
   if (const auto* report = std::get_if<wire::Report>(&packet)) {
     if (world_.tracing) world_.trace("      c{} hears {}", node, report->ShortDebugString());
-    cell_->handle_report(*report, now);
+    hear(*report, now);
   } else if (std::holds_alternative<Handshake>(packet)) {
     if (links_.contains(host)) links_[host].socket->close();
     links_[host] = {&socket, now};
@@ -146,6 +148,27 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
     poll_due_ = false;
     poll();
   });
+}
+
+// A leader that has yet to see a guest can't tell a false claim to it from a move that its store
+// has forgotten. So a liar is given a guest's id only while this leader, having seen that guest
+// run, has not deleted it.
+void Controller::hear(wire::Report report, Time now) {
+  const Machine& host = world_.machine(report.host());
+  if (host.liars > 0) {
+    std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
+    const wire::Report claims = invent_claims(world_, host, *cell_, seen_running_);
+    if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
+    report.MergeFrom(claims);
+  }
+  cell_->handle_report(std::move(report), now);
+  for (const auto& [key, guest] : host.guests) {
+    if (seen_running_.contains(key.first)) continue;
+    const std::optional<api::Vm> vm = cell_->vm(VmId(key.first));
+    if (vm && vm->state() == api::Vm::running) {
+      seen_running_.insert(key.first);
+    }
+  }
 }
 
 void Controller::command(const api::Command& command) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fleet/cell.h"
 #include "sim/machine.h"
 
@@ -53,6 +55,7 @@ class Controller {
   void later(Duration delay, Task task);
 
   void on_packet(const HostId& host, Socket& socket, const Packet& packet);
+  void hear(wire::Report report, Time now);
   void tick();
   void poll();
   void write(std::vector<fleet::Write> writes);
@@ -61,6 +64,7 @@ class Controller {
   World& world_;
   uint64_t highest_term_ = 0;
   std::optional<fleet::Cell> cell_;
+  std::set<std::string> seen_running_;  // guests, in this term
   uint64_t seat_ = 0;
   Time store_heard_at_;
   bool poll_due_ = false;

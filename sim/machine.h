@@ -68,7 +68,8 @@ class Machine {
   std::string patch_level = "old";
   uint32_t failing_installs = 0;
   uint32_t disk_fillers = 0;
-  Process process;  // the agent's
+  uint32_t liars = 0;  // attackers who add false claims to its reports
+  Process process;     // the agent's
   migration::Budget budget;
   std::unique_ptr<Agent> agent;
 

@@ -40,6 +40,8 @@ Nemesis::Nemesis(World& world)
       {"freeze controller", &Nemesis::freeze_controller},
       {"cut controller", &Nemesis::cut_controller},
       {"roll back store", &Nemesis::roll_back_store},
+      {"lie", &Nemesis::lie},
+      {"misjudge", &Nemesis::misjudge},
       {"forget host", &Nemesis::forget_host},
       {"bury alive", &Nemesis::bury_alive},
   };
@@ -353,6 +355,32 @@ void Nemesis::forget_host(Machine& host, Machine& other) {
 // Cut off for so long that a careless operator will declare it dead.
 void Nemesis::bury_alive(Machine& host, Machine& /*other*/) {
   sever({host.node}, every_node_, false, 4s + world_.random.up_to(4s));
+}
+
+void Nemesis::lie(Machine& host, Machine& /*other*/) {
+  ++host.liars;
+  undo_after(a_while(), [&host] { --host.liars; });
+}
+
+// A controller with a bug gives a host any verdict at all about each of its migrations.
+void Nemesis::misjudge(Machine& host, Machine& /*other*/) {
+  if (!host.agent) return;
+  using Verdict = wire::Orders::Verdict;
+  wire::Orders orders;
+  for (const auto& [key, guest] : host.guests) {
+    Verdict& verdict = *orders.add_verdicts();
+    verdict.set_kind(world_.random.one_of(
+        {Verdict::COMPLETED, Verdict::COMPLETED, Verdict::SOURCE_DEAD, Verdict::DESTINATION_DEAD}));
+    const bool inbound = verdict.kind() == Verdict::SOURCE_DEAD;
+    const wire::MigrationSpec spec =
+        inbound ? guest->block.inbound.spec() : guest->block.outbound.spec();
+    verdict.set_migration(spec.id());
+    verdict.set_proof(std::string(guest->block.outbound.lock.view()));
+    if (verdict.kind() == Verdict::COMPLETED || spec.id().empty()) continue;
+    world_.referee.on_false_testimony(
+        world_.machine(inbound ? spec.source() : spec.destination()).node);
+  }
+  host.process.after(0ns, [&host, orders] { host.agent->host().obey(orders); });
 }
 
 }  // namespace ferry::sim

@@ -68,6 +68,8 @@ class Nemesis {
   void freeze_controller(Machine& host, Machine& other);
   void cut_controller(Machine& host, Machine& other);
   void roll_back_store(Machine& host, Machine& other);
+  void lie(Machine& host, Machine& other);
+  void misjudge(Machine& host, Machine& other);
 
   // Several faults at once, which would hardly ever meet by chance.
   void forget_host(Machine& host, Machine& other);

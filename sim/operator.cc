@@ -127,11 +127,12 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
   const std::vector<api::Vm> vms = cell.vms();
   if (vms.empty()) return;
   const api::Vm& vm = random.pick(vms);
+  if (vm.name_conflict()) world_.reach("two guests of one name");
   api::JobRequest request;
   request.set_kind(
       random.one_of({request.migrate, request.migrate, request.evacuate, request.rolling}));
   if (request.kind() == request.migrate) {
-    request.set_vm(vm.id());
+    request.set_vm(random.percent(50) ? vm.id() : vm.uid());
     if (random.percent(30)) request.set_destination(random.pick(world_.machines).name);
   } else {
     request.add_hosts(random.percent(70) ? vm.host() : world_.machine(vm.host()).state.rack());
@@ -174,7 +175,12 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
   const std::vector<api::Vm> vms = cell.vms();
   if (vms.size() < World::kMostGuests && world_.random.percent(60)) {
     world_.reach("guest created");
-    const std::string name = fmt::format("new{}", ++names_);
+    // The names of the first guests, which are free again if they were deleted or forgotten.
+    const uint64_t number = world_.random.below(World::kMostGuests);
+    const std::string name = fmt::format("vm{}", number);
+    if (number < world_.mix.guests && std::ranges::count(vms, name, &api::Vm::id) == 0) {
+      world_.reach("name used again");
+    }
     world_.referee.on_create_asked(name);
     return send(command_to([&](auto& command) {
       command.mutable_create_vm()->set_id(name);

@@ -1,5 +1,7 @@
 #include "sim/referee.h"
 
+#include "sim/liar.h"
+
 namespace ferry::sim {
 namespace {
 
@@ -160,6 +162,8 @@ void Referee::on_note(const wire::MigrationSpec& spec, const migration::Note& no
   } else if (note.event == "bad_frame") {
     stage_.reach("bad frame");
     demand(garbled_, "no false pause", "{} rejected a frame that its peer meant", spec.id());
+  } else if (note.event == "false_proof") {
+    stage_.reach("false proof refused");
   } else if (note.event == "reopened") {
     stage_.reach("orphan's source answered");
   } else if (note.event == "reconciled") {
@@ -246,6 +250,13 @@ void Referee::on_false_testimony(Node node) {
   }
 }
 
+bool Referee::is_stranger_to(const std::string& name, Node node) const {
+  return knows(name) && std::ranges::none_of(vms_.at(name).images, [&](const Guest* image) {
+           return image->node == node ||
+                  image->block.outbound.spec().destination() == fmt::format("h{}", node);
+         });
+}
+
 void Referee::on_given_up(const std::string& name) const {
   if (!knows(name)) return;  // it was never created
   const Vm& vm = vms_.at(name);
@@ -254,7 +265,11 @@ void Referee::on_given_up(const std::string& name) const {
 }
 
 void Referee::on_event(const api::Event& event) {
-  if (event.kind() == "migration") {
+  // What a liar says of its own guests and moves can't be checked by anybody.
+  if (is_made_up(event.vm_uid()) || is_made_up(event.migration())) return;
+  if (event.kind() == "audit") {
+    stage_.reach("false claim refused");
+  } else if (event.kind() == "migration") {
     const std::string& id = event.migration();
     demand(event.state() != "completed" || finished_.contains(id), kTrueOutcome,
            "the API calls {} completed, and it is not", id);

@@ -55,6 +55,8 @@ class Referee {
   void demand_progress();
   // What is still out of place, by the truth or by the leader's account of it; empty if nothing is.
   std::string unrest(const fleet::Cell& leader) const;
+  // That host has never had an image of the guest, and no move of it is bound there.
+  bool is_stranger_to(const std::string& vm, Node node) const;
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
  private:

@@ -38,7 +38,8 @@ void World::place_guests() {
   for (size_t index = 0; index < mix.guests; ++index) {
     wire::Orders orders;
     wire::VmSpec& spec = *orders.add_create()->mutable_spec();
-    spec.set_vm(fmt::format("vm{}", index));
+    spec.set_vm(fmt::format("first{}", index));
+    spec.set_name(fmt::format("vm{}", index));
     spec.set_pages(random.percent(30) ? random.one_of({1, 2, 63, 64, 65, 128, 129})
                                       : random.between(1, kMostPages));
     spec.set_vcpus(random.between(1, 3));

@@ -14,4 +14,5 @@ def test_a_minute_of_chaos(tmp_path):
     assert done.returncode == 0, done.stderr + done.stdout
     report = json.loads(path.read_text())
     assert report["migrations"]["verified"] >= 50 and report["faults"]["total"] >= 30
+    assert report["false_reports"] >= 10
     assert report["hosts_seen_safe"] and {"c0", "r0h0"} <= report["quarters"].keys()

@@ -25,7 +25,7 @@ class Clients:
         self._keys = itertools.count()
         self._lock = threading.Lock()
         self._claimed = set()
-        self._replaced = set()
+        self._replacing = set()
 
     def evacuate_a_host(self, draws):
         host = self._claim_host(draws)
@@ -52,23 +52,25 @@ class Clients:
         self._stopping.wait(0.5)
 
     def unreplaced(self):
-        return sorted(set(self._observer.lost) - self._replaced)
+        return sorted(self._observer.lost | self._replacing)
 
     def replace_the_lost(self, draws):
-        """Otherwise the faults would soon leave nothing to move."""
+        """Otherwise the faults would soon leave nothing to move. The new guest has the old name."""
         lost = self.unreplaced()
         if lost:
             self._stopping.wait(_MOURNING_S)
         for vm in lost:
             while self._ask("DELETE", f"/v1/vms/{vm}")[0] not in (404, None):
                 self._stopping.wait(_POLL_S)
+            self._replacing.add(vm)
+            self._observer.forget(vm)
             self._create_like(self._guests[vm], draws)
-            self._replaced.add(vm)
+            self._replacing.remove(vm)
 
     def _create_like(self, lost, draws):
-        name, seed = f"vm{len(self._guests)}", draws.getrandbits(48)
+        name, seed = lost.name, draws.getrandbits(48)
         guest = self._guests[name] = lost.successor(name, seed)
-        self._records.add("births", vm=name, like=lost.name, seed=seed)
+        self._records.add("births", vm=name, seed=seed)
         # A guest whose host is killed under it as it boots is neither alive nor lost.
         hosts = sorted(SPARED & self._cell_of(lost.host))
         while not self._stopping.wait(_POLL_S):
@@ -95,7 +97,9 @@ class Clients:
         return host not in self._claimed and len(cell & self._claimed) < len(cell) / 2
 
     def _claim_host(self, draws):
-        listed = self._api.items("/v1/hosts") or []
+        listed = [
+            h for h in self._api.items("/v1/hosts") or [] if h["id"] in self._deployment.hosts
+        ]
         with self._lock:
             free = [host for host in listed if host["reachable"] and self._is_free(host["id"])]
             for host in draws.choices(free, [h["vms"] + 0.1 for h in free]) if free else []:

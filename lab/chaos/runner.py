@@ -6,6 +6,7 @@ import time
 
 from lab.chaos import inspection
 from lab.chaos.clients import Clients
+from lab.chaos.intruder import Intruder
 from lab.chaos.mischief import SERIES, Mischief
 from lab.plan.scenario import PHASES
 from lab.run.runbook import StoreKeeper
@@ -26,6 +27,7 @@ class ChaosRunner(BaseRunner):
         self._mischief = Mischief(fleet, chores, plan.scenario.seed)
         self._clients = Clients(fleet, self._observer, plan.guests, chores.stopping)
         self._replayer = inspection.Replayer(fleet, plan.guests)
+        self._intruder = Intruder(fleet, self._draws("lies"))
         self._gone_home = []  # an Event for each client
 
     def run(self, minutes):
@@ -63,6 +65,7 @@ class ChaosRunner(BaseRunner):
             chores.once(self._serve, errand, self._draws(number), self._gone_home[-1])
         for series in SERIES:
             chores.once(self._mischief.run, series)
+        chores.every(0.1, self._intruder.step)
 
     def _draws(self, client):
         return random.Random(f"{self._plan.scenario.seed}/client {client}")

@@ -30,6 +30,8 @@ def make(records):
         "faults_at_phases": _tally(line["phase"] for line in firings if line["phase"]),
         "jobs": _tally(line["job"]["state"] for line in history.read("jobs")),
         "hosts_seen_safe": len(history.read("emptied")),
+        "names_used_again": len(history.read("births")),
+        "false_reports": sum(line["reports"] for line in history.read("lies")),
         "guests": figures.count_guests(history),
         **figures.of_migrations(history, recoveries),
         **figures.of_counters(history),

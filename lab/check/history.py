@@ -8,6 +8,7 @@ import math
 from lab.check import guest_record
 from lab.check.evidence import Evidence
 from lab.check.landed_fault import LandedFault
+from lab.check.namesakes import Namesakes
 from lab.errors import LabError
 from lab.fleet.events import stamped
 from lab.fleet.migrations import Migrations
@@ -20,12 +21,13 @@ class History:
         if "end" not in moments:
             raise LabError(f"{records.folder} does not hold a whole run")
         self.plan = Plan(json.loads(records.folder.joinpath("scenario.json").read_text()))
+        namesakes = Namesakes(records.read("births"))
         for birth in records.read("births"):
-            like = self.plan.guests[birth["like"]]
-            self.plan.guests[birth["vm"]] = like.successor(birth["vm"], birth["seed"])
+            name = namesakes.at(birth["vm"], birth["time"])
+            self.plan.guests[name] = self.plan.guests[birth["vm"]].successor(name, birth["seed"])
         for line in records.read("images"):
             self.plan.measure(line["vm"], line["data_bytes"])
-        self.read = records.read
+        self.read = lambda kind: [namesakes.in_line(line) for line in records.read(kind)]
         self.clients = records.read("clients")
         self.guests_dir = records.guests_dir
         self.moments = moments
@@ -38,7 +40,7 @@ class History:
         self.job_end = (self.job[-1] if ended and self.job else moments["job_end"])["time"]
 
         lines = [
-            stamped(line, host)
+            namesakes.in_line(stamped(line, host))
             for host in self.plan.topology.hosts
             for line in records.read_log(host)
             if "event" in line
@@ -49,7 +51,7 @@ class History:
         self.spans = [(m.took_off, m.landed, m.pair) for m in self.migrations]  # quick to search
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
 
-        self.evidence = Evidence(records.read("kernel_view"))
+        self.evidence = Evidence(self.read("kernel_view"))
 
         self.elections = [
             line
@@ -61,7 +63,7 @@ class History:
         ends = {line["id"]: line for line in records.read("fault_ends")}
         self.faults = [
             LandedFault(line, ends.get(line["id"]), self.plan.topology)
-            for line in records.read("faults")
+            for line in self.read("faults")
         ]
 
         faults = enumerate(self.plan.scenario.faults)
@@ -72,10 +74,12 @@ class History:
         self.deadly_faults = [f for f in self.faults if f.do in ("power_off", "kill_guest")]
 
         self.guest_records = guest_record.read_all(records.guests_dir)
+        for record in self.guest_records:
+            record.vm = namesakes.at(record.vm, record.created)
         ran = sorted((r for r in self.guest_records if r.runs), key=lambda r: r.runs[0].start)
         self.lives = _by_vm(ran, lambda record: record.vm)  # the processes that ran, in order
-        self.copies = _by_vm(records.read("copies"), lambda copy: copy["vm"])  # alive at the end
-        self.answers = _by_vm(records.read("answers"), lambda answer: answer["vm"])
+        self.copies = _by_vm(self.read("copies"), lambda copy: copy["vm"])  # alive at the end
+        self.answers = _by_vm(self.read("answers"), lambda answer: answer["vm"])
         self.reported_lost = {
             vm: min(times)
             for vm, answers in self.answers.items()

@@ -19,6 +19,13 @@ def tls_dir(kind, name):
     return FOLDER / kind / name
 
 
+def add_unlisted_host(name):
+    """Gives it a certificate, but no line in the hosts file, so that it is sent no guest."""
+    listed = HOSTS_FILE.read_text()
+    system.run(system.program("ferry"), "init", FOLDER, "--host", name)
+    HOSTS_FILE.write_text(listed)
+
+
 def make(topology, folder=FOLDER):
     arguments = ["--host", ",".join(topology.hosts)]
     for name, place in topology.controllers.items():

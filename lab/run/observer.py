@@ -1,5 +1,6 @@
 """Asks the API about every guest again and again, and records each change in the answers."""
 
+import threading
 import time
 
 _FIELDS = ("state", "host", "generation")
@@ -12,8 +13,19 @@ class Observer:
         self._say = say
         self.latest = {}  # vm -> what the API last said of it
         self.lost = set()
+        self._lock = threading.Lock()
+
+    def forget(self, name):
+        """That guest has been deleted, and its name may be given to another."""
+        with self._lock:
+            self.lost.discard(name)
+            self.latest.pop(name, None)
 
     def step(self):
+        with self._lock:
+            self._look()
+
+    def _look(self):
         asked = time.time()
         for vm in self._api.items("/v1/vms") or []:
             name = vm["id"]

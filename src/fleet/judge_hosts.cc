@@ -204,7 +204,13 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   std::vector<Orders::Verdict> verdicts;
   for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
     const Vm* vm = seen.images[index++];
-    const auto completion = vm && !seen.quarantined ? completion_of(*vm, image) : std::nullopt;
+    if (vm == nullptr || seen.quarantined) continue;
+    // Its source took the guest back and sent it elsewhere. An orphan that has started ignores this.
+    if (image.state() == wire::GuestReport::ORPHANED && vm->status->runs_whole &&
+        vm->status->recorded.generation >= image.generation()) {
+      verdicts.push_back(verdict(image.arrived_by(), Orders::Verdict::SUPERSEDED, ""));
+    }
+    const auto completion = completion_of(*vm, image);
     if (!completion) continue;
     const Migration* migration = find(model_.migrations(), image.leaving_by());
     if (!migration || model_.unix_time() >= migration->status->ended_at + kRelayDelayS ||

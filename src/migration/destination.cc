@@ -171,6 +171,10 @@ void Destination::refuse(std::string_view reason) {
 void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
   if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
   if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) source_called_dead_ = verdict.reason();
+  if (verdict.kind() == wire::Orders::Verdict::SUPERSEDED && record_.orphaned &&
+      phase() == Phase::kRefused) {
+    record_.phase = Phase::kAborted;
+  }
 }
 
 // A controller may be wrong, so its word ends the migration only if the source, were it alive,

@@ -1,34 +1,19 @@
 """Speaks Ferry's protocols from Python, to play an impostor or a man in the middle."""
 
 import contextlib
-import functools
 import socket
 import ssl
 import struct
-import subprocess
 import threading
 from dataclasses import dataclass
 
-from google.protobuf import descriptor_pb2, message_factory
-
 from lab import sandbox, system
 from lab.fleet import credentials
+from lab.fleet.messages import message
 from lab.plan.topology import LANE_PORT
 
 HEADER = struct.Struct("<QII")
 TAP_PORT = 7600
-
-
-@functools.cache
-def _message_classes():
-    command = ["protoc", "-Isrc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
-    files = ["wire/lane.proto", "wire/link.proto", "wire/control.proto", "wire/guest.proto"]
-    described = subprocess.check_output(command + files, cwd=system.REPOSITORY)
-    return message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString(described).file)
-
-
-def message(name, **fields):
-    return _message_classes()[f"ferry.wire.{name}"](**fields)
 
 
 @dataclass

@@ -84,6 +84,26 @@ TEST_F(TheEnd, ARefusalOutlastsAFalseDeathOfTheSource) {
   EXPECT_TRUE(pair.runs_on_source);
 }
 
+TEST_F(TheEnd, AnOrphanThatHasStartedIsNeverSuperseded) {
+  skip_to_the_middle();
+  lose_the_channel();
+  pair.dials_connect = false;
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  pair.run(5s);
+  pair.destination->on_verdict(verdict(Verdict::SUPERSEDED));
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kStarted);
+}
+
+TEST_F(TheEnd, ARefusalIsDroppedOnceTheGuestRunsElsewhere) {
+  skip_to(is(Message::kStart));
+  lose_the_channel();
+  pair.dials_connect = false;
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  pair.run(5s);
+  pair.destination->on_verdict(verdict(Verdict::SUPERSEDED));
+  EXPECT_TRUE(rest().ends_with("destination: aborted\n"));
+}
+
 TEST_F(TheEnd, ASourceThatStillSpeaksIsNotDead) {
   skip_to_the_middle();
   pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
