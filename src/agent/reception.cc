@@ -1,7 +1,6 @@
 #include "agent/reception.h"
 
 #include "agent/outbound.h"
-#include "base/clock.h"
 
 namespace ferry::agent {
 
@@ -33,11 +32,6 @@ void Reception::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>
     lane->close();
   };
   if (lane->peer().kind != "host") return refuse("not a host's certificate");
-  if (frame.message.has_echo()) {
-    if (!lane->peer_validity().covers(unix_time())) return refuse("a certificate is out of date");
-    lane->send({wire::encode_frame_head(frame.epoch, frame.message, 0)});
-    return runtime_.drain.take(runtime_.handshakes, lane, [](Epoch) {});
-  }
   if (!frame.message.has_hello()) return refuse("the first frame is not a hello");
   const wire::Hello& hello = frame.message.hello();
 

@@ -45,9 +45,8 @@ int give_up_if_silent(Transfer* transfer, curl_off_t, curl_off_t, curl_off_t, cu
   return now() - transfer->heard > transfer->request.silence_limit;
 }
 
-bool is_echoed(CURL* curl, std::string_view bytes, Duration patience) {
-  std::string_view unsent = bytes;
-  std::string answer(bytes.size(), '\0');
+bool is_answered(CURL* curl, std::string_view unsent, size_t answer_bytes, Duration patience) {
+  std::string answer(answer_bytes, '\0');
   size_t received = 0;
   const auto is_alive = [](CURLcode code) { return code == CURLE_OK || code == CURLE_AGAIN; };
   for (const Time deadline = now() + patience; received < answer.size() && now() < deadline;) {
@@ -59,7 +58,7 @@ bool is_echoed(CURL* curl, std::string_view bytes, Duration patience) {
     received += count;
     if (count == 0) std::this_thread::sleep_for(1ms);
   }
-  return answer == bytes;
+  return received == answer_bytes;
 }
 
 // `on_success` runs while the handle still has its options and its connection.
@@ -118,17 +117,18 @@ Result<HttpResponse> perform(
 Result<HttpResponse> fetch(const HttpRequest& request) { return perform(fresh_handle(), request); }
 
 Result<bool> shake_hands(const std::string& address, const std::filesystem::path& tls_dir,
-                         std::string_view bytes) {
+                         std::string_view question, size_t answer_bytes) {
   CURL* curl = fresh_handle();
   curl_easy_setopt(curl, CURLOPT_CONNECT_ONLY, 1L);
   curl_easy_setopt(curl, CURLOPT_SSL_VERIFYHOST, 0L);
   const HttpRequest request{
       .url = "https://" + address, .ca_file = tls_dir / "ca.pem", .identity = tls_dir};
-  bool echoed = false;
-  const auto done =
-      perform(curl, request, [&] { echoed = is_echoed(curl, bytes, request.silence_limit); });
+  bool answered = false;
+  const auto done = perform(curl, request, [&] {
+    answered = is_answered(curl, question, answer_bytes, request.silence_limit);
+  });
   if (!done) return fail(done.error());
-  return echoed;
+  return answered;
 }
 
 std::string url_escaped(std::string_view text) {

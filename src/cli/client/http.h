@@ -34,9 +34,9 @@ constexpr std::string_view kUntrusted = "its certificate is not trusted";
 Result<HttpResponse> fetch(const HttpRequest& request);
 
 // The TLS handshake, with a server that is known by its authority and not by its address.
-// It then sends `bytes`, and gives whether the same came back.
+// It then sends `question`, and gives whether at least `answer_bytes` came back.
 Result<bool> shake_hands(const std::string& address, const std::filesystem::path& tls_dir,
-                         std::string_view bytes = "");
+                         std::string_view question = "", size_t answer_bytes = 0);
 
 std::string url_escaped(std::string_view text);
 

@@ -16,6 +16,7 @@
 #include "base/files.h"
 #include "cli/setup/ferry_qemu.h"
 #include "cli/text/format.h"
+#include "migration/path.h"
 #include "net/certificates.h"
 #include "wire/frame.h"
 
@@ -173,19 +174,22 @@ Finding check_peer(const std::string& name, const std::string& address,
     return Finding{verdict, "peer",
                    fmt::format("{}: {}", name == address ? name : name + " at " + address, detail)};
   };
-  // The long one needs several packets, even with jumbo frames.
-  const std::array<std::pair<size_t, const char*>, 2> trials{{
-      {1, "it does not accept our certificate, or is not an agent of this version"},
-      {32 * kKiB, "small packets cross and full-sized ones vanish; check the MTU along the path"},
-  }};
-  for (const auto& [bytes, trouble] : trials) {
+  for (const bool padded : {false, true}) {
+    const size_t padding = padded ? migration::kPaddingBytes : 0;
     wire::LaneMessage message;
-    message.mutable_echo()->mutable_padding()->resize(bytes);
-    const auto echoed =
-        shake_hands(address, tls_dir, wire::encode_frame_head(Epoch(0), message, 0));
-    if (!echoed)
-      return finding(Finding::kFailed, echoed.error() + "; check the firewall, and the MTU");
-    if (!*echoed) return finding(Finding::kFailed, trouble);
+    message.mutable_ping()->set_pad_answer(padded);
+    message.mutable_ping()->mutable_padding()->resize(padding);
+    const auto answered =
+        shake_hands(address, tls_dir, wire::encode_frame_head(Epoch(0), message, 0),
+                    wire::kFrameHeaderBytes + padding);
+    if (!answered) {
+      return finding(Finding::kFailed, answered.error() + "; check the firewall, and the MTU");
+    }
+    if (*answered) continue;
+    return finding(
+        Finding::kFailed,
+        padded ? "small packets cross and full-sized ones vanish; check the MTU along the path"
+               : "it does not accept our certificate, or is not an agent of this version");
   }
   return finding(Finding::kOk, "its lane port answers, and full-sized packets cross both ways");
 }
