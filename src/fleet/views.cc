@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "fleet/concerns.h"
 #include "fleet/reconciler.h"
 #include "fleet/routes.h"
@@ -36,7 +38,8 @@ double figures_age_s(const Model& model, const Migration& migration) {
   if (migration.status->ended() || destination.status->reachable) return 0;
   const double since_start_s = model.unix_time() - migration.progress->figures.started_at();
   if (destination.status->as_of == 0) return since_start_s;  // the figures are the store's
-  return std::min(since_start_s, to_seconds(model.silence(destination)));
+  // Rounded up, since the last report was already of some age when it was read.
+  return std::min(since_start_s, std::ceil(to_seconds(model.silence(destination))));
 }
 
 // How long the guest may have waited beyond the stall that its destination has reported.
