@@ -263,3 +263,8 @@ of ids and names. In the rest, the claim reached a leader that had not yet seen 
 a move that the store has forgotten, so no leader could refuse one and believe the other. A real stranger does not know the id either, which is random and which
 only the guest's own hosts are told. The liar now knows the id of every guest that the leader has seen run, and claims the others by name under ids of its own. Every check on real
 guests and moves is as it was.
+
+## Faults served on the fallback network
+The first draft of `fallback: a_split_guest_runs_through_a_cut_and_its_move_goes_back` waited for a fresh `flowing` line. That is logged only after 100 ms
+without a page, so it never came while faults were served steadily. The test now demands ten more pages within 10 s, where it had demanded one within 180 s.
+Its rig also took a job that was still `cancelling` for ended, and now waits for the end; no assertion changed.

@@ -54,7 +54,7 @@ class Managed(Deployment):
 
     def ends(self, job):
         state = lambda: self.api.get(f"/v1/jobs/{job}")["state"]
-        until(lambda: state() != "running", "the job to end")
+        until(lambda: state() not in ("running", "cancelling"), "the job to end")
         return state()
 
     def record(self, name):
