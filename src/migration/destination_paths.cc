@@ -57,7 +57,9 @@ bool Destination::has_all_lanes() const {
 
 // A probe has done better than the channel, which is fenced. The next epoch starts on the probe.
 void Destination::give_way(Time now) {
-  const PathFinder::Channel channel{has_lane(kUrgentLane), is_congested(now), pinger_.round_trip()};
+  const PathFinder::Channel channel{
+      has_lane(kUrgentLane), is_congested(now),
+      phase() != DestinationPhase::kPrepared || record_.may_be_committed, pinger_.round_trip()};
   for (Effect& effect : finder_.poll(channel, now)) {
     emit(std::move(effect));
   }

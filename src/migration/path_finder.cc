@@ -53,14 +53,13 @@ Endpoint PathFinder::endpoint(Path path) const {
 void PathFinder::on_asked(Time now) {
   if (asked_at_) return;
   asked_at_ = now;
-  bulk_heard_ = false;
   remember_wait(0ns, now);
   if (now - troubled_at_ > kCalm) spent_probes_ = 0;
 }
 
 void PathFinder::on_heard(uint32_t lane, Time now) {
   if (lane != kUrgentLane) {
-    bulk_heard_ = true;
+    bulk_heard_at_ = now;
   } else if (asked_at_) {
     remember_wait(now - *asked_at_, now);
     on_dial_done();
@@ -90,16 +89,23 @@ void PathFinder::remember_wait(Duration wait, Time now) {
 }
 
 // This is what keeps a slow link from causing a storm of probes. It is twice the longest recent
-// wait that ended by itself, and each replaced channel doubles it too. While bulk lanes deliver,
-// the network is up and the urgent lane has most likely only lost packets.
+// wait that ended by itself, and each replaced channel doubles it too.
 Duration PathFinder::patience() const {
   if (channel_.congested) return kMostPatience;
   const Duration usual =
       std::max({kLeastPatience, kPatientRoundTrips * channel_.round_trip, 2 * longest_wait_});
-  return std::min(bulk_heard_ ? 4 * usual : usual, kMostPatience);
+  return std::min(usual, kMostPatience);
 }
 
-Time PathFinder::overdue_at() const { return asked_at_ ? *asked_at_ + patience() : Time::max(); }
+Time PathFinder::all_silent_since() const { return std::max(*asked_at_, bulk_heard_at_); }
+
+// While bulk lanes deliver, the network is up, and the urgent lane has most likely only lost
+// packets.
+Time PathFinder::overdue_at() const {
+  if (!asked_at_) return Time::max();
+  return std::min(all_silent_since() + patience(),
+                  *asked_at_ + std::min(4 * patience(), kMostPatience));
+}
 
 bool PathFinder::stalls(Time now) const {
   const std::optional<Time>& since = stalled_since_[path_.fallback];
@@ -126,7 +132,10 @@ Time PathFinder::wanted_at(Path path) const {
   if (!asked_at_) return Time::max();
   // If a new connection has opened on the present network, that gets its chance first.
   if (const auto& opened = stalled_since_[path_.fallback]) at = std::max(at, *opened + kStall);
-  return std::max(at, *asked_at_ + std::max(kLeastWaitForWorsePath, 2 * patience()));
+  const bool no_hurry = !channel_.guest_at_stake && path.fallback != path_.fallback;
+  const Duration wait =
+      no_hurry ? 2 * kMostPatience : std::max(kLeastWaitForWorsePath, 2 * patience());
+  return std::max(at, all_silent_since() + wait);
 }
 
 // Only a pong that is newer than the channel's silence shows that the probe does better.

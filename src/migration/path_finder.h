@@ -27,6 +27,7 @@ class PathFinder {
   struct Channel {
     bool has_lane = false;  // without an urgent lane, it dials its path itself
     bool congested = false;
+    bool guest_at_stake = true;  // it is split, or may be stopped at any moment
     Duration round_trip{};
   };
   struct Choice {
@@ -86,6 +87,7 @@ class PathFinder {
 
   Candidate* find(LaneId probe);
   Duration patience() const;
+  Time all_silent_since() const;
   Time overdue_at() const;
   Time doubted_at() const;
   Time wanted_at(Path path) const;
@@ -105,7 +107,7 @@ class PathFinder {
 
   Channel channel_;
   std::optional<Time> asked_at_;
-  bool bulk_heard_ = false;  // since then
+  Time bulk_heard_at_;
   Duration longest_wait_{};  // lately
   Time longest_wait_at_;
   uint32_t spent_probes_ = 0;  // on the present path, since it was last calm

@@ -23,7 +23,7 @@ class Finding : public ::testing::Test {
   std::optional<PathFinder::Choice> run(Duration limit) {
     for (const Time end = now + limit; now < end; now += 1ms) {
       for (auto& [id, probe] : probes) step(id, probe);
-      for (const Effect& effect : finder.poll({true, false, 100us}, now)) carry_out(effect);
+      for (const Effect& effect : finder.poll(channel, now)) carry_out(effect);
       if (const auto choice = finder.choice(now)) {
         finder.take(*choice, now);
         probes.erase(choice->probe);
@@ -40,6 +40,7 @@ class Finding : public ::testing::Test {
   }
 
   PathFinder finder;
+  PathFinder::Channel channel{.has_lane = true, .round_trip = 100us};
   Time now{1000s};
   std::set<Path> connects{kBest, kSmall, kFallback};
   std::set<Path> carries = connects;
@@ -134,6 +135,24 @@ TEST_F(Finding, SmallSegmentsAreUsedUntilFullOnesPassAgain) {
   ASSERT_TRUE(back);
   EXPECT_EQ(back->path, kBest);
   EXPECT_TRUE(back->planned);
+}
+
+TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {
+  carries = connects = {kFallback};
+  finder.on_asked(now);
+  for (int answer = 0; answer < 30; ++answer) {
+    EXPECT_FALSE(run(50ms));
+    finder.on_heard(1, now);
+  }
+  EXPECT_EQ(dials[kFallback], 0);
+}
+
+TEST_F(Finding, AMoveThatHasNotBegunIsInNoHurryToLeaveTheMainNetwork) {
+  channel.guest_at_stake = false;
+  carries = connects = {kFallback};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(1900ms));
+  EXPECT_EQ(run(200ms).value().path, kFallback);
 }
 
 TEST_F(Finding, TheMainNetworkIsTakenBackOnlyOnceItIsSteady) {
