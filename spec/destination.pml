@@ -146,6 +146,16 @@ inline dial() {
   send(hellos, dialled, Hello, dialled, destination.phase)
 }
 
+/* A probe takes over from a channel that may be healthy, and of whose end the source knows nothing. */
+inline switch_path() {
+  c = broken;
+  close_destination_channel();
+  broken = c;
+  dial()
+}
+
+#define may_switch (destination_is_active && gate_is_idle && !destination.source_gone)
+
 inline conclude() {
   close_destination_channel();
   if
@@ -182,6 +192,8 @@ inline destination_step() {
   /* The fence waits for installs in progress. */
   :: destination_is_active && destination.channel == DOWN && gate_is_idle &&
      !destination.source_gone -> dial()
+  /* The best path is steady again. */
+  :: may_switch && has(on_worse_path, destination.connection) -> switch_path()
   :: destination.channel != DOWN && has(broken, destination.connection) ->
      close_destination_channel()
   :: is_agreed && destination.told != destination.phase ->

@@ -23,7 +23,8 @@ mtype = { Hello, Word, Ready, FetchWarm, FetchFinal, Review,    /* to the source
 #define check(name, condition) assert(name || (condition))
 hidden byte runs_in_one_place, never_resumes_after_the_start, sees_only_its_last_write,
             frees_only_what_has_arrived, only_the_current_epoch_delivers, lost_only_with_cause,
-            destroys_nothing_needed, both_sides_end, runs_if_it_can, completes_unless_prevented;
+            destroys_nothing_needed, commits_only_on_the_best_path,
+            both_sides_end, runs_if_it_can, completes_unless_prevented;
 
 /* What no agent can see: it is here for the checks alone. */
 byte latest[MAX_PAGES] = 1; /* the guest's last write to each page */

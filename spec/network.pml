@@ -5,6 +5,7 @@ chan to_destination = [10] of { byte, mtype, byte, byte };
 
 byte dialled; /* connections are numbered from 1 */
 byte broken;  /* a set: their messages may come late, or never */
+byte on_worse_path; /* a set: those on the fallback network, or with small segments */
 byte epoch_of[CONNECTIONS + 1];
 byte receiver_of[CONNECTIONS + 1]; /* the control block that dialled */
 

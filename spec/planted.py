@@ -18,6 +18,20 @@ class Bug(NamedTuple):
 
 BUGS = [
     Bug(
+        "a guest is handed over on the fallback network",
+        "!has(on_worse_path, source.connection) ->",
+        "true ->",
+        "commits_only_on_the_best_path",
+        faults=2,
+    ),
+    Bug(
+        "a move never goes back to the best path",
+        "may_switch && has(on_worse_path, destination.connection) ->",
+        "false ->",
+        "both_sides_end",
+        faults=2,
+    ),
+    Bug(
         "the source resumes on silence",
         "has(broken, source.connection) -> close_source_channel()",
         "has(broken, source.connection) -> abort_source()",

@@ -139,7 +139,8 @@ inline source_step() {
   if
   :: source_takes_a_hello()
   :: source_takes_a_message()
-  :: source.phase == OFFERED && source.channel == AGREED && !source.stopping ->
+  :: source.phase == OFFERED && source.channel == AGREED && !source.stopping &&
+     !has(on_worse_path, source.connection) ->
      source.channel = PROCEEDING;
      send(to_destination, source.connection, Proceed, 0, 0)
   /* A warm pass may be cut short at any moment after its first page. */
@@ -151,6 +152,7 @@ inline source_step() {
      source.stopping = false;
      if
      :: source.phase == OFFERED && (source.channel == PROCEEDING || source.channel == READY) ->
+        check(commits_only_on_the_best_path, !has(on_worse_path, source.connection));
         source.phase = COMMITTED;
         ever_committed = true
      :: else
