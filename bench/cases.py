@@ -70,6 +70,7 @@ _BUSY = (
     "cross_traffic_share cross_flow_mbit stall_s.mean stall_s.p99 fault_wait_us.p50"
     " fault_wait_us.p99 job_s"
 )
+_OUTAGE = "longest_block_s resume_s.max stall_s.mean stall_s.p99 calm_stall_s.mean job_s"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
 
 CASES = {
@@ -88,6 +89,9 @@ CASES = {
             "stall_s.mean stall_s.p99 calm_stall_s.mean job_s resume_s.max unblock_s.max",
             rounds=10,
         ),
+        Case("one-hang", "previous ferry", _OUTAGE),
+        Case("switch-reboot-fallback", "previous ferry", _OUTAGE),
+        Case("storm-300-fallback", "previous ferry", _OUTAGE),
         Case("busy-network", "previous ferry", _BUSY),
         Case("busy-network-priority", "previous ferry", _BUSY),
         Case(

@@ -23,6 +23,7 @@ ROOMY = CORES >= 16  # then all should run, and the time only guards against a c
 BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 8))
 # These are skipped aloud. `./dev bench` runs them, and checks every promise as it does.
 LEFT_OUT = {
+    "storm-300-fallback": "would add as much time as storm-300 takes",
     "main-job-fallback": "would add as much time as main-job takes",
 }
 

@@ -70,6 +70,10 @@ def of_guests(history, recoveries):
         ),
         "huge_mapped_percent": spread(_least_huge_mapped(history)),
         "blackout_ms": _calm_spread(recoveries, lambda r: [r.blackout] if r.blackout else [], 1e3),
+        "longest_block_s": max(
+            (end - start for r in recoveries if r.arrival for start, end in r.arrival.waits),
+            default=0,
+        ),
         "fault_wait_us": _calm_spread(
             recoveries, lambda r: r.arrival.waits if r.arrival else [], 1e6
         ),
