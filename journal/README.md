@@ -16,6 +16,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | --- | --- | --- |
 | [where-state-lives](where-state-lives.md) | a migration's record is in memory that the guest holds, not on a disk or in etcd | argued |
 | [completion-proof](completion-proof.md) | an agent frees memory only on evidence that it can check, never on a controller's inference | `d9a3d6e` |
+| [obeying-guests](obeying-guests.md) | the agent compares and corrects; a guest loads its state before the start is recorded | `d9a3d6e` |
 | [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](../bench/qemu/README.md) |
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
 | [push-or-pull](push-or-pull.md) | the destination says what to send, and the source how fast | QEMU, and [a patch] |
@@ -36,6 +37,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | | what was decided | the losers |
 | --- | --- | --- |
 | [planner](planner.md) | how many moves to start, and where to send them | [edits](../experiments/planner-policies/compare.py) to `a5f45b0` |
+| [real-vms-in-the-fleet](real-vms-in-the-fleet.md) | kinds of host in the planner, the console's path, and judging a guest by its client | argued |
 | [forecast](forecast.md) | running the real protocol for 9 PiB without stepping its frames | `3d6c364` |
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
 | [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |

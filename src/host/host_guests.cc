@@ -249,6 +249,9 @@ void Host::verify(const wire::Orders::Verify& order) {
     return answer(0, wire::Outcome::UNVERIFIED, "it is not at rest on this host");
   }
   const GuestPtr guest = found->second;
+  if (guest->spec().has_machine()) {
+    return answer(0, wire::Outcome::UNVERIFIED, "a real VM can't be checked against a replay");
+  }
   if (const wire::GuestCondition now = guest->condition(); now.trouble() != now.NONE) {
     return answer(0, wire::Outcome::UNVERIFIED, now.reason());
   }
