@@ -35,6 +35,7 @@ void Inbound::on_attached() {
   };
   guest_.repeat_faults();
   if (!needs_memory) return;
+  step([&](Time) { core_.on_reserving(); });
   machine_.process.after(world_.random.scale(100us, 200ms),
                          [this] { step([&](Time) { core_.on_prepared(); }); });
 }

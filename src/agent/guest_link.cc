@@ -45,6 +45,12 @@ void GuestLink::ask(migration::AskGuest request, host::Supervisor::Reply reply) 
   if (in_blackout && runtime_.urgent.is_current()) runtime_.poller.on_guest_asked();
 }
 
+void GuestLink::stop_tracking() {
+  const std::lock_guard lock(mutex_);
+  supervisor_.stop_tracking();
+  reply_later(work());
+}
+
 void GuestLink::tick() {
   const std::lock_guard lock(mutex_);
   supervisor_.tick();

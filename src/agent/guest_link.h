@@ -23,6 +23,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
 
   // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
   void ask(migration::AskGuest request, host::Supervisor::Reply reply);
+  void stop_tracking();
   void tick();
   wire::GuestCondition condition();
 

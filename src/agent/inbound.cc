@@ -39,6 +39,7 @@ void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault fau
 }
 
 void Inbound::reserve_memory() {
+  step([&](Time) { core_.on_reserving(); });
   const size_t shares = runtime_.reservers.size();
   const auto unfinished = std::make_shared<size_t>(shares);
   for (size_t share = 0; share < shares; ++share) {

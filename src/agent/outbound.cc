@@ -18,23 +18,41 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
 
 void Outbound::begin() {
   runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
-  runtime_.chores.post([self = self()] {
-    self->memory_->survey();
-    if (!self->memory_->image().damaged()) return self->meet_condition(self->surveyed_);
+  runtime_.chores.post([self = self()] { self->survey(); });
+}
+
+void Outbound::survey() {
+  memory_->survey();
+  if (memory_->image().damaged()) {
     wire::Orders::Verdict abort;
     abort.set_kind(wire::Orders::Verdict::ABORT);
     abort.set_reason("the image can't be read");
-    self->on_verdict(abort);
-  });
+    return on_verdict(abort);
+  }
+  const bool is_offered =
+      memory_->control_block().outbound().phase == migration::SourcePhase::kOffered;
+  if (!is_offered || !WriteWatch::pays_for(spec()) || !memory_->lacks_accessed_bits()) return;
+  const auto during_move = [weak = std::weak_ptr(self())](const std::function<void()>& task) {
+    const auto self = weak.lock();
+    return self && self->step([&](Time) { task(); });
+  };
+  write_watch_ = std::make_shared<WriteWatch>(runtime_, memory_, link_, during_move);
+  write_watch_->begin();
 }
 
-void Outbound::allow_handover() { meet_condition(allowed_); }
+// On the same thread as the survey, and so after it.
+void Outbound::allow_handover() {
+  if (std::exchange(allowed_, true)) return;
+  runtime_.chores.post([self = self()] { self->find_busy_pages(); });
+}
 
-void Outbound::meet_condition(bool& condition) {
-  step([&](Time) {
-    condition = true;
-    if (surveyed_ && allowed_) core_.allow_handover();
-  });
+void Outbound::find_busy_pages() {
+  const auto allow = [weak = std::weak_ptr(self())] {
+    if (const auto self = weak.lock()) self->step([&](Time) { self->core_.allow_handover(); });
+  };
+  if (write_watch_) return write_watch_->finish(allow);
+  memory_->rank_pages();
+  allow();
 }
 
 void say_farewell(Runtime& runtime, net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,

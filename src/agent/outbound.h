@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/migration.h"
+#include "agent/write_watch.h"
 #include "migration/source.h"
 
 namespace ferry::agent {
@@ -31,14 +32,15 @@ class Outbound final : public Migration {
     return std::static_pointer_cast<Outbound>(shared_from_this());
   }
   void greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
-  void meet_condition(bool& condition);
+  void survey();
+  void find_busy_pages();
   bool urgent_sample_is_due();
 
   const std::shared_ptr<memory::GuestMemory> memory_;
   migration::Source core_;
-  Time urgent_sampled_at_;  // only on the urgent thread
-  bool surveyed_ = false;
-  bool allowed_ = false;
+  Time urgent_sampled_at_;                   // only on the urgent thread
+  bool allowed_ = false;                     // on the host's thread
+  std::shared_ptr<WriteWatch> write_watch_;  // on the chores thread
 };
 
 }  // namespace ferry::agent

@@ -12,6 +12,8 @@ constexpr int kMostReservingThreads = 8;
 constexpr uint64_t kPagesWorthALane = 128 * kMiB / kPageBytes;
 // Less than one thread at each end keeps up with, to leave some slack.
 constexpr uint32_t kMbitWorthALane = 3000;
+// Beside other TCP flows, one lane's window is often less than a fair share.
+constexpr uint32_t kLanesToCompete = 2;
 
 int usable_cores() {
   cpu_set_t cores;
@@ -44,7 +46,7 @@ net::Reactor& Runtime::reactor_for_lane(uint32_t lane, size_t spread) {
 uint32_t Runtime::bulk_lanes_for(const wire::MigrationSpec& spec) const {
   uint64_t lanes = std::clamp<uint64_t>(spec.vm().pages() / kPagesWorthALane, 1, bulk.size());
   for (const uint32_t mbit : {options.link_mbit, spec.bandwidth_mbit()}) {
-    if (mbit != 0) lanes = std::min<uint64_t>(lanes, mbit / kMbitWorthALane + 1);
+    if (mbit != 0) lanes = std::min<uint64_t>(lanes, std::max(mbit / kMbitWorthALane + 1, kLanesToCompete));
   }
   return lanes;
 }

@@ -51,9 +51,18 @@ void Supervisor::ask(migration::AskGuest asked, Reply reply) {
     return pending(Request::kStop).reset();
   }
   if (asked.request == Request::kStop) stop_wanted_ = true;
-  if (asked.request == Request::kTrack) tracking_wanted_ = true;
+  if (asked.request == Request::kTrack) {
+    tracking_wanted_ = true;
+    tracking_withdrawn_ = false;
+  }
   if (asked.request == Request::kLoad) state_to_load_ = std::move(asked.state);
   pending(asked.request) = Pending{std::move(reply)};
+}
+
+void Supervisor::stop_tracking() {
+  tracking_wanted_ = false;
+  tracking_withdrawn_ = may_correct_ = true;
+  pending(Request::kTrack).reset();
 }
 
 void Supervisor::on_connected() {
@@ -169,7 +178,8 @@ std::optional<wire::GuestCommand> Supervisor::next_command() {
     return correction && std::exchange(may_correct_, false);
   };
   // While a move is offered, the last agent may have asked for tracking that pre-copy relies on.
-  const bool tracks_in_vain = status_.tracking() && outbound_.phase != SourcePhase::kOffered;
+  const bool tracks_in_vain =
+      status_.tracking() && (tracking_withdrawn_ || outbound_.phase != SourcePhase::kOffered);
 
   if (is_due(Request::kStop) ||
       needs(duty() == Duty::kStop && !stop_wanted_ && status_.run() == Status::RUNNING)) {

@@ -39,6 +39,8 @@ class Supervisor {
              wire::GuestStatus status);
 
   void ask(migration::AskGuest request, Reply reply);
+  // Withdraws kTrack, for a move that does no pre-copy.
+  void stop_tracking();
   void on_connected();
   void on_disconnected(std::string reason);
   // With its state inline, whatever the size. Fails if no command was unanswered.
@@ -79,6 +81,7 @@ class Supervisor {
   std::array<std::optional<Pending>, 5> pending_;  // by request
   bool stop_wanted_ = false;
   bool tracking_wanted_ = false;
+  bool tracking_withdrawn_ = false;
   std::string state_to_load_;
 
   Link link_ = Link::kIdle;

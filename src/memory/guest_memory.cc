@@ -1,5 +1,7 @@
 #include "memory/guest_memory.h"
 
+#include "wire/frame.h"
+
 namespace ferry::memory {
 namespace {
 
@@ -30,6 +32,29 @@ Result<std::unique_ptr<GuestMemory>> GuestMemory::adopt(const wire::VmSpec& spec
   return join(Image::adopt(std::move(image), spec),
               PageLog::adopt(std::move(page_log), spec.pages()),
               ControlBlock::adopt(control_block, spec.pages()));
+}
+
+bool GuestMemory::lacks_accessed_bits() {
+  if (heat_.has_seen_single_pages()) return false;
+  heat_.sample(accessed_words());
+  // Even coarse bits help a guest whose busy pages lie together.
+  return !heat_.has_seen_single_pages() && heat_.busiest(1).empty();
+}
+
+void GuestMemory::rank_pages() {
+  heat_.sample(accessed_words());
+  set_busy_pages(heat_.busiest(wire::kMaxBusyRanges));
+}
+
+void GuestMemory::set_busy_pages(migration::PageRanges busy) {
+  const std::lock_guard lock(mutex_);
+  busy_.swap(busy);
+}
+
+migration::PageRanges GuestMemory::busy_pages(size_t most_ranges) const {
+  const std::lock_guard lock(mutex_);
+  return {busy_.begin(),
+          busy_.begin() + static_cast<ptrdiff_t>(std::min(most_ranges, busy_.size()))};
 }
 
 }  // namespace ferry::memory

@@ -23,9 +23,15 @@ class GuestMemory final : public migration::SourceMemory {
   const PageLog& page_log() const { return page_log_; }
   const ControlBlock& control_block() const { return control_block_; }
 
-  // Called often while the guest runs, to answer busy_pages(). Thread-safe.
-  void watch(Time now) { heat_.watch(page_log_, now); }
-  // Slow: looks at every page, to answer data_pages(). Thread-safe.
+  // Called often while the guest runs, to learn its busy pages. Thread-safe, as are the next four.
+  void watch(Time now) { heat_.watch(accessed_words(), now); }
+  // They are no guide to its busy pages, because they are coarse or absent. Slow.
+  bool lacks_accessed_bits();
+  // Sets its busy pages from its accessed bits. Slow.
+  void rank_pages();
+  // What busy_pages() is to answer, which a page thread has no time to work out.
+  void set_busy_pages(migration::PageRanges busy);
+  // Slow: looks at every page, to answer data_pages().
   void survey() { data_pages_ = image_.survey(); }
 
   uint64_t zeros_end(PageIndex page) const override { return image_.zeros_end(page); }
@@ -34,15 +40,19 @@ class GuestMemory final : public migration::SourceMemory {
   void save_state(std::string_view state) override { control_block_.save_state(state); }
   std::string_view saved_state() const override { return control_block_.saved_state(); }
   uint64_t data_pages() const override { return data_pages_; }
-  migration::PageRanges busy_pages(size_t most_ranges) const override {
-    return heat_.busiest(page_log_, most_ranges);
-  }
+  migration::PageRanges busy_pages(size_t most_ranges) const override;
 
  private:
+  Heat::TakeWord accessed_words() const {
+    return std::bind_front(&PageLog::take_accessed_word, &page_log_);
+  }
+
   Image image_;
   PageLog page_log_;
   ControlBlock control_block_;
-  mutable Heat heat_;
+  Heat heat_;
+  mutable std::mutex mutex_;
+  migration::PageRanges busy_;
   std::atomic<uint64_t> data_pages_ = 0;
 };
 

@@ -21,15 +21,22 @@ Heat::Heat(uint64_t pages)
   FERRY_CHECK(counts_ != nullptr);
 }
 
-void Heat::watch(const PageLog& log, Time now) {
-  const std::lock_guard lock(mutex_);
+void Heat::watch(const TakeWord& take, Time now) {
+  std::unique_lock lock(mutex_);
   const Duration interval = words_for(pages_) * kSampleIntervalPerWord;
   if (now - sampled_at_ < std::max(kSampleInterval, interval)) return;
   sampled_at_ = now;
-  sample(log);
+  lock.unlock();
+  sample(take);
 }
 
-void Heat::sample(const PageLog& log) {
+bool Heat::has_seen_single_pages() {
+  const std::lock_guard lock(mutex_);
+  return has_seen_single_pages_;
+}
+
+void Heat::sample(const TakeWord& take) {
+  const std::lock_guard lock(mutex_);
   const bool halve = pages_seen_ > pages_ / 3 || ++samples_since_halving_ > kSamplesBetweenHalvings;
   if (halve) samples_since_halving_ = 0;
   uint64_t accessed = 0;
@@ -37,8 +44,9 @@ void Heat::sample(const PageLog& log) {
   uint64_t seen = 0;
   for (uint64_t i = 0; i < words_for(pages_); ++i) {
     Counts& counts = counts_[i];
-    const uint64_t word = log.take_accessed_word(i);
+    const uint64_t word = take(i);
     if ((word | counts.seen()) == 0) continue;
+    has_seen_single_pages_ |= word != 0 && word != ~uint64_t{0};
     accessed += std::popcount(word);
     repeats += std::popcount(word & counts.seen());
     if (halve) counts = {.ones = counts.twos, .twos = counts.fours};
@@ -55,9 +63,8 @@ void Heat::sample(const PageLog& log) {
   pages_seen_ = seen;
 }
 
-migration::PageRanges Heat::busiest(const PageLog& log, size_t most_ranges) {
+migration::PageRanges Heat::busiest(size_t most_ranges) {
   const std::lock_guard lock(mutex_);
-  sample(log);
   if (repeats_ < kLeastLift * chance_repeats_) return {};
 
   // Each tier holds those before it.

@@ -1,24 +1,30 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <mutex>
 
 #include "base/units.h"
-#include "memory/page_log.h"
 #include "migration/page_set.h"
 
 namespace ferry::memory {
 
-// Which pages a guest keeps coming back to, learned from its accessed bits: for each page, in how
-// many samples it was seen, up to seven. Thread-safe.
+// Which pages a guest keeps coming back to, learned from its accessed or dirty bits: for each page,
+// in how many samples it was seen, up to seven. Thread-safe.
 class Heat {
  public:
   explicit Heat(uint64_t pages);
 
+  // Gives 64 pages' bits, and clears them.
+  using TakeWord = std::function<uint64_t(uint64_t index)>;
+
   // Takes a sample, unless the last is too recent.
-  void watch(const PageLog& log, Time now);
+  void watch(const TakeWord& take, Time now);
+  void sample(const TakeWord& take);
   // Busiest first; none if this guest's past says nothing about its future.
-  migration::PageRanges busiest(const PageLog& log, size_t most_ranges);
+  migration::PageRanges busiest(size_t most_ranges);
+  // False if the bits have only ever come all together, or not at all.
+  bool has_seen_single_pages();
 
  private:
   struct Counts {
@@ -27,8 +33,6 @@ class Heat {
 
     uint64_t seen() const { return ones | twos | fours; }
   };
-
-  void sample(const PageLog& log);
 
   const uint64_t pages_;
   std::mutex mutex_;
@@ -39,6 +43,7 @@ class Heat {
   double repeats_ = 0;
   double chance_repeats_ = 0;
   uint64_t pages_seen_ = 0;
+  bool has_seen_single_pages_ = false;
 };
 
 }  // namespace ferry::memory

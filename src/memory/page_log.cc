@@ -35,6 +35,10 @@ uint64_t PageLog::take_accessed_word(uint64_t index) const {
   return word.load(std::memory_order_relaxed) == 0 ? 0 : word.exchange(0);
 }
 
+uint64_t PageLog::take_dirty_word(uint64_t index) const {
+  return dirty_word(index) == 0 ? 0 : std::atomic_ref(dirty_[index]).exchange(0);
+}
+
 uint64_t PageLog::dirty_word(uint64_t index) const {
   return std::atomic_ref(dirty_[index]).load(std::memory_order_acquire);
 }

@@ -13,8 +13,9 @@ class PageLog {
 
   int fd() const { return file_.fd(); }
 
-  // 64 pages' bits, which are then cleared.
+  // 64 pages' bits. To take them clears them.
   uint64_t take_accessed_word(uint64_t index) const;
+  uint64_t take_dirty_word(uint64_t index) const;
   uint64_t dirty_word(uint64_t index) const;
   void clear_dirty(migration::PageRange range) const;
 

@@ -37,9 +37,9 @@ TEST(Heat, PutsPagesThatKeepBeingUsedBeforeThoseUsedOnce) {
   set_word(log, 0, 0b11);
   for (int second = 1; second <= 5; ++second) {
     set_word(log, 10, 0b1111);
-    heat.watch(log, Time(second * 1s));
+    heat.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
   }
-  EXPECT_EQ(heat.busiest(log, 100), (PageRanges{{640, 644}, {0, 2}}));
+  EXPECT_EQ(heat.busiest(100), (PageRanges{{640, 644}, {0, 2}}));
 }
 
 TEST(Heat, SaysNothingOfAGuestThatNeverComesBack) {
@@ -47,9 +47,9 @@ TEST(Heat, SaysNothingOfAGuestThatNeverComesBack) {
   Heat heat(kPages);
   for (int second = 1; second <= 5; ++second) {
     set_word(log, second, kAll);
-    heat.watch(log, Time(second * 1s));
+    heat.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
   }
-  EXPECT_TRUE(heat.busiest(log, 100).empty());
+  EXPECT_TRUE(heat.busiest(100).empty());
 }
 
 }  // namespace

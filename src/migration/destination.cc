@@ -65,6 +65,12 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
   if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(ReleaseMemory{});
 }
 
+// After a restart the source may have committed already, and would send the guest at once.
+void Destination::on_reserving() {
+  may_dial_early_ = spec().mode() == wire::WARM && epoch().value == 0 &&
+                    !settings().hold_points[static_cast<size_t>(HoldPoint::kPrepare)];
+}
+
 void Destination::on_prepared() {
   prepared_ = true;
   if (phase() == Phase::kPrepared) note("prepared");
@@ -112,6 +118,8 @@ Result<> Destination::on_message(const Message& message, Time now) {
       return send_map_part(now);
     case Message::kProceed:
       return on_proceed(message.proceed());
+    case Message::kAgain:
+      return on_again();
     case Message::kStart:
       return on_start(message.start());
     case Message::kFarewell:

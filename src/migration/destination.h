@@ -21,7 +21,9 @@ class Destination final : public Side {
   static void prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
                       uint64_t receiver, std::string_view secret);
 
-  // The empty guest is up and its memory is reserved. Until then, only a refusal is delivered.
+  // The empty guest is up. A pre-copy may begin, though its memory is still being reserved.
+  void on_reserving();
+  // Its memory is reserved. Until then, the source is given no cause to hand the guest over.
   void on_prepared();
   // TCP has connected. Giving up during the handshake would waste it, so the wait starts afresh.
   void on_lane_connected(LaneId lane, Time now);
@@ -114,6 +116,7 @@ class Destination final : public Side {
 
   // destination_transfer.cc: pages.
   Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
+  Result<> on_again();
   Result<Install> claim(const wire::Frame& frame);
   void take_ration(uint64_t bytes_per_s, Time now);
   void pull(Time now);
@@ -132,6 +135,7 @@ class Destination final : public Side {
   std::variant<Arriving, Loading> state_;
   wire::Stance hello_stance_ = wire::STANCE_PREPARED;
   bool prepared_ = false;
+  bool may_dial_early_ = false;
   bool resuming_;
   std::optional<std::string> source_gone_;         // it said so itself, for this reason
   std::optional<std::string> source_called_dead_;  // by a controller, since it last spoke

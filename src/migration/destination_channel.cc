@@ -44,7 +44,8 @@ void Destination::keep_channel(Time now) {
   if (const auto* down = std::get_if<Down>(&channel_)) {
     // The fence waits for installs in progress, so nothing checked before it lands after it.
     if (now < down->dial_at || !gate_.idle()) return;
-    if (phase() == DestinationPhase::kPrepared && !(prepared_ && passes(HoldPoint::kPrepare))) {
+    if (phase() == DestinationPhase::kPrepared && !may_dial_early_ &&
+        !(prepared_ && passes(HoldPoint::kPrepare))) {
       return;
     }
     if (phase() == DestinationPhase::kFinished && !passes(HoldPoint::kFinish)) return;

@@ -24,6 +24,15 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
   return {};
 }
 
+Result<> Destination::on_again() {
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  if (agreed == nullptr || !std::exchange(agreed->said_ready, false) || pulls_final_pages()) {
+    return fail("told to copy again out of turn");
+  }
+  puller_.begin_another_pass();
+  return {};
+}
+
 void Destination::on_fault(PageIndex page, Time now) {
   if (ended() || page.value >= image_pages()) return;
   // Loading a state may touch memory. A fault that comes before the state waits for it.
@@ -62,9 +71,10 @@ void Destination::pull(Time now) {
     if (!may_pull_bulk()) break;
     auto fetch = final ? puller_.next_final(*lane, now) : puller_.next_warm(*lane, now);
     if (!fetch) break;
+    if (!final) fetch->set_reserving(!prepared_);
     *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
   }
-  if (proceeding && puller_.warm_pass_done() && pinger_.proved() &&
+  if (proceeding && prepared_ && puller_.warm_pass_done() && pinger_.proved() &&
       !std::exchange(agreed->said_ready, true)) {
     send(kUrgentLane, now).message.mutable_ready();
   }
@@ -95,12 +105,14 @@ Result<Install> Destination::claim(const wire::Frame& frame) {
   const Result<PageRanges> data = decode_ranges(answer.data(), image_pages());
   const Result<PageRanges> zeros = decode_ranges(answer.zeros(), image_pages());
   const Result<PageRanges> good = decode_ranges(answer.good(), image_pages());
-  if (!data || !zeros || !good) return fail("pages outside the image");
+  const Result<PageRanges> stale = decode_ranges(answer.stale(), image_pages());
+  if (!data || !zeros || !good || !stale) return fail("pages outside the image");
   if (count_pages(*data) * kPageBytes != frame.payload.size()) {
     return fail("a payload of the wrong length");
   }
   const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data);
   if (!kind) return fail(kind.error());
+  if (*kind == wire::Fetch::STALE) gate_.discard_copies(*stale);
   puller_.on_review(*good);
   if (*kind == wire::Fetch::FINAL) {
     puller_.on_final(*data);
@@ -112,10 +124,12 @@ Result<Install> Destination::claim(const wire::Frame& frame) {
 }
 
 void Destination::on_installed(const Install& install, Time now) {
-  note_progress(gate_.commit(install), now);
   stuck_since_.reset();
   forget_failure();
   finder_.on_progress(now);
+  const uint64_t arrived = gate_.commit(install);
+  // After a whole pass, every page has arrived before.
+  note_progress(puller_.is_copying_again() ? 0 : arrived, now);
   duplicates_ += install.duplicates;
   auto [to_map, waited] = puller_.settle(install.fetch, now);
   record_.stall_ns += waited.count();

@@ -64,6 +64,10 @@ uint64_t Gate::commit(const Install& install) {
   return install.first_arrivals;
 }
 
+void Gate::discard_copies(const PageRanges& pages) {
+  for (const PageRange& stale : pages) provisional_.erase(stale);
+}
+
 void Gate::abandon(const Install& install) {
   for_each_range(install, [this](PageRange range) { claimed_.erase(range); });
   for (const Install::Copy& copy : install.copies) pages_being_written_ -= copy.pages.size();

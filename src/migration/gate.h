@@ -36,6 +36,8 @@ class Gate {
   uint64_t commit(const Install& install);
   // The bytes could not be written.
   void abandon(const Install& install);
+  // These pages no longer have a warm copy, and so may be given another.
+  void discard_copies(const PageRanges& pages);
 
   uint64_t pages_being_written() const { return pages_being_written_; }
   bool idle() const { return installs_ == 0; }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxUnsettled = 1024;
 constexpr size_t kRangesInReview = 4096;
-constexpr Duration kWarmSampleInterval = 25ms;
+constexpr size_t kRangesInStaleList = 16384;
 
 }  // namespace
 
@@ -22,6 +22,10 @@ Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& ans
   if (asked->empty()) return fail("an empty fetch");
   answer.set_fetch(fetch.id());
 
+  if (fetch.kind() == wire::Fetch::STALE) {
+    list_stale(asked->front(), answer);
+    return PageRanges{};
+  }
   if (fetch.kind() == wire::Fetch::REVIEW) {
     const PageRange range = asked->front();
     PageRanges good =
@@ -36,7 +40,7 @@ Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& ans
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
   PageRanges data;
   PageRanges zeros;
-  read(*asked, provisional, data, zeros);
+  read(*asked, fetch, data, zeros);
   encode_ranges(data, *answer.mutable_data());
   encode_ranges(zeros, *answer.mutable_zeros());
   if (!provisional) {
@@ -46,9 +50,20 @@ Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& ans
   return data;
 }
 
-void PageServer::read(const PageRanges& asked, bool provisional, PageRanges& data,
+void PageServer::list_stale(PageRange range, wire::Pages& answer) const {
+  const auto is_stale = [this](uint64_t i) { return copied_.word(i) & memory_.dirty_word(i); };
+  const PageRanges stale = find_runs(range, is_stale, kRangesInStaleList);
+  answer.set_reviewed_to(stale.size() < kRangesInStaleList ? range.end : stale.back().end);
+  encode_ranges(stale, *answer.mutable_stale());
+}
+
+void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRanges& data,
                       PageRanges& zeros) {
+  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
+  const bool again = provisional && fetch.again();
   for (const PageRange& range : asked) {
+    // No older copy of these is left or on its way, so none can come to pass for clean.
+    if (again) memory_.clear_dirty(range);
     if (provisional) begin_copy(range);
     for (uint64_t page = range.begin; page < range.end;) {
       uint64_t end = memory_.zeros_end(PageIndex(page));
@@ -57,7 +72,7 @@ void PageServer::read(const PageRanges& asked, bool provisional, PageRanges& dat
       } else {
         // A lone range's zeros run on to the end of their hole, so a sparse image takes few
         // fetches.
-        if (asked.size() > 1) end = std::min(end, range.end);
+        if (asked.size() > 1 || again) end = std::min(end, range.end);
         if (provisional && end > range.end) {
           begin_copy({range.end, end});
           end = std::clamp(memory_.zeros_end(PageIndex(range.end)), range.end, end);
@@ -69,8 +84,8 @@ void PageServer::read(const PageRanges& asked, bool provisional, PageRanges& dat
   }
 }
 
-// A page's dirty bit is cleared once, before its first read. So whichever of its copies the
-// destination has, that copy is good unless the bit is set again.
+// In the first pass a page's dirty bit is cleared once, before its first read. So whichever of its
+// copies the destination has, that copy is good unless the bit is set again.
 void PageServer::begin_copy(PageRange range) {
   for (const PageRange& run : copied_.absent(range)) {
     memory_.clear_dirty(run);
@@ -94,7 +109,6 @@ bool PageServer::reconcile(const wire::Ledger& ledger) {
     settle(unsettled_.begin()->first);
   }
   unsettled_.clear();
-  sample_.at = {};
   if (mirror_.tally() == Tally{ledger.held_count(), ledger.held_digest()}) return true;
   mirror_ = TalliedSet(PageSet(copied_.all().size()));
   return false;
@@ -107,21 +121,12 @@ Result<> PageServer::take_map_part(const wire::LaneMessage::MapPart& part) {
   return {};
 }
 
-bool PageServer::warm_pass_pays(Time now) {
-  // Counting takes about a nanosecond a word; it gets a hundredth of the time at most.
-  const uint64_t words = words_for(copied_.all().size());
-  const Duration interval = std::max<Duration>(kWarmSampleInterval, words * 200ns);
-  if (now - sample_.at >= interval) {
-    WarmSample next{.at = now, .copied = copied_.count(copied_.all())};
-    for (uint64_t i = 0; i < words; ++i) next.clean += std::popcount(clean_word(i));
-    // A sample that spans a gap in the transfer says nothing about the link.
-    const uint64_t copied = next.copied - sample_.copied;
-    if (now - sample_.at < 2 * interval && copied > 0 && next.clean < sample_.clean + copied / 2) {
-      next.bad_in_a_row = sample_.bad_in_a_row + 1;
-    }
-    sample_ = next;
+PageServer::Copies PageServer::count_copies() const {
+  Copies copies{.copied = copied_.count(copied_.all())};
+  for (uint64_t i = 0; i < words_for(image_pages()); ++i) {
+    copies.clean += std::popcount(clean_word(i));
   }
-  return sample_.bad_in_a_row < 3;
+  return copies;
 }
 
 }  // namespace ferry::migration

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/units.h"
 #include "migration/page_set.h"
 #include "migration/source_memory.h"
 #include "wire/lane.pb.h"
@@ -22,20 +21,19 @@ class PageServer {
   bool reconcile(const wire::Ledger& ledger);
   Result<> take_map_part(const wire::LaneMessage::MapPart& part);
 
-  // Called now and then in the warm pass. False once the guest undoes most of what is copied.
-  bool warm_pass_pays(Time now);
+  struct Copies {
+    uint64_t copied = 0;
+    uint64_t clean = 0;  // of those
+  };
+  // Takes about a nanosecond for 64 pages.
+  Copies count_copies() const;
 
+  uint64_t image_pages() const { return copied_.all().size(); }
   uint64_t missing() const { return mirror_.missing(); }
 
  private:
-  struct WarmSample {
-    Time at;
-    uint64_t copied;
-    uint64_t clean;
-    uint32_t bad_in_a_row;
-  };
-
-  void read(const PageRanges& asked, bool provisional, PageRanges& data, PageRanges& zeros);
+  void list_stale(PageRange range, wire::Pages& answer) const;
+  void read(const PageRanges& asked, const wire::Fetch& fetch, PageRanges& data, PageRanges& zeros);
   void begin_copy(PageRange range);
   uint64_t clean_word(uint64_t index) const;
   void settle(uint64_t fetch);
@@ -44,7 +42,6 @@ class PageServer {
   PageSet copied_;
   TalliedSet mirror_;
   std::map<uint64_t, PageRanges> unsettled_;
-  WarmSample sample_{};
 };
 
 }  // namespace ferry::migration

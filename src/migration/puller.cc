@@ -36,6 +36,18 @@ void Puller::on_busy_pages(const PageRanges& busy) {
   warm_order_exhausted_ = false;
 }
 
+// The source clears a dirty bit again only for a fetch marked `again`. That is safe because the
+// page then has no copy here, and none can arrive but that fetch's own: no page is in two fetches
+// at once, and the first pass's answers, whose zeros may run on into other pages, are all in.
+void Puller::begin_another_pass() {
+  FERRY_CHECK(warm_pass_done());
+  if (!warm_order_) return;
+  again_ = true;
+  listed_to_ = 0;
+  warm_order_->rewind();
+  warm_order_exhausted_ = false;
+}
+
 void Puller::on_fault(PageIndex page, Time now) {
   auto wait = waits_.find(page);
   if (wait == waits_.end()) {
@@ -94,7 +106,11 @@ std::optional<Fetch> Puller::next_bulk(Fetch::Kind kind, FetchOrder& order, cons
 
 std::optional<Fetch> Puller::next_warm(uint32_t on_lane, Time now) {
   if (!warm_order_ || warm_order_exhausted_) return std::nullopt;
-  return next_bulk(Fetch::PROVISIONAL, *warm_order_, gate_.provisional(), on_lane, now);
+  if (awaits(Fetch::STALE)) return std::nullopt;
+  if (listed_to_ < image_pages_) return ask(Fetch::STALE, on_lane, {{listed_to_, image_pages_}});
+  auto fetch = next_bulk(Fetch::PROVISIONAL, *warm_order_, gate_.provisional(), on_lane, now);
+  if (fetch) fetch->set_again(again_);
+  return fetch;
 }
 
 std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
@@ -102,7 +118,8 @@ std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
     return next_bulk(Fetch::FINAL, final_order_, gate_.held().pages(), on_lane, now);
   }
   // The last warm copies must be in before they are judged.
-  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::REVIEW)) return std::nullopt;
+  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::STALE) || awaits(Fetch::REVIEW))
+    return std::nullopt;
   return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}});
 }
 
@@ -124,6 +141,12 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
       return fail("a review that goes nowhere");
     }
     reviewed_to_ = answer.reviewed_to();
+  } else if (question.kind == Fetch::STALE) {
+    if (answer.reviewed_to() <= listed_to_ || answer.reviewed_to() > image_pages_ ||
+        !data.empty() || !answer.zeros().empty() || !answer.good().empty()) {
+      return fail("a bad list of stale copies");
+    }
+    listed_to_ = answer.reviewed_to();
   } else if (data_pages > asked_pages || !lie_within(data, question.pages) ||
              !answer.good().empty()) {
     return fail("more than was asked for");
@@ -159,7 +182,8 @@ Puller::Unblocked Puller::settle(uint64_t fetch, Time now) {
   const auto question = questions_.extract(fetch);
   FERRY_CHECK(!question.empty());
   forget(question.mapped());
-  if (question.mapped().kind != Fetch::PROVISIONAL) settled_.push_back(fetch);
+  if (question.mapped().kind != Fetch::PROVISIONAL && question.mapped().kind != Fetch::STALE)
+    settled_.push_back(fetch);
 
   Unblocked unblocked;
   for (auto entry = waits_.begin(); entry != waits_.end();) {

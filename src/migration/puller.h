@@ -19,6 +19,9 @@ class Puller {
   Puller(const wire::MigrationSpec& spec, const Gate& gate);
 
   void on_busy_pages(const PageRanges& busy);
+  // Only once the warm pass is done: lists the stale copies, and then fetches them again.
+  void begin_another_pass();
+  bool is_copying_again() const { return again_; }
   // A vCPU waits for a page that is not held.
   void on_fault(PageIndex page, Time now);
 
@@ -88,7 +91,9 @@ class Puller {
   std::optional<FetchOrder> warm_order_;
   const bool warm_;
   bool warm_order_exhausted_ = false;
-  uint64_t reviewed_to_;  // warm copies below this have been judged
+  bool again_ = false;
+  uint64_t listed_to_ = image_pages_;  // in this pass, stale copies below this have been discarded
+  uint64_t reviewed_to_;               // warm copies below this have been judged
   std::map<PageIndex, Wait> waits_;
   std::map<uint64_t, Question> questions_;
   uint64_t next_fetch_ = 0;

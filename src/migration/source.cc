@@ -8,7 +8,8 @@ namespace {
 
 using Phase = SourcePhase;
 
-constexpr size_t kMaxBusyRanges = 65536;
+// Write-protecting takes about 11 ms a GiB, so a larger guest is given longer to begin tracking.
+constexpr uint64_t kPagesProtectedInTime = 128 * kGiB / kPageBytes;
 
 }  // namespace
 
@@ -91,15 +92,19 @@ void Source::on_verdict(const wire::Orders::Verdict& verdict) {
 
 void Source::on_guest_answer(const GuestAnswer& answer) {
   const bool is_stop = answer.request == GuestRequest::kStop;
-  const bool awaited = is_stop ? std::exchange(stopping_, false) : tracking_ == Tracking::kAsked;
+  const bool awaited = is_stop ? std::exchange(stopping_, false) : precopy_.is_syncing();
   if (!awaited || phase() != Phase::kOffered) return;
+  if (!is_stop && answer.kind == GuestAnswer::Kind::kOverdue &&
+      ++overdue_syncs_ <= image_pages() / kPagesProtectedInTime) {
+    return;
+  }
   if (answer.kind != GuestAnswer::Kind::kDone) {
     abort((is_stop ? "the guest did not stop: " : "the guest can't track its writes: ") +
           printable(answer.text));
   } else if (is_stop) {
     commit(answer.text);
   } else {
-    tracking_ = Tracking::kOn;
+    precopy_.on_synced();
   }
 }
 
@@ -120,26 +125,31 @@ bool Source::lanes_are_up() const {
   return std::holds_alternative<Agreed>(channel_);
 }
 
-// Pre-copy is right only if no write is missed, so it begins once the guest has promised that.
-bool Source::sees_every_write() {
-  if (spec().mode() != wire::WARM) return true;
-  if (tracking_ == Tracking::kUnasked) {
-    tracking_ = Tracking::kAsked;
-    emit(AskGuest{GuestRequest::kTrack});
+bool Source::precopy_is_over(Agreed& agreed, Time now) {
+  using Pass = Precopy::Pass;
+  Pass pass = agreed.proceeding && destination_has_room_ ? Pass::kMayEndEarly : Pass::kUnderWay;
+  if (agreed.ready) pass = Pass::kDone;
+  const Precopy::Step step = precopy_.next(pass, now);
+  if (step == Precopy::Step::kSync) emit(AskGuest{GuestRequest::kTrack});
+  if (step == Precopy::Step::kAnotherPass) {
+    agreed.ready = false;
+    send(kUrgentLane, now).message.mutable_again();
+    note("another_pass", {{"passes", precopy_.passes()}, {"dirty_pages", precopy_.dirty_pages()}});
   }
-  return tracking_ == Tracking::kOn;
+  return step == Precopy::Step::kHandOver;
 }
 
 void Source::hand_over(Time now) {
-  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && may_hand_over() && !stopping_ &&
-      sees_every_write()) {
+  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && may_hand_over() && !stopping_) {
     auto& agreed = std::get<Agreed>(channel_);
-    if (!std::exchange(agreed.proceeding, true)) {
+    const bool hybrid = spec().mode() == wire::WARM;
+    const bool may_stop = hybrid ? precopy_is_over(agreed, now) : agreed.ready;
+    if ((!hybrid || precopy_.is_tracking()) && !std::exchange(agreed.proceeding, true)) {
       record_.data_pages = memory_.data_pages();
       auto& proceed = *send(kUrgentLane, now).message.mutable_proceed();
       proceed.set_data_pages(record_.data_pages);
-      encode_ranges(memory_.busy_pages(kMaxBusyRanges), *proceed.mutable_busy());
-    } else if (agreed.ready || (spec().mode() == wire::WARM && !server_.warm_pass_pays(now))) {
+      encode_ranges(memory_.busy_pages(wire::kMaxBusyRanges), *proceed.mutable_busy());
+    } else if (may_stop) {
       stopping_ = true;
       emit(AskGuest{GuestRequest::kStop});
     }

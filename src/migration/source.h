@@ -2,6 +2,7 @@
 
 #include "migration/pacer.h"
 #include "migration/page_server.h"
+#include "migration/precopy.h"
 #include "migration/side.h"
 #include "wire/frame.h"
 
@@ -52,8 +53,6 @@ class Source final : public Side {
     bool ready = false;  // the destination has answered that, so it was alive just now
   };
 
-  enum class Tracking { kUnasked, kAsked, kOn };
-
   void advance(Time now) override;
   void on_channel_closed(Time now) override;
   bool committed() const override;
@@ -64,7 +63,7 @@ class Source final : public Side {
   Result<> complete(std::string_view proof);
   void abort(std::string_view reason);
   void commit(const std::string& state);
-  bool sees_every_write();
+  bool precopy_is_over(Agreed& agreed, Time now);
   void hand_over(Time now);
   void send_state(Time now);
   bool lanes_are_up() const;
@@ -79,6 +78,7 @@ class Source final : public Side {
   SourceRecord& record_;
   SourceMemory& memory_;
   PageServer server_;
+  Precopy precopy_{server_, memory_};
   Budget own_budget_;
   Pacer pacer_;
   std::variant<Down, Greeted, TakingMap, Agreed> channel_;
@@ -87,7 +87,8 @@ class Source final : public Side {
   bool allowed_ = false;
   bool stopping_ = false;
   bool pacing_ = false;  // on this channel
-  Tracking tracking_ = Tracking::kUnasked;
+  bool destination_has_room_ = false;
+  uint64_t overdue_syncs_ = 0;
   bool start_sent_ = false;        // on this channel
   uint64_t state_bytes_held_ = 0;  // by the destination, when this channel began
   bool heard_started_ = false;

@@ -149,9 +149,11 @@ uint64_t Source::ration(Time now) {
 
 Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
-  if (provisional ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
+  const bool precopy = provisional || fetch.kind() == wire::Fetch::STALE;
+  if (precopy ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
     return fail("a fetch before the handover");
   }
+  if (provisional && !fetch.reserving()) destination_has_room_ = true;
   wire::Pages answer;
   Result<PageRanges> payload = server_.answer(fetch, answer);
   if (!payload) return fail(payload.error());

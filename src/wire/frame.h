@@ -16,6 +16,7 @@ constexpr uint32_t kProtocolVersion = 2;
 constexpr size_t kFrameHeaderBytes = 16;
 constexpr size_t kMaxMessageBytes = 512 * kKiB;
 constexpr uint64_t kMaxFramePages = 64;
+constexpr size_t kMaxBusyRanges = 65536;
 
 // On a lane: epoch (8 bytes), message length (4), payload length (4), all little-endian, then the
 // message, then whole pages.

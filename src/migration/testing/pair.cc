@@ -29,6 +29,7 @@ std::string describe(const wire::LaneMessage& message) {
   if (message.has_map_part()) return "map";
   if (message.has_proceed()) return "proceed";
   if (message.has_ready()) return "ready";
+  if (message.has_again()) return "again";
   if (message.has_start()) return "start";
   return message.has_farewell() ? "farewell" : "";
 }
@@ -66,8 +67,9 @@ wire::Orders::Migrate Pair::order_for(uint64_t pages, wire::Mode mode) {
   return order;
 }
 
-Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes)
+Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes, bool is_reserved)
     : bulk_lanes_(bulk_lanes),
+      is_reserved_(is_reserved),
       memory_(order.spec().vm().pages()),
       truth_(memory_.pages),
       image_(truth_.size(), kGarbage),
@@ -91,7 +93,8 @@ void Pair::build(wire::Role role) {
     asked_of_destination_.clear();
     destination
         .emplace(destination_record, view(held_), view(provisional_), bulk_lanes_, Settings{}, now)
-        .on_prepared();
+        .on_reserving();
+    if (is_reserved_) destination->on_prepared();
   }
 }
 

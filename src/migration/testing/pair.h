@@ -44,7 +44,9 @@ class Pair {
   static constexpr uint64_t kReceiver = 77;
 
   static wire::Orders::Migrate order_for(uint64_t pages, wire::Mode mode = wire::POSTCOPY);
-  explicit Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes = 1);
+  // Unless it `is_reserved`, the test calls the destination's on_prepared() itself.
+  explicit Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes = 1,
+                bool is_reserved = true);
 
   // Lets both sides act on whatever they were given directly.
   void poll();
@@ -96,6 +98,7 @@ class Pair {
   void tell(wire::Role role, std::string_view what);
 
   const uint32_t bulk_lanes_;
+  const bool is_reserved_;
   ModelMemory memory_;
   std::vector<uint8_t> truth_;  // the guest's last write to each page
   std::vector<uint8_t> image_;  // the destination's
