@@ -478,7 +478,7 @@ components:
         vm: {type: string, description: For migrate}
         destination: {type: string, description: For migrate; by default the planner's choice}
         hosts: {type: array, items: {type: string}, description: "For evacuate and rolling: hosts, racks, or `all`"}
-        mode: {type: string, enum: [postcopy, warm], default: postcopy}
+        mode: {type: string, enum: [postcopy, warm], description: "By default, the controllers' --default-mode"}
         max_in_flight: {type: integer, minimum: 1}
         max_per_host: {type: integer, minimum: 1}
         max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
@@ -504,6 +504,19 @@ components:
       properties:
         fits: {type: boolean}
         bytes_total: {type: integer}
+        forecasts:
+          type: array
+          description: >
+            One for each mode, if nothing breaks. The guests' own rates are not known, so they are taken to be the
+            typical ones of planning.md, and a link of unknown speed to carry 10 Gbit/s.
+          items:
+            type: object
+            properties:
+              mode: {type: string, enum: [postcopy, warm]}
+              bytes_sent: {type: integer}
+              mean_move_s: {type: number}
+              mean_split_s: {type: number}
+              mean_stall_s: {type: number}
         moves:
           type: array
           items:
@@ -513,6 +526,7 @@ components:
               vm: {type: string}
               source: {type: string}
               destination: {type: string}
+              mbit: {type: integer, description: "The most that its hosts' links and the job's cap allow"}
               memory_mib: {type: integer}
         unplaced: {$ref: "#/components/schemas/Waiting"}
     Job:

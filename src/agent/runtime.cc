@@ -46,7 +46,8 @@ net::Reactor& Runtime::reactor_for_lane(uint32_t lane, size_t spread) {
 uint32_t Runtime::bulk_lanes_for(const wire::MigrationSpec& spec) const {
   uint64_t lanes = std::clamp<uint64_t>(spec.vm().pages() / kPagesWorthALane, 1, bulk.size());
   for (const uint32_t mbit : {options.link_mbit, spec.bandwidth_mbit()}) {
-    if (mbit != 0) lanes = std::min<uint64_t>(lanes, std::max(mbit / kMbitWorthALane + 1, kLanesToCompete));
+    if (mbit != 0)
+      lanes = std::min<uint64_t>(lanes, std::max(mbit / kMbitWorthALane + 1, kLanesToCompete));
   }
   return lanes;
 }

@@ -21,7 +21,7 @@ ferry_library(ferry_controller
   api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc
   api/jobs.cc api/router.cc api/submit_job.cc api/tokens.cc api/views.cc api/webhooks.cc
   LINKS ferry_controller_messages ferry_control_net ferry_dashboard ferry_fleet ferry_requests
-        ferry_store CURL::libcurl PkgConfig::prometheus)
+        ferry_forecast ferry_store CURL::libcurl PkgConfig::prometheus)
 
 ferry_program(ferry-controller main.cc options.cc LINKS ferry_controller CLI11::CLI11)
 target_compile_definitions(ferry-controller PRIVATE FERRY_VERSION="${PROJECT_VERSION}")

@@ -42,6 +42,13 @@ Options parse_options(int argc, char** argv) {
       ->check(CLI::Range(1.0, 1e6));
   app.add_option("--max-in-flight", options.max_in_flight, "Migrations at once in the whole fleet")
       ->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+         "--default-mode",
+         [&](const std::string& mode) {
+           options.default_mode = mode == "postcopy" ? api::postcopy : api::warm;
+         },
+         "For jobs that name no mode; by default, postcopy")
+      ->check(CLI::IsMember({"postcopy", "hybrid"}));
   app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
                  "Silence after which a guest is reported presumed_lost")
       ->check(CLI::Range(0.1, 1e9));

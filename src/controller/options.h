@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "fleet/api.pb.h"
+
 namespace ferry::controller {
 
 // docs/controller.md says what each means.
@@ -24,6 +26,7 @@ struct Options {
   std::string patch_command;
   double patch_time_limit_s = 3600;
   uint32_t max_in_flight = 2000;
+  api::Mode default_mode = api::postcopy;
   double presume_lost_after_s = 300;
   size_t events_kept = 100'000;
   size_t migrations_kept = 5000;

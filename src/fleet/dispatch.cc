@@ -6,6 +6,7 @@
 
 #include "fleet/jobs.h"
 #include "fleet/observer.h"
+#include "fleet/planner/links.h"
 #include "fleet/planner/rehearsal.h"
 #include "fleet/planner/waves.h"
 #include "fleet/reconciler.h"
@@ -90,6 +91,14 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   const double* peak = find(peaks.uplinks, rack);
   if (peak == nullptr || peaks.flow == 0) return 2;
   return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
+}
+
+// It is forgotten after a while, or a host that was slow once would never be tried again.
+uint32_t recent_mbit(const Table<Peaks::Recent>& table, const std::string& host, Time now) {
+  constexpr Duration kRemembered = 10min;
+  const Peaks::Recent* recent = find(table, host);
+  if (recent == nullptr || now - recent->at > kRemembered) return 0;
+  return static_cast<uint32_t>(std::clamp(recent->rate * 8e-6, 1.0, 1e9));
 }
 
 // A Layout, and what its indices stand for.
@@ -182,7 +191,9 @@ class Survey {
          .open = host.status->takes_guests && !(joins && phase == Phase::EMPTYING),
          .job = index_of(job),
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
-         .labels = host.status->labels});
+         .labels = host.status->labels,
+         .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
+         .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now())});
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
     // A host that keeps a lost guest's image never goes down, so it must not hold the job's place.
@@ -349,6 +360,10 @@ api::Plan dry_run(const Model& model, const Job& job) {
     move.set_source(survey.hosts[planned.source]->name());
     move.set_destination(survey.hosts[planned.destination]->name());
     move.set_memory_mib(to_mib(spec.pages()));
+    const std::vector<Layout::Host>& hosts = survey.layout.hosts;
+    move.set_mbit(
+        slower(slower(hosts[planned.source].link_mbit, hosts[planned.destination].link_mbit),
+               job.request().bandwidth_mbit()));
     plan.set_bytes_total(plan.bytes_total() + to_bytes(spec.pages()));
   }
   for (const Rehearsal::Unplaced& unplaced : rehearsal.unplaced) {

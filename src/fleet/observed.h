@@ -162,6 +162,15 @@ struct Progress {
 struct Peaks {
   double flow = 0;
   Table<double> uplinks;  // by rack
+
+  // Over a host's link, since its last large move that way began.
+  struct Recent {
+    std::string migration;
+    double rate = 0;
+    Time at;
+  };
+  Table<Recent> sent;
+  Table<Recent> received;
 };
 
 }  // namespace ferry::fleet

@@ -9,6 +9,7 @@ namespace {
 
 // A flow that has not advanced for this long tells nothing of its links.
 constexpr Duration kFreshRate = 400ms;
+constexpr double kBytesToShowSpeed = 128 * kMiB;
 
 Silence classify(Duration silence, const Settings& settings) {
   if (silence < settings.quiet_limit) return Silence::kNone;
@@ -276,16 +277,40 @@ void Observer::note_resync() {
 void Observer::measure_links() {
   Peaks& peaks = model_.peaks.value_;
   std::map<std::string_view, std::pair<double, double>> loads;
+  struct HostLoad {
+    std::string first_migration;
+    double rate = 0;
+
+    void add(const Migration& migration, double more) {
+      if (first_migration.empty() || migration.id < first_migration) first_migration = migration.id;
+      rate += more;
+    }
+  };
+  std::map<std::string, HostLoad> sent;
+  std::map<std::string, HostLoad> received;
   for (const Migration* migration : model_.totals->in_flight) {
     if (model_.now() - migration->progress->advanced_at > kFreshRate) continue;
     const double rate = migration->progress->bytes_per_s;
     peaks.flow = std::max(peaks.flow, rate);
+    if (migration->progress->figures.bytes_done() >= kBytesToShowSpeed) {
+      sent[migration->source->name()].add(*migration, rate);
+      received[migration->destination->name()].add(*migration, rate);
+    }
     const std::string& from = observed(*migration->source).rack;
     const std::string& to = observed(*migration->destination).rack;
     if (from == to) continue;
     loads[from].first += rate;
     loads[to].second += rate;
   }
+  const auto note = [&](const std::map<std::string, HostLoad>& hosts, Table<Peaks::Recent>& table) {
+    for (const auto& [host, load] : hosts) {
+      Peaks::Recent& recent = table[host];
+      const double before = recent.migration == load.first_migration ? recent.rate : 0;
+      recent = {load.first_migration, std::max(before, load.rate), model_.now()};
+    }
+  };
+  note(sent, peaks.sent);
+  note(received, peaks.received);
   for (const auto& [rack, load] : loads) {
     double& peak = peaks.uplinks[std::string(rack)];
     peak = std::max({peak, load.first, load.second});

@@ -2,11 +2,16 @@
 
 #include <cmath>
 
+#include "migration/precopy.h"
+
 namespace ferry::forecast {
 namespace {
 
 // Two orders and their reports, and starting the empty guest.
 constexpr Duration kLeastPrepareTime = 100ms;
+constexpr uint32_t kUsualLinkMbit = 10'000;
+constexpr double kBlackoutS = 0.001;
+constexpr double kDirtySyncSPerGib = 0.001;
 
 }  // namespace
 
@@ -53,6 +58,38 @@ double Figures::blocked_share(api::Mode mode) const {
 double Figures::stale_share(double bytes, Duration pass) const {
   const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
   return writes_a_page > 0 ? 1 + std::expm1(-writes_a_page) / writes_a_page : 0;
+}
+
+Figures::LaterPasses Figures::later_passes(double bytes, Duration pass) const {
+  const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
+  LaterPasses passes{.left = stale_share(bytes, pass)};
+  for (double before = 1; passes.left * bytes > migration::kFewDirtyPages * kPageBytes &&
+                          migration::another_pass_pays(passes.left, before, passes.recopied, 1);) {
+    before = passes.left;
+    passes = {passes.recopied + before, -std::expm1(-writes_a_page * before)};
+  }
+  return passes;
+}
+
+api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode) const {
+  api::Plan::Forecast sum;
+  sum.set_mode(mode);
+  const bool hybrid = mode == api::warm;
+  const double moves = plan.moves_size();
+  for (const api::Plan::Move& move : plan.moves()) {
+    const double bytes = std::max<double>(move.memory_mib(), 1) * kMiB;
+    const double pass_s = bytes / bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
+    const LaterPasses later = later_passes(bytes, from_seconds(pass_s));
+    const double passes = hybrid ? 1 + later.recopied + later.left : 1;
+    const double blackout_s = kBlackoutS + (hybrid ? kDirtySyncSPerGib * bytes / kGiB : 0);
+    const double postcopy_s = pass_s * (hybrid ? later.left : 1);
+    sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
+    sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);
+    sum.set_mean_split_s(sum.mean_split_s() + (postcopy_s + blackout_s) / moves);
+    sum.set_mean_stall_s(sum.mean_stall_s() +
+                         (postcopy_s * blocked_share(mode) + blackout_s) / moves);
+  }
+  return sum;
 }
 
 }  // namespace ferry::forecast

@@ -25,6 +25,14 @@ struct Figures {
   double blocked_share(api::Mode mode) const;
   // Of an image, the share that is written again behind a warm pass.
   double stale_share(double bytes, Duration pass) const;
+  // Shares of an image: what the passes after that one copy, and what they leave to post-copy.
+  struct LaterPasses {
+    double recopied = 0;
+    double left = 0;
+  };
+  LaterPasses later_passes(double bytes, Duration pass) const;
+  // For a dry run, by arithmetic alone.
+  api::Plan::Forecast forecast(const api::Plan& plan, api::Mode mode) const;
 };
 
 }  // namespace ferry::forecast

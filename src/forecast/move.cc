@@ -62,7 +62,7 @@ void Move::cut(Time now, Duration length) {
 }
 
 double Move::bytes_arrived(Time now) const {
-  const bool all_copied = mode_ == api::warm && is_split();
+  const bool all_copied = stale_share_.has_value();
   return (all_copied ? pages_ : path_.swept_to(now)) * page_bytes_;
 }
 
@@ -72,6 +72,7 @@ Time Move::advance(Time now) {
     prepared_at_ = Time::max();
     destination_.on_prepared();
   }
+  if (now >= stop_at_) stop_guest(now);
   connect(now);
   while (std::optional<Path::Arrival> arrival = path_.receive(now)) {
     arrival->from == wire::SOURCE ? deliver_to_destination(std::move(arrival->sent))
@@ -81,8 +82,9 @@ Time Move::advance(Time now) {
   poll_destination(now);
   if (!began_at_ && path_.is_flowing(now)) began_at_ = now;
 
-  const Time next = std::min({prepared_at_, dials_.empty() ? Time::max() : dials_.begin()->first,
-                              path_.heals_at() > now ? path_.heals_at() : path_.next_arrival()});
+  const Time next =
+      std::min({prepared_at_, stop_at_, dials_.empty() ? Time::max() : dials_.begin()->first,
+                path_.heals_at() > now ? path_.heals_at() : path_.next_arrival()});
   if (cores_deadline() == Time::max() || only_heartbeats_are_due(now)) return next;
   return std::min(next, cores_deadline() + skipped_);
 }
@@ -145,8 +147,9 @@ void Move::poll_source(Time now) {
     }
   }
   if (!request) return;
-  if (request == migration::GuestRequest::kStop) stop_guest(now);
-  source_.on_guest_answer({*request});
+  if (request == migration::GuestRequest::kStop) begin_later_passes(now);
+  if (request != migration::GuestRequest::kStop) source_.on_guest_answer({*request});
+  if (now >= stop_at_) stop_guest(now);
   poll_source(now);
 }
 
@@ -179,15 +182,27 @@ void Move::poll_destination(Time now) {
   poll_destination(now);
 }
 
+// The cores see a clean image after the first pass. The others are charged by arithmetic, at its
+// speed, as time that the guest takes to stop.
+void Move::begin_later_passes(Time now) {
+  stop_at_ = now;
+  if (mode_ != api::warm || stale_share_) return;
+  const Duration pass = now - began_at_.value_or(now);
+  const auto [recopied, left] = figures_.later_passes(account_.bytes, pass);
+  stale_share_ = left;
+  stop_at_ += from_seconds(to_seconds(pass) * recopied);
+  account_.bytes *= 1 + recopied + left;
+}
+
 void Move::stop_guest(Time now) {
+  stop_at_ = Time::max();
   stopped_at_ = now;
-  if (mode_ == api::warm) {
-    const double stale = figures_.stale_share(account_.bytes, now - began_at_.value_or(now));
-    const double stale_from = (1 - stale) * pages_;
-    account_.bytes *= 1 + stale;
+  if (stale_share_) {
+    const double stale_from = (1 - *stale_share_) * pages_;
     image_.spoil_from(static_cast<uint64_t>(stale_from));
     path_.begin_sweep(stale_from);
   }
+  source_.on_guest_answer({migration::GuestRequest::kStop});
 }
 
 // A guest that runs at all soon touches a missing page: here, the last that bulk would bring. The

@@ -67,6 +67,7 @@ class Move {
   void deliver_to_source(migration::Send sent, Time now);
   void deliver_to_destination(migration::Send sent);
   void connect(Time now);
+  void begin_later_passes(Time now);
   void stop_guest(Time now);
   void block_guest();
   void take_note(const migration::Note& note, Time now);
@@ -92,6 +93,8 @@ class Move {
   uint64_t awaited_page_;
   bool blocked_ = false;
   std::optional<Time> began_at_;
+  Time stop_at_ = Time::max();         // when the later passes end
+  std::optional<double> stale_share_;  // what they leave
   std::optional<Time> stopped_at_;
   Time started_at_;
   std::optional<Time> paused_at_;

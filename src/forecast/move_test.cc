@@ -49,10 +49,10 @@ TEST(Move, ReconcilesAfterALongerOneAndLosesNoGround) {
   EXPECT_NEAR(account.split_s, 35 + account.resume_s[0], 0.1);
 }
 
-TEST(Move, AWarmOneIsSplitOnlyForWhatWasRewritten) {
+TEST(Move, AWarmOneIsSplitOnlyForWhatItsLastPassLeft) {
   const Move::Account account = fly({.mode = api::warm});
-  EXPECT_NEAR(account.bytes / kGiB, 10.47, 0.01);
-  EXPECT_NEAR(account.split_s, 0.5, 0.01);
+  EXPECT_NEAR(account.bytes / kGiB, 10.52, 0.01);
+  EXPECT_NEAR(account.split_s, 0.03, 0.01);
   const Move::Account after_cut = fly({.mode = api::warm}, Cut{5s, 25s});
   EXPECT_NEAR(after_cut.stall_s, after_cut.calm_stall_s, 0.001);
 }

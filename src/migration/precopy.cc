@@ -7,7 +7,6 @@ namespace {
 
 constexpr double kMostShareLeft = 0.8;      // of what a pass had to copy, if another is to follow
 constexpr double kMostShareRecopied = 0.5;  // of the guest's data, over all later passes
-constexpr uint64_t kFewPages = 8;           // post-copy brings these in one round trip
 // Without a sync now and then, a page that was written only before its copy would count as dirty.
 constexpr Duration kLeastSyncInterval = 50ms;
 constexpr Duration kMostSyncInterval = 10s;
@@ -58,7 +57,7 @@ Precopy::Step Precopy::end_pass() {
   const uint64_t data = memory_.data_pages();
   const uint64_t before = passes_++ == 0 ? data : pass_pages_;
   const uint64_t dirty = dirty_pages();
-  if (dirty <= kFewPages || !another_pass_pays(dirty, before, recopied_pages_, data)) {
+  if (dirty <= kFewDirtyPages || !another_pass_pays(dirty, before, recopied_pages_, data)) {
     return Step::kHandOver;
   }
   pass_pages_ = dirty;

@@ -7,6 +7,8 @@
 
 namespace ferry::migration {
 
+constexpr uint64_t kFewDirtyPages = 8;  // post-copy brings these in one round trip
+
 // Whether another pass pays, in any one unit: the last had to copy `before`, and left `dirty`.
 // `recopied` is the sum of the passes after the first, and `data` the size of the first.
 bool another_pass_pays(double dirty, double before, double recopied, double data);

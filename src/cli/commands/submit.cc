@@ -23,6 +23,16 @@ Exit show_plan(Client& client, const Json& plan) {
   }
   const auto& unplaced = items(plan, "unplaced");
   std::string words = moves.size() > 1 ? table(moves) + "\n" : "";
+  std::vector<Row> forecasts{
+      {"TYPICAL GUESTS IN MODE", "SEND", "MOVE FOR", "SPLIT FOR", "STALL FOR"}};
+  for (const auto& each : items(plan, "forecasts")) {
+    const auto seconds = [&](const char* key) {
+      return fmt::format("{:.3f} s", number(each, key));
+    };
+    forecasts.push_back({text(each, "mode"), bytes_text(number(each, "bytes_sent")),
+                         seconds("mean_move_s"), seconds("mean_split_s"), seconds("mean_stall_s")});
+  }
+  if (moves.size() > 1 && forecasts.size() > 1) words += table(forecasts) + "\n";
   if (!unplaced.empty()) words += guests_by_reason("DOES NOT FIT", unplaced) + "\n";
   client.print(plan, fmt::format("{}{}, {} in all. Nothing was started.\n", words,
                                  counted(moves.size() - 1, "move"),

@@ -72,7 +72,7 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   return vm;
 }
 
-Result<api::JobRequest> parse_job_request(std::string_view body) {
+Result<api::JobRequest> parse_job_request(std::string_view body, api::Mode default_mode) {
   const auto object = parse_object(body);
   if (!object) return fail(object.error());
   api::JobRequest request;
@@ -80,6 +80,7 @@ Result<api::JobRequest> parse_job_request(std::string_view body) {
   if (!object->contains("kind")) {
     return fail("'kind' must be " + names_of(*api::JobRequest::Kind_descriptor()));
   }
+  if (!object->contains("mode")) request.set_mode(default_mode);
   if (auto checked = check_subject(request); !checked) return fail(checked.error());
   const auto positive = refuse_zeros(*object, {"max_in_flight", "max_per_host", "max_per_rack",
                                                "max_hosts_down", "bandwidth_mbit"});

@@ -9,6 +9,7 @@
 #include "controller/api/requests.h"
 #include "controller/crypto.h"
 #include "controller/jobs/job_parts.h"
+#include "forecast/figures.h"
 
 namespace ferry::controller {
 namespace {
@@ -91,7 +92,11 @@ class Submission : public std::enable_shared_from_this<Submission> {
     if (!whole_.request().dry_run()) return submit();
     std::vector<api::Plan> plans;
     for (const Answer& answer : answers) plans.push_back(answer.plan());
-    call_->respond(200, to_json(join_plans(plans)));
+    api::Plan plan = join_plans(plans);
+    for (const api::Mode mode : {api::postcopy, api::warm}) {
+      *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
+    }
+    call_->respond(200, to_json(plan));
   }
 
   void submit() { leaders_.ask_each(parts_, then(&Submission::take_results)); }
@@ -134,7 +139,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
 }  // namespace
 
 void submit_job(const CallPtr& call) {
-  const auto request = parse_job_request(call->request.body);
+  const auto request =
+      parse_job_request(call->request.body, call->parts.services.options.default_mode);
   const bool dry_run = request && request->dry_run();
   if (!dry_run && !call->may_change()) return;
   if (!request) return call->refuse(400, request.error());

@@ -45,6 +45,9 @@ struct Layout {
     Stage stage = Stage::kSettled;
     std::vector<Label> labels;  // of its guests, and of those on their way
     Index kind = 0;             // hosts of one kind can run the same guests
+    // The speed that its last large move each way has shown; 0 = none lately.
+    uint32_t sent_mbit = 0;
+    uint32_t received_mbit = 0;
   };
 
   // One that a job has yet to move.

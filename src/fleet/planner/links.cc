@@ -7,8 +7,6 @@ namespace {
 // than leaving it idle.
 constexpr double kFull = 0.9;
 
-uint32_t slower(uint32_t a, uint32_t b) { return a == 0 || b == 0 ? a + b : std::min(a, b); }
-
 }  // namespace
 
 Links::Links(const Layout& layout)

@@ -6,6 +6,9 @@
 
 namespace ferry::fleet {
 
+// Of two speeds, either of which may be 0 for unknown.
+inline uint32_t slower(uint32_t a, uint32_t b) { return a == 0 || b == 0 ? a + b : std::min(a, b); }
+
 // How much of each link some set of flows takes, each at its full speed.
 class Links {
  public:

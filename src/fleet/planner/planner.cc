@@ -1,6 +1,8 @@
 #include "fleet/planner/planner.h"
 
+#include <bit>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <queue>
 #include <set>
@@ -15,6 +17,12 @@ namespace {
 
 using Guest = Layout::Guest;
 using FlowStage = Layout::Flow::Stage;
+
+// A host whose backlog takes this share of the job's least time can't afford to wait for a turn.
+constexpr double kCriticalShare = 0.7;
+// If all hosts are alike, other aims decide. So its backlog must also be this many times the mean.
+constexpr double kCriticalOverMean = 1.25;
+constexpr uint32_t kUsualLinkMbit = 10'000;  // for hosts that haven't said
 
 // Unfinished flows, however they are doing: what the ceilings are about.
 struct Count {
@@ -35,12 +43,14 @@ class Planner {
         exposed_(layout.racks.size()),
         feeder_(layout.hosts.size(), kNone),
         queues_(layout.hosts.size()),
-        backlog_(layout.hosts.size()) {}
+        backlog_(layout.hosts.size()),
+        critical_time_(layout.hosts.size()) {}
 
   Moves plan() && {
     count_flows();
-    release_parked();
     queue_guests();
+    find_critical_hosts();
+    release_parked();
     list_destinations();
     start_guests(/*parked=*/false);
     start_guests(/*parked=*/true);
@@ -76,8 +86,41 @@ class Planner {
     return cut_paths_.contains({source, destination});
   }
 
+  // No evacuation ends before its slowest host has sent its backlog, or its busiest rack.
+  void find_critical_hosts() {
+    std::vector<double> times(layout_.hosts.size());
+    std::vector<double> rack_times(layout_.racks.size());
+    double least = 0;
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      const Layout::Host& host = layout_.hosts[index];
+      const auto pages = static_cast<double>(backlog_[index]);
+      times[index] = pages / (host.link_mbit ? host.link_mbit : kUsualLinkMbit);
+      const uint32_t uplink_mbit = layout_.racks[host.rack].uplink_mbit;
+      if (uplink_mbit != 0) rack_times[host.rack] += pages / uplink_mbit;
+      least = std::max({least, times[index], rack_times[host.rack]});
+    }
+    const auto sources = std::ranges::count_if(times, [](double time) { return time > 0; });
+    const double mean = std::reduce(times.begin(), times.end()) / std::max<double>(sources, 1);
+    least = std::max(kCriticalShare * least, kCriticalOverMean * mean);
+    // One in each rack at most, so that the others' moves are still spread over the switches.
+    std::vector<Index> slowest(layout_.racks.size(), kNone);
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      Index& best = slowest[rack_of(index)];
+      if (times[index] >= least && (best == kNone || times[index] > times[best])) best = index;
+    }
+    for (const Index index : slowest) {
+      if (index != kNone) critical_time_[index] = times[index];
+    }
+  }
+
+  // Those of critical hosts first, and otherwise the oldest.
   void release_parked() {
-    for (Index index = 0; index < layout_.flows.size(); ++index) {
+    std::vector<Index> flows(layout_.flows.size());
+    std::iota(flows.begin(), flows.end(), 0);
+    std::ranges::stable_sort(flows, std::greater<>(), [&](Index index) {
+      return critical_time_[layout_.flows[index].source];
+    });
+    for (const Index index : flows) {
       const auto& [source, destination, job, stage] = layout_.flows[index];
       if (stage != FlowStage::kParked) continue;
       const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
@@ -131,15 +174,16 @@ class Planner {
     }
   }
 
-  // Greatest first: priority; the rack where a switch reboot would freeze fewest; the host with
-  // fewest flows, so that none takes every slot; the longest backlog, which bounds the job's time.
-  // Sending now is no reason not to prepare, or the longest backlog would get only every other
-  // turn.
+  // Greatest first: priority; a critical host that would otherwise sit idle; the rack where a
+  // switch reboot would freeze fewest; the host with fewest flows, so that none takes every slot;
+  // the longest backlog, which bounds the job's time. Sending now is no reason not to prepare, or
+  // the longest backlog would get only every other turn.
   auto urgency(Index source, bool parked) const {
     const int64_t flows = parked ? 0 : host_flows_[source].out;
+    const bool has_next = host_flows_[source].out > (parked ? 1 : 0);
     return std::tuple(layout_.guests[queues_[source].front()].priority,
-                      -int64_t{exposed_[rack_of(source)]}, -flows, backlog_[source],
-                      kNone - source);
+                      has_next ? 0 : critical_time_[source], -int64_t{exposed_[rack_of(source)]},
+                      -flows, backlog_[source], kNone - source);
   }
 
   void start_guests(bool parked) {
@@ -151,7 +195,7 @@ class Planner {
     while (!sources.empty()) {
       const auto top = sources.top();
       sources.pop();
-      const Index source = kNone - std::get<4>(top);
+      const Index source = kNone - std::get<5>(top);
       const bool outdated = top != urgency(source, parked);
       if (outdated || (start_one(source, parked) && !queues_[source].empty())) {
         sources.push(urgency(source, parked));
@@ -217,6 +261,14 @@ class Planner {
            (job.fill || links.can_carry(guest.host, host));
   }
 
+  // How many times the speed that the source can send at would be halved on the way to this host.
+  int halvings(const Layout::Host& from, const Layout::Host& to) const {
+    const uint32_t offered = std::max(from.sent_mbit, from.link_mbit);
+    const uint32_t taken = slower(to.link_mbit, to.received_mbit);
+    // Speeds within a third of each other count as equal, since a move's varies.
+    return taken == 0 ? 0 : static_cast<int>(std::bit_width(uint64_t{offered} * 2 / 3 / taken));
+  }
+
   // Least first, among hosts that are equally right for the guest. A move inside a rack takes no
   // uplink, and only one switch can freeze it.
   auto cost(const Guest& guest, Index host) const {
@@ -224,7 +276,8 @@ class Planner {
     const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
     const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
     const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
-    return std::tuple(crowd, rack_of(host) != rack_of(guest.host), rivals, exposed_[rack_of(host)],
+    return std::tuple(crowd, halvings(layout_.hosts[guest.host], layout_.hosts[host]),
+                      rack_of(host) != rack_of(guest.host), rivals, exposed_[rack_of(host)],
                       UINT64_MAX - room_.free_pages(host));
   }
 
@@ -302,6 +355,7 @@ class Planner {
 
   std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
   std::vector<uint64_t> backlog_;
+  std::vector<double> critical_time_;  // 0 for a host that doesn't decide when the job ends
   std::vector<Index> destinations_;
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
   std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>>, Wait> refusals_;

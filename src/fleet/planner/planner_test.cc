@@ -43,6 +43,26 @@ class Planner : public ::testing::Test {
   Layout layout;
 };
 
+TEST_F(Planner, TheHostThatDecidesTheFinishNeverWaitsForTheUplink) {
+  const Index busy = source(0, {8, 8, 8, 8});
+  for (int i = 0; i < 3; ++i) source(0, {1});
+  for (int i = 0; i < 4; ++i) host(1, 100);
+  layout.flows = {{1, 4, 0, FlowStage::kParked},
+                  {2, 5, 0, FlowStage::kParked},
+                  {busy, 6, 0, FlowStage::kParked}};
+  EXPECT_EQ(plan_moves(layout).releases, (std::vector<Index>{2, 0}));
+}
+
+TEST_F(Planner, PrefersADestinationThatHasNotProvedSlow) {
+  source(0, {1});
+  const Index near = host(0, 10);
+  const Index far = host(1, 10);
+  layout.hosts[near].received_mbit = 900;
+  EXPECT_EQ(starts().at(0).destination, near);
+  layout.hosts[near].received_mbit = 300;
+  EXPECT_EQ(starts().at(0).destination, far);
+}
+
 TEST_F(Planner, StartsWhatTheUplinkServesAndPreparesAsManyMore) {
   for (int i = 0; i < 6; ++i) source(0, {1, 1, 1}), host(1 + i % 2, 10);
   EXPECT_EQ(starts().size(), 2u);
