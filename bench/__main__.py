@@ -48,10 +48,13 @@ def _trials(options):
         if name in (options.systems or SYSTEMS)
     ]
     programs = {}
-    for name in ferry.OLDER_VERSIONS.keys() & {name for _, name, _ in chosen}:
+    for name in ferry.OLDER_VERSIONS.keys() & {ferry.version_of(name) for _, name, _ in chosen}:
         given = Path(vars(options)[name])
         programs[name] = given.resolve() if given.is_dir() else ferry.build(str(given))
-    return [Trial(case, name, number, programs.get(name)) for case, name, number in chosen]
+    return [
+        Trial(case, name, number, programs.get(ferry.version_of(name)))
+        for case, name, number in chosen
+    ]
 
 
 def _circumstances(options):
@@ -87,7 +90,7 @@ def _measure(options):
             named = {"case": trial.case.name, "system": trial.system, "seed": trial.seed}
             line = results.append(options.results or results.PATH, found | circumstances | named)
             print(line, end="", flush=True)
-            held = held and (trial.system in ferry.OLDER_VERSIONS or not found.get("violations"))
+            held = held and (trial.programs is not None or not found.get("violations"))
     return held
 
 

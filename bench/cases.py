@@ -14,8 +14,10 @@ SYSTEMS = {
     "warm": ("Ferry, warm", ferry.current("warm")),
     "first": ("first version", ferry.older),
     "previous": ("previous version", ferry.older),
+    "previous-warm": ("previous version, warm", ferry.older),
     "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
     "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
+    "qemu-hybrid": ("QEMU, pre-copy first, no TLS", peer.qemu("--preempt", "--hybrid")),
     "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
     "qemu-tuned": ("QEMU, tuned sysctls", peer.qemu("--preempt", *peer.KEEP_RETRYING)),
     "iperf3": ("iperf3", bare.iperf3(streams=1)),
@@ -71,6 +73,11 @@ _BUSY = (
     " fault_wait_us.p99 job_s"
 )
 _OUTAGE = "longest_block_s resume_s.max stall_s.mean stall_s.p99 calm_stall_s.mean job_s"
+_HYBRID = (
+    "stall_s.mean lost_work_s.mean split_s.mean blackout_ms.p50 job_s wire_gib agent_cpu_s_per_gib"
+    " huge_mapped_percent.mean"
+)
+_BITS = "stall_s.mean lost_work_s.mean job_s"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
 
 CASES = {
@@ -78,7 +85,7 @@ CASES = {
     for case in (
         Case(
             "main-job",
-            "first previous ferry warm",
+            "first previous previous-warm ferry warm",
             "stall_s.mean stall_s.p99 outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
             " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib",
             rounds=10,
@@ -101,6 +108,13 @@ CASES = {
             5,
         ),
         Case("one-guest-uncapped", f"first previous ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
+        Case("one-guest-500m", "previous ferry", _ONE_GUEST),
+        Case("one-writer", "previous-warm ferry warm qemu-hybrid", _HYBRID),
+        Case("big-guest", "previous previous-warm ferry warm", f"time_over_bound {_HYBRID}"),
+        Case("accessed-bits-page", "ferry", _BITS),
+        Case("accessed-bits-huge", "ferry", _BITS),
+        Case("accessed-bits-none", "ferry", _BITS),
+        Case("uneven-drain", "previous ferry", "time_over_bound job_s stall_s.mean"),
         Case("one-guest-8gib", "first previous ferry warm", _ONE_GUEST),
         Case("long-cut", "first ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
         Case("storm-300", "first previous ferry", f"{_STORM} fault_wait_us.p50"),

@@ -33,12 +33,17 @@ def current(mode):
     return lambda trial: _run(trial, trial.plan.document, mode, os.environ)
 
 
+def version_of(system_name):
+    return system_name.removesuffix("-warm")
+
+
 def older(trial):
     """Older guests can't clear pages, so they make ordinary writes instead."""
     document = copy.deepcopy(trial.plan.document)
     for group in document["guests"]:
         group.get("workload", {}).pop("zeroing_percent", None)
-    return _run(trial, document, "postcopy", os.environ | {"FERRY_BIN": str(trial.programs)})
+    mode = "warm" if trial.system.endswith("-warm") else "postcopy"
+    return _run(trial, document, mode, os.environ | {"FERRY_BIN": str(trial.programs)})
 
 
 def _run(trial, document, mode, environment):

@@ -19,6 +19,11 @@ def _migrate(scenario, flags):
     command = [sys.executable, _SCRIPT, _RENO, f"--mib={scenario.guests[0].memory_mib}", *flags]
     if mbit := scenario.fleet.host_link_mbit:
         command.append(f"--rate={mbit:.0f}mbit")
+    hybrid = "--hybrid" in flags
+    if hybrid:  # pre-copy depends on nothing so much as the rate of writes
+        group = scenario.guests[0]
+        writes = group.vcpus * group.workload.accesses_per_s * group.workload.write_percent / 100
+        command.append(f"--writes-per-s={writes:.0f}")
     command += [f"--cut={fault.for_s}" for fault in scenario.faults]
     done = subprocess.run(command, capture_output=True, text=True)
     if done.returncode != 0:
@@ -29,8 +34,10 @@ def _migrate(scenario, flags):
     cpu_s_per_gib = found["source_cpu_s_per_gib"] + found["destination_cpu_s_per_gib"]
     return {
         "violations": "" if found["no_write_lost"] else "a write was lost",
-        "stall_s.mean": found["blocktime_ms"] / 1000,
-        "split_s.mean": found["total_s"],
+        "stall_s.mean": (found["blocktime_ms"] + hybrid * found["downtime_ms"]) / 1000,
+        "split_s.mean": (found["split_s"] or 0) if hybrid else found["total_s"],
+        "job_s": found["total_s"] if hybrid else None,
+        "wire_gib": found["wire_bytes"] / 2**30,
         "blackout_ms.p50": found["downtime_ms"],
         "fault_wait_us.p50": found["guest_stall_p50_us"],
         "fault_wait_us.p99": found["guest_stall_p99_us"],

@@ -11,8 +11,9 @@ FIGURES = (
     " blackout_ms.p50 blackout_ms.p99 fault_wait_us.p50 fault_wait_us.p99 resume_s.max"
     " unblock_s.max reconcile_bytes.max moves_per_guest false_pauses wire_gib agent_cpu_s_per_gib"
     " agent_rss_mib stall_s.p99 pauses cross_traffic_share cross_flow_mbit"
+    " lost_work_s.mean huge_mapped_percent.mean"
 ).split()
-HIGHER_IS_BETTER = ("cross_traffic_share", "cross_flow_mbit")
+HIGHER_IS_BETTER = ("cross_traffic_share", "cross_flow_mbit", "huge_mapped_percent.mean")
 COLUMNS = ("date", "cpu", "commit", "case", "system", "seed", "alone", *FIGURES, "violations")
 
 

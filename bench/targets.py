@@ -51,7 +51,7 @@ class Target:
         if not yardsticks:
             return None, ""
         lowest, name = min(yardsticks)
-        words = f"{times.factor:g} × " * (times.factor != 1) + (times.case or SYSTEMS[name][0])
+        words = f"{times.factor:.3g} × " * (times.factor != 1) + (times.case or SYSTEMS[name][0])
         return times.factor * lowest, words + (f", {over_runs} run" if times.over_runs else "")
 
     def verdict(self, results):
@@ -111,11 +111,23 @@ POSTCOPY = [
     Target("storm-300", "fault_wait_us.p50", "median", 2000),
     Target("storm-thin-uplink", "resume_s.max", "worst", 3),
     Target("storm-thin-uplink", "unblock_s.max", "worst", 3),
-    Target("drain-rack", "time_over_bound", "median", 1.15),
+    Target("main-job", "agent_cpu_s_per_gib", "mean", 3),
+    Target("main-job", "calm_stall_s.mean", "mean", Times(1, "previous")),
+    Target("main-job", "huge_mapped_percent.mean", "worst", 95),
+    Target("one-guest-500m", "agent_cpu_s_per_gib", "median", 5),
+    Target("storm-300", "agent_cpu_s_per_gib", "median", 10),
+    Target("big-guest", "time_over_bound", "median", 1.4),
+    Target("big-guest", "huge_mapped_percent.mean", "worst", 95),
+    Target("uneven-drain", "time_over_bound", "median", 1.15),
+    Target("drain-rack", "time_over_bound", "median", 1.10),
     Target("drain-rack", "fault_wait_us.p99", "median", 2000),
 ]
 
 WARM = [
+    Target("big-guest", "time_over_bound", "median", 1.4, "warm"),
+    Target("big-guest", "stall_s.mean", "median", 0.1, "warm"),
+    Target("big-guest", "wire_gib", "median", 1.3 * 32, "warm"),
+    Target("main-job", "stall_s.mean", "mean", Times(1 / 3, "previous-warm"), "warm"),
     Target("main-job", "stall_s.mean", "mean", Times(0.5, "ferry"), "warm"),
     Target("main-job", "calm_stall_s.mean", "mean", Times(0.2, "ferry"), "warm"),
     Target("main-job", "split_s.mean", "mean", Times(0.2, "ferry"), "warm"),
