@@ -80,7 +80,7 @@ def _touch_memory():
 
 
 def _measure(options):
-    """Returns whether every run held, but for those of older versions, whose faults are known."""
+    """Returns whether every run held, but for those of systems whose faults are known."""
     trials, circumstances = _trials(options), _circumstances(options)
     if options.touch_memory:
         _touch_memory()
@@ -90,7 +90,7 @@ def _measure(options):
             named = {"case": trial.case.name, "system": trial.system, "seed": trial.seed}
             line = results.append(options.results or results.PATH, found | circumstances | named)
             print(line, end="", flush=True)
-            held = held and (trial.programs is not None or not found.get("violations"))
+            held = held and (trial.has_known_faults or not found.get("violations"))
     return held
 
 

@@ -60,6 +60,11 @@ class Trial:
     def seed(self):
         return self.plan.scenario.seed + self.round
 
+    @property
+    def has_known_faults(self):
+        """Older versions do, and QEMU 7.2's pre-copy can lose writes under TCG."""
+        return self.programs is not None or self.system == "qemu-hybrid"
+
     def run(self):
         return SYSTEMS[self.system][1](self)
 

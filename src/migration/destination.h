@@ -144,6 +144,7 @@ class Destination final : public Side {
   std::minstd_rand jitter_;
   Time advanced_at_;
   std::optional<Time> installed_at_;
+  Time told_at_;  // the last note that pages are being installed
   uint64_t duplicates_ = 0;
 };
 

@@ -6,6 +6,7 @@ namespace {
 
 constexpr uint64_t kProgressSteps = 64;
 constexpr Duration kNoticeableGap = 100ms;
+constexpr Duration kLongestUntold = 1s;
 
 }  // namespace
 
@@ -155,7 +156,11 @@ void Destination::on_install_failed(const Install& install, std::string_view rea
 
 void Destination::note_progress(uint64_t arrived, Time now) {
   const bool after_gap = !installed_at_ || now - *installed_at_ >= kNoticeableGap;
-  if (after_gap) note("flowing");
+  // Pages that come for the second time are no step of progress, and must not go unsaid.
+  if (after_gap || now - told_at_ >= kLongestUntold) {
+    note("flowing");
+    told_at_ = now;
+  }
   if (has_lane(kUrgentLane)) installed_at_ = now;
 
   const uint64_t step = record_.data_pages / kProgressSteps + 1;
@@ -164,6 +169,7 @@ void Destination::note_progress(uint64_t arrived, Time now) {
   if (before / step != record_.data_pages_arrived / step) {
     note("progress",
          {{"data_pages", record_.data_pages}, {"data_pages_arrived", record_.data_pages_arrived}});
+    told_at_ = now;
   }
 }
 
