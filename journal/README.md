@@ -28,6 +28,8 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [keys](keys.md) | revocation by a file of keys, renewal for the same key, rotation in three steps | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
+| [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
+| [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [a patch](../experiments/page-path/polling.patch) |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 

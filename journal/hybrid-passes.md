@@ -1,0 +1,37 @@
+# Hybrid mode's passes, reservation, and busy pages without accessed bits
+
+**The problem.** With [one pass](warm-mode.md), a busy guest of 32 GiB was still split for a second. Dirty tracking was free in the
+model, memory was reserved before the first byte, and the gain from busy pages rested on accessed bits that a real VM won't give.
+
+## Copying a page twice
+A second copy needs its dirty bit cleared again. If that copy is lost in a cut, the destination must not be left with the first,
+which would now pass for clean.
+
+| design | what makes it safe | verdict |
+| --- | --- | --- |
+| the source pushes dirty pages, and trusts a copy only once it is acknowledged | a third bitmap that survives a crash; without it, a first-pass run of zeros can mark a stale copy clean | argued |
+| each copy carries its pass's number | a number for each page on both sides, and a review that compares them | argued |
+| the destination lists the stale copies, discards them, and only then asks again (chosen) | a bit is cleared only while no older copy exists | no new recorded state; the link idles for the listing |
+
+The source decides. It goes on while a pass leaves at most 80% of what it copied, within half of the guest's data in all. It never
+throttles the guest. The old rule for giving up early stays, but not in a pass's last quarter: busy pages go last, so the end always looks bad.
+
+## Dirty pages from the kernel
+The model now uses the same write-protection and scan as a real VM, so `lost_work_s` is in the report. The source asks for each
+scan. A guest that scanned on its own timer would either leave two intervals' writes for post-copy, or protect its busy pages again so
+often that it paid for each of them every time. The last scan is in the blackout, which in this mode therefore grows by about 1 ms a GiB.
+
+## Reservation
+**Wrong guess:** that `fallocate` would take the memory without touching it, so that the guarantee could come first and the cost later.
+Debian's kernels clear memory as they allocate it, and `fallocate` holds the file's lock, so it only made one thread do what
+four had (20581f4). Now eight threads populate the image. A pre-copy runs meanwhile, and the handover waits for both.
+
+A post-copy can't overlap: its transfer begins with the handover, which needs the room. It could pre-copy while it waits, but that brings
+tracking and a longer blackout into the mode that has neither, to save about 0.01 s a GiB on memory that has been touched before. The planner
+hides the wait for every move but a host's first.
+
+## Without accessed bits
+If the accessed bits are coarse or absent and show no pattern, the source watches the guest's writes for 1.5 s before a post-copy, or for
+up to 9 s if the move is waiting for its turn anyway. That helps little unless the guest mostly writes: the main job's commonest guest, a quarter of whose
+accesses write, took 755 faults with a bit for each page, 2,190 with none, and 1,910 with the watch (one run each, on a busy machine).
+For such a VM the real remedy is hybrid mode.
