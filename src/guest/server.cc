@@ -102,6 +102,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
         return fail("the guest is still missing pages");
       connection.inspecting = true;
       return {};
+    case Command::kSample:  // the model keeps its accessed bits all the time
     case Command::COMMAND_NOT_SET:
       break;
   }

@@ -3,7 +3,7 @@ find_package(Boost 1.81 REQUIRED COMPONENTS json)
 ferry_library(ferry_qemu_settings host_settings.cc)
 ferry_protos(ferry_qemu_messages state.proto)
 ferry_program(ferry-qemu
-  adoption.cc child.cc clock_keeper.cc confinement.cc console.cc files.cc host.cc launch.cc main.cc
+  access_sampler.cc adoption.cc child.cc clock_keeper.cc confinement.cc console.cc files.cc host.cc launch.cc main.cc
   original.cc qmp.cc ram.cc run_record.cc server.cc tap.cc vm.cc
   LINKS ferry_guest ferry_memory ferry_qemu_messages ferry_qemu_settings Boost::json)
 

@@ -145,7 +145,8 @@ Result<> Child::take_handles(bool incoming) {
 
   int error = 0;
   iovec bytes{&error, sizeof error};
-  std::array<int, 4> fds{-1, -1, -1, -1};
+  std::array<int, preload::kDescriptors> fds{};
+  fds.fill(-1);
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof fds)> control{};
   msghdr message{.msg_iov = &bytes,
                  .msg_iovlen = 1,
@@ -156,7 +157,8 @@ Result<> Child::take_handles(bool incoming) {
     std::memcpy(fds.data(), CMSG_DATA(header), header->cmsg_len - CMSG_LEN(0));
   }
   handles_ = {Fd(fds[preload::kMaps]), Fd(fds[preload::kPagemap]),
-              Fd(fds[preload::kTrackingUserfault]), Fd(fds[preload::kPageUserfault])};
+              Fd(fds[preload::kTrackingUserfault]), Fd(fds[preload::kSamplingUserfault]),
+              Fd(fds[preload::kPageUserfault])};
   if (error != 0) return fail(fmt::format("QEMU can't use userfaultfd: {}", std::strerror(error)));
   if (incoming && !handles_.page_userfault) return fail("QEMU can't use /dev/userfaultfd");
   return {};

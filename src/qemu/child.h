@@ -42,6 +42,7 @@ class Child {
     Fd maps;
     Fd pagemap;
     Fd tracking_userfault;
+    Fd sampling_userfault;
     Fd page_userfault;
   };
 

@@ -26,6 +26,9 @@ void add_board(Child::Plan& plan, const wire::VmSpec& spec, int image_fd) {
   plan.add({"-machine", machine.type() + ",memory-backend=pc.ram", "-m", fmt::format("{}M", mib)});
   plan.add({"-accel", machine.accelerator() == wire::KVM ? "kvm" : "tcg"});
   plan.add({"-cpu", machine.cpu() + ",enforce", "-smp", std::to_string(spec.vcpus())});
+  if (!machine.stock_board()) {
+    plan.add({"-machine", "sata=off,smbus=off", "-global", "apic-common.vapic=off"});
+  }
   plan.add({"-no-shutdown", "-S"});
   if (machine.vga_pci_slot() != 0) {
     plan.add({"-device", fmt::format("VGA,addr={:#x}", machine.vga_pci_slot())});
@@ -144,8 +147,13 @@ Result<Launched> launch(const HostSettings& settings, const wire::VmSpec& spec, 
 
   Result<Child> child = Child::spawn(std::move(plan), origin == Origin::kIncoming);
   if (!child) return fail(child.error());
-  return Launched{std::move(*child),       std::move(*monitor), std::move(*console),
-                  std::move(*guest_agent), std::move(taps),     std::move(disks)};
+  return Launched{std::move(*child),
+                  std::move(*monitor),
+                  std::move(*console),
+                  std::move(*guest_agent),
+                  std::move(taps),
+                  std::move(disks),
+                  machine.vga_pci_slot() != 0 && machine.accelerator() == wire::TCG};
 }
 
 }  // namespace ferry::qemu

@@ -27,6 +27,8 @@ struct Launched {
   Fd guest_agent;  // absent unless the machine has one
   std::vector<Tap> taps;
   std::vector<WritableDisk> disks;
+  // QEMU begins to save video memory while the VM runs, and under TCG it may miss writes to it.
+  bool must_stop_before_saving;
 };
 
 // The one place where a machine's description becomes QEMU's arguments. The description must have

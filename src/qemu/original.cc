@@ -74,6 +74,7 @@ Result<wire::VmSpec> Original::describe() {
   machine.set_accelerator(flag_at(ask("query-kvm"), "/enabled") ? wire::KVM : wire::TCG);
   const std::string version = ask_version(qmp_);
   machine.set_min_qemu_version(version.substr(0, version.rfind('.')));
+  machine.set_stock_board(true);
   machine.set_kernel(absolute(text_property(qmp_, "/machine", "kernel")));
   machine.set_initrd(absolute(text_property(qmp_, "/machine", "initrd")));
   machine.set_command_line(text_property(qmp_, "/machine", "append"));

@@ -47,7 +47,7 @@ int start_thread() {
 
 void send_descriptors(int error, const int* fds, size_t count) {
   iovec bytes{&error, sizeof error};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(4 * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kDescriptors * sizeof(int))> control{};
   msghdr message{.msg_iov = &bytes, .msg_iovlen = 1};
   if (error == 0) {
     message.msg_control = control.data();
@@ -66,18 +66,19 @@ __attribute__((constructor)) void introduce() {
     if (fd < 0 && error == 0) error = errno;
     return static_cast<int>(fd);
   };
-  std::array<int, 4> fds{};
+  std::array<int, kDescriptors> fds{};
   fds[kMaps] = checked(::open("/proc/self/maps", O_RDONLY | O_CLOEXEC));
   fds[kPagemap] = checked(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
-  fds[kTrackingUserfault] = checked(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY));
+  for (const Descriptor each : {kTrackingUserfault, kSamplingUserfault}) {
+    fds[each] = checked(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY));
+  }
   // Not UFFD_USER_MODE_ONLY: the kernel touches guest memory too, for KVM and for every disk read.
   // QEMU keeps this one for life, because if its last copy closed, missing pages would read as
   // zeros.
   fds[kPageUserfault] = ::ioctl(kFaultDeviceFd, USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK);
   send_descriptors(error, fds.data(), fds.size() - (fds[kPageUserfault] < 0 ? 1 : 0));
-  for (const int fd : {kFaultDeviceFd, fds[kMaps], fds[kPagemap], fds[kTrackingUserfault]}) {
-    ::close(fd);
-  }
+  ::close(kFaultDeviceFd);
+  for (int each = 0; each < kPageUserfault; ++each) ::close(fds[each]);
 }
 
 }  // namespace

@@ -12,7 +12,14 @@ constexpr int kSocketFd = 3;
 constexpr int kFaultDeviceFd = 4;
 
 // Before QEMU's main() runs, the library sends one packet: an errno or 0, and these descriptors.
-enum Descriptor { kMaps, kPagemap, kTrackingUserfault, kPageUserfault };
+enum Descriptor {
+  kMaps,
+  kPagemap,
+  kTrackingUserfault,
+  kSamplingUserfault,
+  kPageUserfault,
+  kDescriptors
+};
 
 // Each of these is answered by an errno or 0.
 struct Advice {

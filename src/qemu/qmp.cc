@@ -79,8 +79,10 @@ Result<> Qmp::set_migration_capability(std::string_view name, bool on) {
 
 Result<Json> Qmp::exchange(std::string_view command, boost::json::object arguments, int passed_fd) {
   const int64_t id = ++last_id_;
-  const boost::json::object request{
-      {"execute", command}, {"arguments", std::move(arguments)}, {"id", id}};
+  // QEMU reads a byte for each turn of its main loop, and some commands are inside the blackout.
+  boost::json::object request{{"execute", command}};
+  if (!arguments.empty()) request["arguments"] = std::move(arguments);
+  if (patience_) request["id"] = id;  // only then can an answer to an earlier command still come
   if (!send_text(fd(), boost::json::serialize(request) + "\n", passed_fd)) {
     return fail_with_errno("can't write to QEMU's monitor");
   }
@@ -88,9 +90,9 @@ Result<Json> Qmp::exchange(std::string_view command, boost::json::object argumen
   if (patience_) deadline = now() + *patience_;
   while (true) {
     while (const std::optional<Json> message = take_message()) {
-      if (number_at(*message, "/id") != id) continue;
-      if (json_at(*message, "/error").is_null()) return json_at(*message, "/return");
-      return fail(text_at(*message, "/error/desc"));
+      if (patience_ && number_at(*message, "/id") != id) continue;
+      if (const Json& value = json_at(*message, "/return"); !value.is_null()) return value;
+      if (!json_at(*message, "/error").is_null()) return fail(text_at(*message, "/error/desc"));
     }
     const Result<bool> more = fill(deadline);
     if (!more) return fail(more.error());

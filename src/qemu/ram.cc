@@ -1,5 +1,6 @@
 #include "qemu/ram.h"
 
+#include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -9,7 +10,7 @@
 #include <cinttypes>
 #include <sstream>
 
-#include "base/units.h"
+#include "base/clock.h"
 #include "memory/huge_mappings.h"
 #include "migration/page_set.h"
 
@@ -70,6 +71,8 @@ Result<Ram> Ram::attach(Child& child, int image_fd, int page_log_fd, uint64_t pa
 
   Ram ram(child, *address, pages, std::move(*page_log));
   ram.image_is_huge_ = memory::has_huge_pages(image_fd);
+  ram.sampler_.emplace(child, std::move(handles.sampling_userfault),
+                       Fd(::fcntl(handles.pagemap.get(), F_DUPFD_CLOEXEC, 0)), *address, pages);
   ram.tracker_ = memory::WriteTracker::for_process(std::move(handles.tracking_userfault),
                                                    std::move(handles.pagemap), *address, pages);
   ram.page_userfault_ = std::move(handles.page_userfault);
@@ -116,6 +119,7 @@ std::span<uint64_t> Ram::dirty_bits() const {
 Result<> Ram::start_tracking() {
   if (!tracker_) return fail(tracker_.error());
   if (is_awaiting_pages()) return fail("the VM is still missing pages");
+  sampler_->stop();
   restored_bytes_ = 0;
   return tracker_->start(dirty_bits());
 }
@@ -127,6 +131,18 @@ void Ram::stop_tracking() {
 void Ram::collect_writes() {
   if (tracker_) return tracker_->collect(dirty_bits());
   for (uint64_t& word : dirty_bits()) std::atomic_ref<uint64_t>{word}.store(~uint64_t{0});
+}
+
+Result<> Ram::start_sampling() {
+  if (is_awaiting_pages()) return fail("the VM is still missing pages");
+  restored_bytes_ = 0;
+  return sampler_->start(now());
+}
+
+bool Ram::sample_accesses() {
+  if (!sampler_->is_sampling()) return false;
+  sampler_->step(now(), {static_cast<uint64_t*>(page_log_.get()), migration::words_for(pages_)});
+  return true;
 }
 
 // As memory::restore_huge_mappings(), but in short steps, so that no command waits for it.

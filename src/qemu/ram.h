@@ -1,13 +1,15 @@
 #pragma once
 
+#include <optional>
+
 #include "guest/mapping.h"
 #include "memory/write_tracker.h"
-#include "qemu/child.h"
+#include "qemu/access_sampler.h"
 
 namespace ferry::qemu {
 
-// QEMU's mapping of the image, which we manage from outside: its missing pages, its writes and the
-// size of its pages. For one thread at a time, except where it says otherwise.
+// QEMU's mapping of the image, which we manage from outside: its missing pages, its writes, its
+// accesses and the size of its pages. For one thread at a time, except where it says otherwise.
 class Ram {
  public:
   // QEMU must have mapped the image, and its vCPUs must not have run. If it is incoming, a touch
@@ -27,6 +29,10 @@ class Ram {
   // Brings the page log's dirty bits up to date. Without tracking, every page is dirty.
   void collect_writes();
 
+  // Sets the page log's accessed bits for a while, by steps. Each says whether another is wanted.
+  Result<> start_sampling();
+  bool sample_accesses();
+
   // Pages that arrived or were tracked one by one are mapped one by one, which slows the VM. This
   // restores some of its huge mappings, and says whether any are left to do.
   bool restore_huge_mappings();
@@ -43,6 +49,7 @@ class Ram {
   Fd page_userfault_;
   bool awaiting_pages_ = false;
   Result<memory::WriteTracker> tracker_ = fail("");
+  std::optional<AccessSampler> sampler_;
   bool image_is_huge_ = false;
   uint64_t restored_bytes_;  // the mappings after this may be small
 };

@@ -107,6 +107,8 @@ void Server::obey(const Task& task) {
       return answer(connection, load(task));
     case Command::kTrack:
       return answer(connection, vm_.track(task.command.track().on()));
+    case Command::kSample:
+      return answer(connection, vm_.sample());
     case Command::kStop: {
       const Result<Fd> state = vm_.stop();
       if (!state) return answer(connection, fail(state.error()));

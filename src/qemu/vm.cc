@@ -78,7 +78,10 @@ Result<> Vm::connect(Origin origin) {
       Ram::attach(launched_.child, guest::kImageFd, guest::kPageLogFd, identity_.shape.pages);
   if (!ram) return fail(ram.error());
   ram_.emplace(std::move(*ram));
-  change_status([&](Status& status) { status.set_image_address(ram_->address()); });
+  change_status([&](Status& status) {
+    status.set_image_address(ram_->address());
+    status.set_samples_on_request(true);
+  });
   if (launched_.guest_agent) clock_.emplace(std::move(launched_.guest_agent));
 
   if (origin == Origin::kAdoption) return {};
@@ -192,7 +195,8 @@ Result<Fd> Vm::save() {
 
   const uint64_t resets = resets_;
   migration_.clear();
-  Result<> saved = discard(qmp_.call("migrate", {{"uri", "fd:state"}}));
+  Result<> saved = launched_.must_stop_before_saving ? discard(qmp_.call("stop")) : Result<>();
+  if (saved) saved = discard(qmp_.call("migrate", {{"uri", "fd:state"}}));
   if (saved) saved = wait_for_migration();
   // The answer comes after QEMU has acted on any reset or shutdown that a vCPU had just asked for.
   const Json outcome = qmp_.call("query-migrate").value_or(nullptr);
@@ -296,6 +300,7 @@ Result<Duration> Vm::tend() {
     record_.stop_sampling();
     if (clock_) clock_->check_soon();
   }
+  if (ram_->sample_accesses()) return kBusyInterval;
   if (!ram_->is_tracking()) return ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 
   // A write that is collected only after its page was copied costs a second copy, so look often.

@@ -35,6 +35,7 @@ class Vm {
   Result<> run();
   Result<> load(std::string_view state);
   Result<> track(bool on);
+  Result<> sample() { return ram_->start_sampling(); }
 
   // Between commands: handles QEMU's events and does what is due. Returns when to call it again,
   // unless monitor_fd() becomes readable first.
