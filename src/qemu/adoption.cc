@@ -85,6 +85,9 @@ Result<> Original::migrate(Qmp& ours, Duration patience) {
   if (!given) return given;
   ask("migrate-set-parameters", {{"max-bandwidth", kBandwidth}, {"downtime-limit", kDowntimeMs}});
   Result<Json> begun = ours.call("migrate-incoming", {{"uri", "fd:ferry"}});
+  // Under TCG, QEMU 7.2's pre-copy corrupts a busy VM now and then (journal/real-vms.md), so the VM
+  // waits for the copy. Under KVM it is the kernel that logs the writes.
+  if (begun && !flag_at(ask("query-kvm"), "/enabled")) begun = qmp_.call("stop");
   if (begun) begun = qmp_.call("migrate", {{"uri", "fd:ferry"}});
   if (!begun) return fail(begun.error());
 
