@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from bench import bare, ferry, peer
+from bench import bare, ferry, peer, real_vm
 from lab import system
 from lab.plan import Plan
 
@@ -20,6 +20,10 @@ SYSTEMS = {
     "qemu-hybrid": ("QEMU, pre-copy first, no TLS", peer.qemu("--preempt", "--hybrid")),
     "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
     "qemu-tuned": ("QEMU, tuned sysctls", peer.qemu("--preempt", *peer.KEEP_RETRYING)),
+    "vm-ferry": ("Ferry", real_vm.by_ferry("POSTCOPY")),
+    "vm-hybrid": ("Ferry, hybrid", real_vm.by_ferry("WARM")),
+    "vm-qemu-postcopy": ("QEMU's post-copy", real_vm.by_qemu(postcopy=True)),
+    "vm-qemu-precopy": ("QEMU's pre-copy", real_vm.by_qemu(postcopy=False)),
     "iperf3": ("iperf3", bare.iperf3(streams=1)),
     "iperf3-8": ("iperf3, 8 streams", bare.iperf3(streams=8)),
     "bare-sleep": ("bare fault, sleeping", bare.fault_round_trip("sleep")),
@@ -121,6 +125,11 @@ CASES = {
         Case("accessed-bits-none", "ferry", _BITS),
         Case("uneven-drain", "previous ferry", "time_over_bound job_s stall_s.mean"),
         Case("one-guest-8gib", "first previous ferry warm", _ONE_GUEST),
+        Case(
+            "linux-one-guest",
+            "vm-ferry vm-hybrid vm-qemu-postcopy vm-qemu-precopy",
+            "client_wait_ms.p50 client_wait_ms.max blackout_ms.p50 blackout_ms.p99 job_s",
+        ),
         Case("long-cut", "first ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
         Case("storm-300", "first previous ferry", f"{_STORM} fault_wait_us.p50"),
         Case("storm-giants", "first previous ferry", _STORM),

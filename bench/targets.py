@@ -9,6 +9,7 @@ from bench.results import HIGHER_IS_BETTER
 
 _OVER_RUNS = {"median": statistics.median, "mean": statistics.mean, "worst": max, "best": min}
 _TEN_G, _UNCAPPED = "one-guest-10g", "one-guest-uncapped"
+_LINUX = "linux-one-guest"
 _PLAIN_QEMU = "qemu qemu-single"
 
 
@@ -97,6 +98,8 @@ POSTCOPY = [
     Target(_UNCAPPED, "agent_cpu_s_per_gib", "median", Times(1, _PLAIN_QEMU)),
     Target(_UNCAPPED, "blackout_ms.p50", "median", 2),
     Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "ferry", case=_TEN_G)),
+    Target(_LINUX, "client_wait_ms.p50", "median", Times(1 / 3, "vm-qemu-postcopy"), "vm-ferry"),
+    Target(_LINUX, "blackout_ms.p50", "median", 8, "vm-ferry"),
     Target("long-cut", "resume_s.max", "worst", 0.5),
     *(
         Target(storm, figure, "worst", limit)
@@ -135,4 +138,7 @@ WARM = [
     Target("main-job", "job_s", "mean", Times(1.25, "ferry"), "warm"),
     Target(_TEN_G, "job_s", "median", Times(1.3, "ferry"), "warm"),
     Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "warm", case=_TEN_G), "warm"),
+    Target(_LINUX, "client_wait_ms.p50", "median", 30, "vm-hybrid"),
+    Target(_LINUX, "client_wait_ms.p50", "median", Times(1, "vm-qemu-precopy"), "vm-hybrid"),
+    Target(_LINUX, "blackout_ms.p50", "median", 8, "vm-hybrid"),
 ]

@@ -22,10 +22,15 @@ _PR_SET_PDEATHSIG = 1
 _MS_REC_PRIVATE = 0x4000 | 0x40000
 
 
-def run(function, *arguments, own_network=True):
-    """Returns what the function returned, or raises what it raised, once all of it is gone."""
+def run(function, *arguments, own_network=True, own_users=True):
+    """Returns what the function returned, or raises what it raised, once all of it is gone.
+
+    Only root can do without `own_users`, and then keeps its rights over the whole machine.
+    """
+    kinds = system.CLONE_NEWNS | system.CLONE_NEWPID
+    kinds |= own_network * system.CLONE_NEWNET | own_users * system.CLONE_NEWUSER
     reading, writing = os.pipe()
-    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing, own_network), writing)
+    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing, kinds), writing)
     os.close(writing)
     try:
         with open(reading, "rb") as pipe:
@@ -77,18 +82,16 @@ def _answer(answers, value, error):
         pipe.write(pickle.dumps((value, error)))
 
 
-def _keep(function, answers, own_network):
+def _keep(function, answers, kinds):
     user, group = os.geteuid(), os.getegid()
-    kinds = system.CLONE_NEWUSER | system.CLONE_NEWNS | system.CLONE_NEWPID
-    if own_network:
-        kinds |= system.CLONE_NEWNET
     try:
         system.syscall("unshare", kinds)
     except LabError as error:
         raise LabError(f"the lab needs user namespaces, but {error}") from None
-    Path("/proc/self/setgroups").write_text("deny")
-    Path("/proc/self/uid_map").write_text(f"0 {user} 1")
-    Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+    if kinds & system.CLONE_NEWUSER:
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {user} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {group} 1")
     init = _fork(lambda: _be_init(function, answers), answers)
     signal.signal(signal.SIGTERM, lambda *_: os.kill(init, signal.SIGKILL))
     os.waitpid(init, 0)

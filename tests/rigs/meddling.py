@@ -50,12 +50,15 @@ class Monitor:
         self._socket = socket.socket(socket.AF_UNIX)
         self._socket.connect(address)
         self._lines = self._socket.makefile()
+        self.events = {}  # name -> the Unix time of the last one that came before an answer
         self("qmp_capabilities")
 
     def __call__(self, command, **arguments):
         self._socket.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
         for line in map(json.loads, self._lines):
             assert "error" not in line, line
+            if when := line.get("timestamp"):
+                self.events[line["event"]] = when["seconds"] + when["microseconds"] / 1e6
             if "return" in line:
                 return line["return"]
 
