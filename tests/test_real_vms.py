@@ -10,6 +10,7 @@ import pytest
 from lab import sandbox, system
 from lab.linux import image
 from lab.linux.network import CLIENTS
+from lab.run.mappings import huge_mapped_kib
 from tests.rigs.agents import both_modes, until
 from tests.rigs.meddling import Monitor, meddling_programs, qemu_with
 from tests.rigs.real_vms import STORAGE, LinuxAgents, with_linux
@@ -78,6 +79,36 @@ def test_a_disk_read_into_a_missing_page_waits_for_it():
     bed.release()
     move.completes()
     assert vm.record(bed.b).waits
+
+
+@with_linux
+def test_the_pages_in_use_are_found_before_a_post_copy_move():
+    bed = LinuxAgents(hold=["prepare"])
+    vm = bed.boot_linux()
+    vm.serve()
+    log = os.open(f"/proc/{vm.pid(bed.a)}/fd/5", os.O_RDONLY)
+    accessed = lambda: int.from_bytes(os.pread(log, vm.spec["pages"] // 8, 0)).bit_count()
+    assert not accessed()
+    move = bed.move(vm)
+    until(lambda: accessed() > 100, "accessed bits")
+    assert accessed() < vm.spec["pages"] / 4
+    bed.release()
+    move.completes()
+
+
+@with_linux
+def test_huge_mappings_get_dirty_a_page_at_a_time_and_come_back():
+    bed = LinuxAgents(hold=["half"])
+    vm = bed.boot_linux()
+    vm.serve()
+    assert huge_mapped_kib(vm.pid(bed.a))
+    move = bed.move(vm, mode="WARM")
+    bed.reach("half")
+    vm.runs_on()
+    assert huge_mapped_kib(vm.pid(bed.a)) == 0
+    bed.release()
+    move.completes()
+    until(lambda: huge_mapped_kib(vm.pid(bed.b)) >= 150 * 1024, "the huge mappings to come back")
 
 
 @with_linux

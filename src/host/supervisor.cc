@@ -149,7 +149,7 @@ void Supervisor::tick() {
 Supervisor::Work Supervisor::poll() {
   if (pending(Request::kStart) && has_run_here(status_)) answer(Request::kStart, Kind::kDone, "");
   if (outbound_.phase != SourcePhase::kOffered) {
-    tracking_wanted_ = false;
+    tracking_wanted_ = sample_considered_ = false;
     pending(Request::kTrack).reset();
   }
   if (inbound_.phase != DestinationPhase::kPrepared) pending(Request::kLoad).reset();
@@ -192,6 +192,10 @@ std::optional<wire::GuestCommand> Supervisor::next_command() {
     command.mutable_track()->set_on(true);
   } else if (needs(duty() == Duty::kRun && tracks_in_vain)) {
     command.mutable_track()->set_on(false);
+  } else if (status_.samples_on_request() && outbound_.phase == SourcePhase::kOffered &&
+             !std::exchange(sample_considered_, true) &&
+             outbound_.spec().mode() == wire::POSTCOPY) {
+    command.mutable_sample();
   } else if (silent_ticks_ >= kQueryTicks) {
     command.mutable_query();
   } else {

@@ -82,6 +82,7 @@ class Supervisor {
   bool stop_wanted_ = false;
   bool tracking_wanted_ = false;
   bool tracking_withdrawn_ = false;
+  bool sample_considered_ = false;  // for the move that is now offered
   std::string state_to_load_;
 
   Link link_ = Link::kIdle;

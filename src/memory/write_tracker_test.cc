@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <atomic>
-#include <cstring>
 #include <thread>
 
 #include "base/units.h"
@@ -20,7 +19,6 @@ using testing::SizeIs;
 
 constexpr uint64_t kPages = 40'000;  // more than one call's worth
 constexpr uint64_t kBytes = kPages * kPageBytes;
-constexpr int kMadviseCollapse = 25;
 
 class WriteTrackerTest : public testing::Test {
  protected:
@@ -66,17 +64,6 @@ TEST_F(WriteTrackerTest, SeesAWriteWhosePageWasUnmappedSince) {
   *page(9) = std::byte{1};
   ASSERT_EQ(::madvise(page(0), 1024 * kPageBytes, MADV_DONTNEED), 0);
   EXPECT_THAT(take_dirty(), ElementsAre(9));
-}
-
-TEST_F(WriteTrackerTest, AHugeMappingGetsDirtyOnePageAtATime) {
-  std::memset(page(0), 1, 2048 * kPageBytes);
-  if (::madvise(page(0), 2048 * kPageBytes, kMadviseCollapse) != 0) {
-    GTEST_SKIP() << "this kernel gives no huge mapping";
-  }
-  std::memset(page(0), 2, 2048 * kPageBytes);
-  start();
-  *page(1000) = std::byte{3};
-  EXPECT_THAT(take_dirty(), ElementsAre(1000));
 }
 
 TEST_F(WriteTrackerTest, EveryPageIsDirtyWhileNothingIsTracked) {
