@@ -377,6 +377,7 @@ components:
         command_line: {type: string}
         guest_agent: {type: boolean}
         vga_pci_slot: {type: integer}
+        stock_board: {type: boolean}
         disks:
           type: array
           items:

@@ -7,7 +7,7 @@ import time
 import jsonschema
 import pytest
 
-from lab import sandbox
+from lab import sandbox, system
 from lab.fleet import credentials
 from lab.fleet.deployment import Deployment
 from lab.linux import image
@@ -108,3 +108,35 @@ def test_a_vm_that_shuts_down_in_mid_move_is_no_loss(point, mode):
         assert not fleet.api.get("/v1/events?state=lost")["items"]
 
     with_a_real_vm(check, hold_points=[point])
+
+
+def test_a_stock_qemus_vm_is_adopted_and_evacuated():
+    def check(fleet, _):
+        host = fleet.hosts["r0h1"]
+        for each in fleet.hosts.values():
+            each.flags["vm-folders"] = f"{image.build()},{sandbox.ROOT}"
+            each.restart()
+        allows = lambda each: str(sandbox.ROOT) in (each.ask() or {}).get("hypervisor", {}).get(
+            "folders", []
+        )
+        until(
+            lambda: all(map(allows, fleet.hosts.values())), "the hosts to allow the disk's folder"
+        )
+        folder, socket, console = image.build(), sandbox.ROOT / "qmp", sandbox.ROOT / "console"
+        system.run("qemu-img", "create", "-f", "qcow2", disk := sandbox.ROOT / "disk", "32M")
+        command = f"""qemu-system-x86_64 -nodefaults -display none -m 192 -serial file:{console}
+            -drive file={disk},format=qcow2,if=virtio
+            -kernel {folder}/vmlinuz -initrd {folder}/initrd -qmp unix:{socket},server=on,wait=off"""
+        original = host.spawn([*command.split(), "-append", "console=ttyS0 loads=disk"], console)
+        until(lambda: image.READY in console.read_text(), "the stock QEMU's VM to boot")
+
+        adopt = ("vm", "adopt", "old", "--host", "r0h1", "--qmp")
+        assert "can't adopt it" in ferry(*adopt, console, code=1).stderr
+        assert ferry(*adopt, socket).stdout == "old: running on r0h1\n"
+        assert original.wait(60) == 0
+        assert ending_of(submit(fleet, kind="evacuate", hosts=["r0h1"]))["state"] == "completed"
+        before = console_of("old").count("ferry-lab: disk")
+        until(lambda: console_of("old").count("ferry-lab: disk") > before, "its load to run on")
+        assert not image.kernel_bugs(console_of("old"))
+
+    with_a_real_vm(check)

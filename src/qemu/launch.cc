@@ -20,9 +20,11 @@ Fd copy_of(int fd) { return Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0)); }
 void add_board(Child::Plan& plan, const wire::VmSpec& spec, int image_fd) {
   const Machine& machine = spec.machine();
   const uint64_t mib = spec.pages() * kPageBytes / kMiB;
-  // "pc.ram" is what a stock QEMU calls its RAM, and adoption needs the names to match.
-  plan.add({"-object", fmt::format("memory-backend-file,id=pc.ram,size={}M,share=on,mem-path={}",
-                                   mib, plan.pass_by_name(copy_of(image_fd)))});
+  // "pc.ram" is what a stock QEMU calls its RAM, and adoption needs the names to match. Unless it
+  // is aligned, the VM gets no huge mappings.
+  plan.add({"-object",
+            fmt::format("memory-backend-file,id=pc.ram,size={}M,share=on,align=2M,mem-path={}", mib,
+                        plan.pass_by_name(copy_of(image_fd)))});
   plan.add({"-machine", machine.type() + ",memory-backend=pc.ram", "-m", fmt::format("{}M", mib)});
   plan.add({"-accel", machine.accelerator() == wire::KVM ? "kvm" : "tcg"});
   plan.add({"-cpu", machine.cpu() + ",enforce", "-smp", std::to_string(spec.vcpus())});

@@ -21,7 +21,6 @@ constexpr Duration kIdleInterval = 200ms;
 constexpr Duration kBusyInterval = 20ms;
 // The firmware resets the machine once or twice more on its way back up.
 constexpr Duration kResetsOfOneReboot = 2s;
-constexpr int kRestBetweenCollections = 20;  // times what the last one took
 constexpr int64_t kNoBandwidthLimit = int64_t{1} << 40;
 constexpr int64_t kLongestDowntimeMs = 2'000'000;
 
@@ -282,6 +281,7 @@ Result<> Vm::track(bool on) {
   Result<> done;
   if (on) {
     done = ram_->start_tracking();
+    ram_->collect_writes();  // a repeated Track is a dirty sync
   } else {
     ram_->stop_tracking();
   }
@@ -300,15 +300,7 @@ Result<Duration> Vm::tend() {
     record_.stop_sampling();
     if (clock_) clock_->check_soon();
   }
-  if (ram_->sample_accesses()) return kBusyInterval;
-  if (!ram_->is_tracking()) return ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
-
-  // A write that is collected only after its page was copied costs a second copy, so look often.
-  if (const Time began = now(); began >= collect_at_) {
-    ram_->collect_writes();
-    collect_at_ = now() + std::max(kBusyInterval, (now() - began) * kRestBetweenCollections);
-  }
-  return std::max(collect_at_ - now(), Duration(1ms));
+  return ram_->sample_accesses() || ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 }
 
 Status Vm::status() const {

@@ -78,7 +78,6 @@ class Vm {
   uint64_t resets_ = 0;
   Duration rebooted_at_{};  // Unix time
   bool was_awaiting_pages_ = false;
-  Time collect_at_;
 
   mutable std::mutex mutex_;
   wire::GuestStatus status_;  // under mutex_

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/text.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/setup/ferry_qemu.h"
@@ -92,7 +93,13 @@ void add_adoption(boost::json::object& request, const std::string& qmp_socket) {
   if (!found) throw CommandError{Exit::kFailed, "can't adopt it: " + found.error()};
   request["memory_mib"] = std::stoull("0" + text(*found, "pages")) * kPageBytes / kMiB;
   request["vcpus"] = field(*found, "vcpus");
-  request["machine"] = field(*found, "machine");
+  // The API spells an enum's values in lower case.
+  auto& machine = (request["machine"] = field(*found, "machine")).as_object();
+  machine["accelerator"] = lower_case(text(machine, "accelerator"));
+  if (!machine.contains("disks")) machine["disks"].emplace_array();
+  for (Json& disk : machine["disks"].as_array()) {
+    disk.as_object()["format"] = text(disk, "format") == "QCOW2" ? "qcow2" : "raw";
+  }
   request["workload"] = {{"adopt", socket}};
 }
 
