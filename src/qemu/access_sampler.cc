@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t kPagesInAStep = 512 * kMiB / kPageBytes;
 // A move that waits longer for its turn uses what was found by then.
 constexpr Duration kLongestSample = 2s;
+// A real kernel uses neighbours together, and a short sample sees only some of them. Marking whole
+// groups also makes the destination fetch as many with each fault (journal/real-vms.md).
+constexpr uint64_t kGroupPages = 8;
+constexpr uint64_t kGroup = (1 << kGroupPages) - 1;
 constexpr uint64_t kIsPresent = uint64_t{1} << 63;  // in an entry of /proc/PID/pagemap
 
 }  // namespace
@@ -60,8 +64,10 @@ void AccessSampler::note_mapped(uint64_t first, uint64_t count,
   const auto offset = static_cast<off_t>((address_ / kPageBytes + first) * sizeof(uint64_t));
   std::ignore = ::pread(pagemap_.get(), entries.data(), count * sizeof(uint64_t), offset);
   for (uint64_t page = first; const uint64_t entry : entries) {
-    if ((entry & kIsPresent) != 0)
-      std::atomic_ref(accessed[page / 64]).fetch_or(uint64_t{1} << page % 64);
+    if ((entry & kIsPresent) != 0) {
+      std::atomic_ref(accessed[page / 64])
+          .fetch_or(kGroup << (page % 64 / kGroupPages * kGroupPages));
+    }
     ++page;
   }
 }
