@@ -117,12 +117,18 @@ void show_path(api::Migration& view, const wire::MigrationReport& report) {
   view.set_likely_cause(report.obstacle());
 }
 
-void add_path_concerns(api::CellStatus& status, const wire::MigrationReport& report) {
+void add_path_concerns(api::CellStatus& status, const wire::MigrationReport& report,
+                       bool source_heard) {
   const wire::MigrationSpec& spec = report.spec();
   const auto add = [&](api::Concern::Kind kind, const std::string& cause) {
     add_concern(status, kind, spec.id(), spec.source() + " to " + spec.destination() + cause);
   };
-  if (is_stuck(report)) return add(api::Concern::moves_stuck, ": " + report.obstacle());
+  if (is_stuck(report)) {
+    // A plain cut, or a silent source, is already listed as a pause.
+    const bool listed = report.state() == wire::PAUSED && !(report.connects() && source_heard);
+    if (!listed) add(api::Concern::moves_stuck, ": " + report.obstacle());
+    return;
+  }
   if (report.fallback()) add(api::Concern::moves_on_fallback, "");
   if (report.small_segments()) add(api::Concern::moves_on_small_segments, "");
 }

@@ -31,6 +31,7 @@ bool is_barred(const wire::MigrationReport& report);
 
 // What operators are shown of the path of a migration in flight, from either side's report.
 void show_path(api::Migration& view, const wire::MigrationReport& report);
-void add_path_concerns(api::CellStatus& status, const wire::MigrationReport& report);
+void add_path_concerns(api::CellStatus& status, const wire::MigrationReport& report,
+                       bool source_heard);
 
 }  // namespace ferry::fleet

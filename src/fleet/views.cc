@@ -360,7 +360,9 @@ api::CellStatus status_of(const Model& model) {
   write_counts(model.totals->migrations, *status.mutable_migrations());
   for (const auto& [id, host] : model.hosts()) add_concerns(host, status);
   for (const Migration* migration : model.totals->in_flight) {
-    if (const auto* report = freshest_report(*migration)) add_path_concerns(status, *report);
+    if (const auto* report = freshest_report(*migration)) {
+      add_path_concerns(status, *report, migration->source->status->reachable);
+    }
   }
   for (const std::string& name : model.shared_names()) {
     const Members<Vm>& named = model.vms_by_name().at(name);

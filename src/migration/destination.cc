@@ -306,6 +306,7 @@ wire::MigrationReport Destination::report(Time now) const {
   report.set_orphaned(record_.orphaned);
   if (stuck_since_ && now - *stuck_since_ >= 1s) {
     report.set_stuck_for_ms((now - *stuck_since_) / 1ms);
+    report.set_connects(has_lane(kUrgentLane) || finder_.stalls(now));
     report.set_obstacle(obstacle(now));
   }
   report.set_pages_missing(gate_.held().missing());
