@@ -133,8 +133,9 @@ Time PathFinder::wanted_at(Path path) const {
   // If a new connection has opened on the present network, that gets its chance first.
   if (const auto& opened = stalled_since_[path_.fallback]) at = std::max(at, *opened + kStall);
   const bool no_hurry = !channel_.guest_at_stake && path.fallback != path_.fallback;
-  const Duration wait =
-      no_hurry ? 2 * kMostPatience : std::max(kLeastWaitForWorsePath, 2 * patience());
+  const Duration wait = no_hurry
+                            ? 2 * kMostPatience
+                            : std::clamp(2 * patience(), kLeastWaitForWorsePath, kMostPatience);
   return std::max(at, all_silent_since() + wait);
 }
 
