@@ -265,8 +265,8 @@ void Referee::on_given_up(const std::string& name) const {
 }
 
 void Referee::on_event(const api::Event& event) {
-  // What a liar says of its own guests and moves can't be checked by anybody.
-  if (is_made_up(event.vm_uid()) || is_made_up(event.migration())) return;
+  // What a liar says of its own guests can't be checked by anybody.
+  if (is_made_up(event.vm_uid())) return;
   if (event.kind() == "audit") {
     stage_.reach("false claim refused");
   } else if (event.kind() == "migration") {

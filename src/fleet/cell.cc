@@ -117,6 +117,10 @@ void Cell::handle_disconnected(const HostId& id, Time now) {
   parts_->settle();
 }
 
+bool Cell::is_superseded_in(const wire::Report& report) const {
+  return parts_->observer.is_superseded_in(report);
+}
+
 wire::Report Cell::handle_report(wire::Report report, Time now) {
   parts_->model.advance_to(now);
   parts_->observer.report(report);

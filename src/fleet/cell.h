@@ -25,6 +25,9 @@ class Cell {
   // Call before the first report of each connection, and pass each connection's reports in order.
   void handle_connected(const HostId& host, Time now);
   void handle_disconnected(const HostId& host, Time now);
+  // Whether the host says that it has obeyed a later leader, or another one in this term. Handling
+  // such a report ends the term, so a caller that may be lied to must limit how often it does.
+  bool is_superseded_in(const wire::Report& report) const;
   // The caller has checked that it comes from the host that it names. Returns a report that is no
   // longer needed, which is best freed on the thread that made it: that costs as much as the rest.
   wire::Report handle_report(wire::Report report, Time now);

@@ -119,9 +119,16 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
   const VmObserved& seen = observed(vm);
   const Life::Life was = vm.status->recorded.life;
   const Copy* latest = seen.latest_copy();
+  // A tracked guest leaves its host only by a move that this host lists. So another host can't
+  // hide its loss by claiming to wait for it.
+  const auto is_elsewhere = [&](const Host* host) {
+    return is<Tracked>(seen.whereabouts) && host != seen.place.host;
+  };
   bool held = false, frozen = false, predecessor = false;
   for (const Copy& copy : seen.copies) {
-    const bool could_run = !is_kept(copy.state) && copy.generation >= seen.place.generation;
+    const bool waits = copy.state == Guest::INCOMING || copy.state == Guest::BOOTING;
+    const bool could_run = !is_kept(copy.state) && copy.generation >= seen.place.generation &&
+                           !(waits && is_elsewhere(copy.host));
     (copy.state == Guest::FROZEN ? frozen : held) |= could_run;
     predecessor |= copy.generation + 1 == seen.place.generation &&
                    (copy.state == Guest::FROZEN || copy.state == Guest::KEPT);
@@ -129,7 +136,8 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
   bool moving = false, expected = false, lost_a_move = false;
   for (const auto& [migration, status] : verdict.migrations) {
     moving |= status.in_flight();
-    expected |= status.in_flight() && !status.destination_gone;
+    const bool is_denied = status.one_sided && is_elsewhere(migration->destination);
+    expected |= status.in_flight() && !status.destination_gone && !is_denied;
     lost_a_move |= status.state == View::lost;
   }
   const HostObserved& host = observed(*seen.place.host);

@@ -48,6 +48,8 @@ const Job* Model::job_of(const Host& host) const {
 
 // A move that a forgotten job began counts for the job that took its place.
 const Job* Model::job_of(const Migration& migration) const {
+  // Otherwise any host could keep any job open, by inventing a move.
+  if (migration.status->one_sided) return nullptr;
   const Job* job = find(jobs_, migration.spec.job());
   if (job) return job->active() ? job : nullptr;
   return job_of(*migration.source);

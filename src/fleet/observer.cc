@@ -131,13 +131,20 @@ void Observer::disconnected(const Host& host) {
   model_.touch(host);
 }
 
+bool Observer::is_superseded_in(const wire::Report& report) const {
+  const Term term(report.highest_term());
+  if (term != model_.reign.term) return term > model_.reign.term;
+  const Host* host = find(model_.hosts(), report.host());
+  return report.orders_sequence() > (host ? host->mail.sent : 0);
+}
+
 void Observer::report(wire::Report& report) {
   if (!is_valid_name(report.host())) return;
   const Host& host = host_named(report.host());
   HostObserved& seen = observed(host);
   const Term term(report.highest_term());
   const bool our_term = term == model_.reign.term;
-  if (term > model_.reign.term || (our_term && report.orders_sequence() > host.mail.sent)) {
+  if (is_superseded_in(report)) {
     model_.outbox.superseded_by = term;
     return;
   }

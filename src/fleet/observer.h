@@ -20,6 +20,7 @@ class Observer {
   void connected(const Host& host);
   void disconnected(const Host& host);
   // If it is believed, it is exchanged for the one before.
+  bool is_superseded_in(const wire::Report& report) const;
   void report(wire::Report& report);
   void probed(const Probe& probe, Power power);
   void declare_dead(const Host& host);

@@ -159,8 +159,7 @@ void CellDesk::read_report(const Link& link) {
   lock.unlock();
   if (!is_leading() || !is_current(link)) return;
   services_.metrics.count_report();
-  const Term obeyed(report.highest_term());
-  if (obeyed > reign_->term()) return challenge(*link, obeyed);
+  if (reign_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
   report = reign_->handle_report(std::move(report));
   lock.lock();
   link->spent.Swap(&report);
@@ -170,11 +169,11 @@ void CellDesk::challenge(const HostLink& link, Term term) {
   const auto [last, first] = last_challenges_.try_emplace(link.host, now());
   if (!first && now() - last->second < kChallengeInterval) {
     services_.metrics.count_refusal(Metrics::Refusal::kTerm);
-    return link.channel->close("it claims a higher term again");
+    return link.channel->close("it claims again to have obeyed a later leader");
   }
   last->second = now();
   end_reign(std::min(term, Term(reign_->term().value + kLongestChallenge)),
-            link.host.value + " has obeyed a higher term");
+            link.host.value + " has obeyed a later leader");
 }
 
 void CellDesk::send_orders(const HostId& host, wire::Orders orders) {

@@ -41,6 +41,9 @@ class Reign : public std::enable_shared_from_this<Reign> {
   // Only once loaded.
   void handle_connected(const HostId& host);
   void handle_disconnected(const HostId& host);
+  bool is_superseded_in(const wire::Report& report) const {
+    return mind_->is_superseded_in(report);
+  }
   wire::Report handle_report(wire::Report report);  // as fleet::Cell's
 
   void answer(const Question& question, OnAnswer on_answer);
