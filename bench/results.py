@@ -14,14 +14,15 @@ FIGURES = (
     " lost_work_s.mean huge_mapped_percent.mean"
 ).split()
 HIGHER_IS_BETTER = ("cross_traffic_share", "cross_flow_mbit", "huge_mapped_percent.mean")
-_CLIENT_FIGURES = ("client_wait_ms.p50", "client_wait_ms.max")  # last, as most lines have neither
+# These come last, as most lines have none of them.
+_LATER_FIGURES = ("client_wait_ms.p50", "client_wait_ms.max", "longest_block_s")
 COLUMNS = ("date", "cpu", "commit", "case", "system", "seed", "alone", *FIGURES, "violations")
-COLUMNS += _CLIENT_FIGURES
+COLUMNS += _LATER_FIGURES
 
 
 def append(path, run):
     """Returns the line."""
-    figures = [name for name in (*FIGURES, *_CLIENT_FIGURES) if _has(run, name)]
+    figures = [name for name in (*FIGURES, *_LATER_FIGURES) if _has(run, name)]
     rounded = {name: f"{float(f'{run[name]:.4g}'):g}" for name in figures}
     line = io.StringIO()
     csv.DictWriter(line, COLUMNS, extrasaction="ignore", lineterminator="\n").writerow(
