@@ -176,6 +176,27 @@ TEST_F(DeadEnds, AMoveWhoseOutcomesWereLostIsKnownByTheGuestThatItBrought) {
   EXPECT_EQ(rig.cell->migrations().at(0).state(), api::Migration::completed);
 }
 
+// The frozen image is on the old move's destination, but it belongs to the next move.
+TEST_F(DeadEnds, AnOldRecordOfAMoveEndsThoughItsDestinationIsNowASource) {
+  move_to("r0h1", "first");
+  rig.await("vm", Guest::INCOMING);
+  const Store old = rig.store;
+  const MigrationId first(rig.vm("vm").migration());
+  rig.finish("first");
+  rig.run(1s);
+  rig.hosts.pages_per_step = 1;
+  move_to("r0h2", "second");
+  rig.await("vm", Guest::SPLIT);
+  destination.cut = true;
+  rig.store = old;
+  rig.elect();
+  rig.run(1s);
+  destination.cut = false;
+  rig.run(5s);
+  const std::optional<api::Migration> move = rig.cell->migration(first);
+  EXPECT_TRUE(!move || move->state() == api::Migration::completed);
+}
+
 // Its answer to orders that lacked the guest would be taken for a failure, while it made the guest.
 TEST_F(DeadEnds, AGuestIsNotCreatedOnALaterBootOfItsHost) {
   rig.hosts.power_off(destination);

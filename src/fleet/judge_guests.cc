@@ -130,6 +130,7 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
     const bool could_run = !is_kept(copy.state) && copy.generation >= seen.place.generation &&
                            !(waits && is_elsewhere(copy.host));
     (copy.state == Guest::FROZEN ? frozen : held) |= could_run;
+    held |= copy.is_live;
     predecessor |= copy.generation + 1 == seen.place.generation &&
                    (copy.state == Guest::FROZEN || copy.state == Guest::KEPT);
   }
@@ -174,9 +175,11 @@ Facts Judge::facts_of(const Migration& migration, const Vm& vm) {
                        observed(*migration.source).as_of >= migration.intent->source_ordered_at;
   // A host that the store's record leads to may yet show that the guest has not moved on.
   const Unproven* unproven = std::get_if<Unproven>(&guest.whereabouts);
-  const bool in_doubt = unproven && contains(unproven->overruled, migration.destination) &&
-                        !destination_gone(migration, &vm) &&
-                        !(sides.destination && sides.destination->state() == wire::FINISHING);
+  const bool may_object =
+      sides.destination ? sides.destination->state() != wire::FINISHING
+                        : is<Unheard, RememberedDead>(observed(*migration.destination).liveness);
+  const bool in_doubt =
+      may_object && unproven && contains(unproven->overruled, migration.destination);
 
   return when(seen.source.result == Outcome::COMPLETED ||
                   seen.destination.result == Outcome::COMPLETED,
@@ -299,7 +302,9 @@ Judge::Verdict Judge::status_of(const Vm& vm, bool reopen) const {
     if (!status.in_flight() || !is_beyond_hope(facts)) continue;
     // A host ends a guest that shut down only at rest, so a move can have been no more than
     // planned.
-    end(status, *migration->status, seen.shut_down ? View::aborted : View::lost, cause(),
+    const bool was_planned =
+        seen.shut_down && migration->spec.generation() >= seen.place.generation;
+    end(status, *migration->status, was_planned ? View::aborted : View::lost, cause(),
         model_.unix_time());
   }
 

@@ -39,6 +39,13 @@ bool is_leaving(const Host& host, const Vm& vm) {
   });
 }
 
+// The guest runs there and is not leaving. Such a report can't be merely late: if the guest has a
+// later generation elsewhere, one of the two hosts is lying.
+bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
+  return (image.state() == Guest::RUNNING || image.state() == Guest::SPLIT) &&
+         !is_leaving(host, vm);
+}
+
 Place arrival_by(const Migration& migration) {
   const wire::MigrationSpec& spec = migration.spec;
   return {migration.destination, spec.destination_incarnation(), spec.generation() + 1, 0,
@@ -83,6 +90,7 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     return index < guests.size() && guests[index].state() == Guest::RUNNING &&
            guests[index].spec().vm() == images[index]->id && seen.copies.size() == 1 &&
            seen.copies[0].state == Guest::RUNNING && seen.place.host == &host &&
+           seen.copies[0].is_live && !is_leaving(host, *images[index]) &&
            seen.copies[0].trouble == guests[index].condition().trouble() &&
            seen.copies[0].generation == guests[index].generation() &&
            is<Tracked>(seen.whereabouts) && images[index]->status->runs_whole;
@@ -106,15 +114,28 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
       vm = &add_vm(image.spec(), {&host, observed(host).incarnation, generation,
                                   generation == 0 ? model_.ask(host) : 0});
     }
-    const bool is_past = image.generation() < observed(*vm).place.generation;
-    if (has_started(image) && !is_past && !admit(host, *vm)) continue;
+    const bool is_live = is_live_claim(host, *vm, image);
+    const bool is_past = image.generation() < observed(*vm).place.generation && !is_live;
+    const bool believed = !has_started(image) || is_past || admit(host, *vm);
+    if (!believed && is_live && before.host().empty()) observed(host).disputes.emplace(vm->id);
+    if (!believed && !(is_live && observed(host).disputes.contains(image.spec().vm()))) continue;
     observed(*vm).copies.push_back(
-        {&host, index, image.generation(), image.state(), image.condition().trouble()});
+        {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
     model_.touch(*vm);
     images[index] = vm;
-    changed.push_back(index);
+    if (believed || take_over(host, *vm, image)) changed.push_back(index);
   }
   return changed;
+}
+
+// A host that has claimed a guest since its first report may only have been slower than a liar. It
+// is believed once the other host no longer has the guest.
+bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
+  VmObserved& seen = observed(vm);
+  if (seen.latest_copy() != nullptr || vm.status->moving) return false;
+  seen.place = {&host, observed(host).incarnation, image.generation()};
+  seen.whole_generation = 0;
+  return true;
 }
 
 const Migration* Observer::find_migration(const Host& host, std::string_view id) const {
@@ -136,7 +157,10 @@ bool Observer::is_party(const Host& host, const Vm& vm) const {
 bool Observer::admit(const Host& host, const Vm& vm) {
   VmObserved& seen = observed(vm);
   if (is_party(host, vm)) return true;
-  if (is<Tracked>(seen.whereabouts)) return refuse(host, *vm.spec);
+  const Unproven* doubt = std::get_if<Unproven>(&seen.whereabouts);
+  if (doubt && contains(doubt->overruled, &host)) return true;
+  const Copy* placed = seen.latest_copy();
+  if (is<Tracked>(seen.whereabouts) || (placed && placed->is_live)) return refuse(host, *vm.spec);
   // The store may be old, and the hosts that it names dead, so we can't wait for them.
   if (is<Unconfirmed>(seen.whereabouts) && seen.in_store) {
     Unproven unproven{{seen.place.host}};
@@ -213,13 +237,17 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
 
   // A guest that runs here and is not leaving has no later generation, whoever has claimed one.
   const Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
-  if (unproven && contains(unproven->overruled, &host) && runs && !is_leaving(host, vm)) {
+  if (unproven && contains(unproven->overruled, &host) && is_live_claim(host, vm, image)) {
     if (seen.place.host != &host && seen.place.generation >= here.generation) {
       refuse(*seen.place.host, *vm.spec);
     }
     seen.place = here;
     seen.whole_generation = 0;
     seen.whereabouts = Tracked{};
+  } else if (!is<Tracked>(seen.whereabouts) && here.generation < seen.place.generation &&
+             is_live_claim(host, vm, image)) {
+    seen.place = here;
+    seen.whole_generation = 0;
   }
 
   note_started(vm, here);
@@ -305,6 +333,10 @@ void Observer::absorb(const Host& host, const Outcome& outcome) {
   if (!died) return;
   seen.death = host.name() + " says: " + outcome.reason();
   seen.shut_down = outcome.shut_down();
+  if (seen.shut_down) {  // a host ends such a guest only once it has every page
+    if (outcome.generation() > seen.place.generation) seen.place.arrived_by.clear();
+    seen.place.generation = seen.whole_generation = outcome.generation();
+  }
   if (!vm->status->moving) confirm(*vm);
 }
 
