@@ -75,9 +75,9 @@ struct HostObserved {
   Stamp uncordoned_as_of = 0;  // the same, for the last one that showed no cordon
   Time next_probe_at;
 
-  std::vector<const Vm*> images;   // for each guest of its report; null if that was refused
-  std::set<std::string> disputes;  // the guests that its first report ran, and another host had too
-  std::set<std::string> refused;   // the guests that it has claimed without being party to them
+  std::vector<const Vm*> images;    // for each guest of its report; null if that was refused
+  std::set<std::string> inherited;  // the guests that it had when we could not see it
+  std::set<std::string> refused;    // the guests that it has claimed without being party to them
 };
 
 // Where a guest's latest known generation started.

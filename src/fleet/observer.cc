@@ -165,6 +165,7 @@ void Observer::report(wire::Report& report) {
       seen.incarnation != report.incarnation()) {
     touch_with_guests(host);
   }
+  note_inherited(host, report);
   note_boot(host, report);
   seen.silence = Silence::kNone;
   host.heard_at.value_ = model_.awake();
@@ -201,6 +202,12 @@ void Observer::declare_dead(const Host& host) { note_death(host, DeclaredDead{})
 
 void Observer::note_death(const Host& host, Liveness death) {
   observed(host).liveness = death;
+  for (const Vm* vm : observed(host).images) {
+    if (vm) observed(host).inherited.emplace(vm->id);
+  }
+  for (const Migration* migration : *host.migrations) {
+    observed(host).inherited.insert(migration->spec.vm().vm());
+  }
   // Whatever it said before is not enough to bring it back.
   observed(host).believe_from = model_.ask(host);
   touch_with_guests(host);

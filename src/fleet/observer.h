@@ -49,6 +49,7 @@ class Observer {
   void measure_links();
 
   // observer_claims.cc
+  void note_inherited(const Host& host, const wire::Report& report);
   void replace_report(const Host& host, wire::Report& other);
   std::vector<int> list_images(const Host& host, const wire::Report& before);
   const Migration* find_migration(const Host& host, std::string_view id) const;

@@ -39,6 +39,12 @@ bool is_leaving(const Host& host, const Vm& vm) {
   });
 }
 
+void for_each_guest(const wire::Report& report, auto visit) {
+  for (const Guest& image : report.guests()) visit(image.spec().vm());
+  for (const wire::MigrationReport& side : report.migrations()) visit(side.spec().vm().vm());
+  for (const Outcome& outcome : report.outcomes()) visit(outcome.migration().vm().vm());
+}
+
 // The guest runs there and is not leaving. Such a report can't be merely late: if the guest has a
 // later generation elsewhere, one of the two hosts is lying.
 bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
@@ -53,6 +59,22 @@ Place arrival_by(const Migration& migration) {
 }
 
 }  // namespace
+
+// A host can come by a guest without our knowing only before its first report of the term, or while
+// we take it for dead. So only those guests, and only while it goes on listing them, can be its own
+// without its being a party.
+void Observer::note_inherited(const Host& host, const wire::Report& report) {
+  HostObserved& seen = observed(host);
+  if (seen.as_of > 0 && seen.inherited.empty()) return;
+  std::set<std::string> still;
+  for_each_guest(report, [&](const std::string& id) {
+    const Vm* vm = find(model_.vms(), id);
+    const bool is_settled = vm && observed(*vm).place.host == &host &&
+                            is<Tracked>(observed(*vm).whereabouts) && is<Heard>(seen.liveness);
+    if (seen.as_of == 0 || (seen.inherited.contains(id) && !is_settled)) still.insert(id);
+  });
+  seen.inherited = std::move(still);
+}
 
 void Observer::replace_report(const Host& host, wire::Report& other) {
   host.report.value_.Swap(&other);
@@ -117,8 +139,7 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     const bool is_live = is_live_claim(host, *vm, image);
     const bool is_past = image.generation() < observed(*vm).place.generation && !is_live;
     const bool believed = !has_started(image) || is_past || admit(host, *vm);
-    if (!believed && is_live && before.host().empty()) observed(host).disputes.emplace(vm->id);
-    if (!believed && !(is_live && observed(host).disputes.contains(image.spec().vm()))) continue;
+    if (!believed && !(is_live && observed(host).inherited.contains(image.spec().vm()))) continue;
     observed(*vm).copies.push_back(
         {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
     model_.touch(*vm);
@@ -157,6 +178,7 @@ bool Observer::is_party(const Host& host, const Vm& vm) const {
 bool Observer::admit(const Host& host, const Vm& vm) {
   VmObserved& seen = observed(vm);
   if (is_party(host, vm)) return true;
+  if (!observed(host).inherited.contains(vm.spec->vm())) return refuse(host, *vm.spec);
   const Unproven* doubt = std::get_if<Unproven>(&seen.whereabouts);
   if (doubt && contains(doubt->overruled, &host)) return true;
   const Copy* placed = seen.latest_copy();
