@@ -26,6 +26,7 @@ add_custom_target(programs)
 function(ferry_program name)
   add_executable(${name})
   ferry_configure(${name} PRIVATE ${ARGN})
+  target_compile_definitions(${name} PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
   add_dependencies(programs ${name})
 endfunction()
 

@@ -56,3 +56,9 @@ def test_bash_completes(tree):
         _ferry {tree}/usr/bin/ferry && echo "${{COMPREPLY[@]}}"
     """
     assert run("bash", "-c", script).stdout == "safe-to-reboot\n"
+
+
+def test_every_program_prints_the_version(tree):
+    version = ferry("--version").stdout.split()[1]
+    for program in (tree / "usr/bin").iterdir():
+        assert run(program, "--version").stdout == f"{program.name} {version}\n"

@@ -10,4 +10,3 @@ ferry_program(ferry-agent
   write_watch.cc
   LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_qemu_settings CLI11::CLI11
         prometheus-cpp::core)
-target_compile_definitions(ferry-agent PRIVATE FERRY_VERSION="${PROJECT_VERSION}")

@@ -22,7 +22,6 @@ ferry_program(ferry main.cc
   commands/plan.cc commands/status.cc commands/submit.cc commands/vms.cc
   commands/watch.cc
   LINKS ferry_commands ferry_forecast)
-target_compile_definitions(ferry PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 # One file, so that CLI11 is compiled once.
 set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 target_compile_options(ferry PRIVATE -O0)

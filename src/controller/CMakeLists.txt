@@ -24,7 +24,6 @@ ferry_library(ferry_controller
         ferry_forecast ferry_store CURL::libcurl PkgConfig::prometheus)
 
 ferry_program(ferry-controller main.cc options.cc LINKS ferry_controller CLI11::CLI11)
-target_compile_definitions(ferry-controller PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 
 ferry_test(controller_test
   election/roster_test.cc jobs/job_history_test.cc jobs/job_parts_test.cc

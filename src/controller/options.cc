@@ -17,7 +17,7 @@ Options parse_options(int argc, char** argv) {
   Options options;
   CLI::App app("Plans and watches migrations for a fleet of ferry-agents.", "ferry-controller");
   app.option_defaults()->always_capture_default();
-  app.set_version_flag("--version", FERRY_VERSION);
+  app.set_version_flag("--version", "ferry-controller " FERRY_VERSION);
   app.set_config("--config", "", "A TOML file with any of these options");
   app.allow_config_extras(CLI::config_extras_mode::error);
   app.add_option("--tls-dir", options.tls_dir, "ca.pem, cert.pem and key.pem")->required();

@@ -83,6 +83,7 @@ Failure run(const Options& options) {
 int main(int argc, char** argv) {
   ferry::guest::Options options;
   CLI::App app("Ferry's model VM. An agent starts it.", "ferry-guest");
+  app.set_version_flag("--version", "ferry-guest " FERRY_VERSION);
   ferry::guest::declare_options(app, options);
   app.failure_message([](const CLI::App*, const CLI::Error& error) {
     return fmt::format("ferry-guest: {}\n", error.what());

@@ -74,6 +74,7 @@ int main(int argc, char** argv) {
   std::string socket_path;
   std::optional<std::string> workload;
   CLI::App app("Checks a guest against a replay of its workload.", "ferry-verify");
+  app.set_version_flag("--version", "ferry-verify " FERRY_VERSION);
   app.add_option("--socket", socket_path, "The guest's socket")->required();
   app.add_option("--workload", workload, "Replay this (JSON), not what the guest says it runs");
   try {

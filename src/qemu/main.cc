@@ -122,6 +122,7 @@ int main(int argc, char** argv) {
   using namespace ferry::qemu;
   Options options;
   CLI::App app("Runs a real VM under a stock QEMU, for an agent.", "ferry-qemu");
+  app.set_version_flag("--version", "ferry-qemu " FERRY_VERSION);
   app.require_subcommand(1);
   app.failure_message([](const CLI::App*, const CLI::Error& error) {
     return fmt::format("ferry-qemu: {}\n", error.what());

@@ -8,6 +8,5 @@ ferry_library(ferry_store_member
   LINKS ferry_cli ferry_raft_log)
 
 ferry_program(ferry-store main.cc LINKS ferry_store_member ferry_commands)
-target_compile_definitions(ferry-store PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 
 ferry_test(store_member_test restart_test.cc LINKS ferry_store_member)
