@@ -115,6 +115,19 @@ def test_qemu_is_confined_and_ends_with_its_guest():
     assert said == ["QEMU was killed by signal 9"]
 
 
+@with_linux
+def test_a_qemu_that_hangs_is_reported_and_its_move_is_given_up():
+    bed = LinuxAgents()
+    vm = bed.create(bootable(STORAGE / "disk"), mib=32)
+    trouble = lambda: vm.report().get("condition", {}).get("trouble", "NONE")
+    os.kill(vm.qemu(), signal.SIGSTOP)
+    until(lambda: trouble() == "UNRESPONSIVE", "the hang to be reported")
+    assert bed.move(vm).outcome(bed.a)["result"] == "ABORTED"
+    os.kill(vm.qemu(), signal.SIGCONT)
+    until(lambda: trouble() == "NONE", "the VM to run again")
+    bed.move(vm, to=bed.c).completes()
+
+
 @pytest.mark.parallel
 def test_qemu_runs_as_another_user_who_cannot_open_its_files(tmp_path):
     """Outside the lab, whose user namespace has only one user."""

@@ -102,13 +102,16 @@ Result<> Ram::await_pages() {
 }
 
 bool Ram::is_awaiting_pages() {
-  if (!awaiting_pages_) return false;
+  awaiting_pages_ = awaiting_pages_ && is_registered();
+  return awaiting_pages_;
+}
+
+bool Ram::is_registered() const {
   // The kernel has no call that asks. A copy from an address that is never mapped changes nothing,
   // and fails with ENOENT only if the image is no longer registered.
   constexpr uint64_t kUnmappedAddress = 64 * kKiB;
   uffdio_copy copy{.dst = address_, .src = kUnmappedAddress, .len = kPageBytes};
-  awaiting_pages_ = ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
-  return awaiting_pages_;
+  return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
 }
 
 std::span<uint64_t> Ram::dirty_bits() const {

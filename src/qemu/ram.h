@@ -22,6 +22,8 @@ class Ram {
 
   // Asks the kernel, until the agent has once let go.
   bool is_awaiting_pages();
+  // Does any userfaultfd have the image? Thread-safe, and only for an incoming VM.
+  bool is_registered() const;
 
   bool is_tracking() const { return tracker_ && tracker_->is_tracking(); }
   Result<> start_tracking();

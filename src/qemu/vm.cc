@@ -18,6 +18,8 @@ namespace {
 using Status = wire::GuestStatus;
 
 constexpr Duration kIdleInterval = 200ms;
+constexpr Duration kPingInterval = 1s;
+constexpr Duration kHungAfter = 2s;
 constexpr Duration kBusyInterval = 20ms;
 // The firmware resets the machine once or twice more on its way back up.
 constexpr Duration kResetsOfOneReboot = 2s;
@@ -293,6 +295,7 @@ Result<Duration> Vm::tend() {
   if (const Result<> read = qmp_.read_events(); !read) return fail(read.error());
   record_.on_alive(unix_time());
   if (status().run() != Status::RUNNING) return kIdleInterval;
+  if (now() >= ping_at_) ping();
 
   if (was_awaiting_pages_) {
     if (ram_->is_awaiting_pages()) return kBusyInterval;
@@ -303,9 +306,22 @@ Result<Duration> Vm::tend() {
   return ram_->sample_accesses() || ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 }
 
+// A QEMU that hangs sends no event.
+void Vm::ping() {
+  unanswered_since_ = now();
+  std::ignore = qmp_.call("query-name");
+  unanswered_since_ = Time::max();
+  ping_at_ = now() + kPingInterval;
+}
+
 Status Vm::status() const {
+  // While pages are missing, QEMU may be waiting for one, and its agent reports that as a stall.
+  const bool hung = unanswered_since_.load() < now() - kHungAfter &&
+                    !(was_awaiting_pages_ && ram_->is_registered());
   const std::lock_guard lock(mutex_);
-  return status_;
+  Status status = status_;
+  status.set_hung(hung);
+  return status;
 }
 
 void Vm::change_status(const std::function<void(Status&)>& change) {

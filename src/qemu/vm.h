@@ -60,6 +60,7 @@ class Vm {
   Result<Fd> save();
   Result<> load_stream(std::string_view stream);
   Result<> wait_for_migration();
+  void ping();
 
   Launched launched_;
   const guest::Identity identity_;
@@ -77,7 +78,9 @@ class Vm {
   std::string load_failure_;
   uint64_t resets_ = 0;
   Duration rebooted_at_{};  // Unix time
-  bool was_awaiting_pages_ = false;
+  Time ping_at_;
+  std::atomic<Time> unanswered_since_ = Time::max();  // of a ping
+  std::atomic<bool> was_awaiting_pages_ = false;
 
   mutable std::mutex mutex_;
   wire::GuestStatus status_;  // under mutex_
