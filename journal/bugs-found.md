@@ -84,3 +84,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | One host's key could end its cell's term again and again, by echoing orders that were never given; over half of all reads failed | an independent check | the limit of once a minute covers that claim too (`lying_hosts: a_host_that_claims_to_know_a_later_leader…`) |
 | A move that one host invented kept another host's evacuation open for ever | an independent check | a move that its other end denies belongs to no job (`lying_hosts: a_move_that_a_host_invents…`) |
 | A host that knew a guest's id hid its loss, by claiming to wait for it | an independent check | only a move that the guest's own host has listed can keep it alive (`lying_hosts: a_host_that_claims_to_wait…`) |
+| A real VM whose QEMU hung was reported as running for ever | a check from outside | `ferry-qemu` pings QEMU (`real_vm_hosts: a_qemu_that_hangs…`) |
+| A real VM never had huge mappings | a new test | its RAM is aligned (`real_vms: huge_mappings…`) |
