@@ -57,6 +57,11 @@ void GuestLink::tick() {
   reply_later(work());
 }
 
+bool GuestLink::samples_on_request() {
+  const std::lock_guard lock(mutex_);
+  return supervisor_.samples_on_request();
+}
+
 wire::GuestCondition GuestLink::condition() {
   const std::lock_guard lock(mutex_);
   return supervisor_.condition();

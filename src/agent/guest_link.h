@@ -26,6 +26,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   void stop_tracking();
   void tick();
   wire::GuestCondition condition();
+  bool samples_on_request();
 
  private:
   using Socket = std::shared_ptr<Fd>;

@@ -31,7 +31,8 @@ void Outbound::survey() {
   }
   const bool is_offered =
       memory_->control_block().outbound().phase == migration::SourcePhase::kOffered;
-  if (!is_offered || !WriteWatch::pays_for(spec()) || !memory_->lacks_accessed_bits()) return;
+  if (!is_offered || !WriteWatch::pays_for(spec())) return;
+  if (link_->samples_on_request() || !memory_->lacks_accessed_bits()) return;
   const auto during_move = [weak = std::weak_ptr(self())](const std::function<void()>& task) {
     const auto self = weak.lock();
     return self && self->step([&](Time) { task(); });
@@ -43,7 +44,14 @@ void Outbound::survey() {
 // On the same thread as the survey, and so after it.
 void Outbound::allow_handover() {
   if (std::exchange(allowed_, true)) return;
-  runtime_.chores.post([self = self()] { self->find_busy_pages(); });
+  // A real VM began to sample its accesses only when the move was offered. Its destination takes
+  // about this long to start QEMU anyway.
+  constexpr Duration kTimeToSample = 200ms;
+  const bool samples = spec().mode() == wire::POSTCOPY && link_->samples_on_request();
+  runtime_.chores.post([self = self(), samples, kTimeToSample] {
+    if (!samples) return self->find_busy_pages();
+    self->runtime_.chores.after(kTimeToSample, [self] { self->find_busy_pages(); });
+  });
 }
 
 void Outbound::find_busy_pages() {

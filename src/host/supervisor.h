@@ -49,6 +49,8 @@ class Supervisor {
   Work poll();
 
   wire::GuestCondition condition() const;
+  // If so, it is sent Sample whenever a post-copy move is offered.
+  bool samples_on_request() const { return status_.samples_on_request(); }
 
  private:
   using Command = wire::GuestCommand::CommandCase;
