@@ -183,8 +183,9 @@ std::string Child::end() const {
 
   std::string output(kOutputBytes, '\0');
   std::ignore = ::pread(output_.get(), output.data(), output.size(), 0);
+  output.resize(std::strlen(output.c_str()));
   std::string errors;
-  for (const auto part : std::views::split(std::string_view(output.c_str()), '\n')) {
+  for (const auto part : std::views::split(output, '\n')) {
     std::string_view line(part.begin(), part.end());
     if (line.starts_with("qemu-system")) line.remove_prefix(line.find(' ') + 1);
     if (line.empty() || line.starts_with("warning:")) continue;
