@@ -179,3 +179,35 @@ def test_a_storm_of_resumes_starves_nobody():
         move.resumes(healed)
     for move in moves:
         move.completes()
+
+
+@sandboxed
+def test_faults_are_soon_served_at_full_speed_after_heavy_loss():
+    """Bulk is held, so faults alone must show that the link has recovered."""
+    bed = Agents(hold=["half"], link_mbit=1000)
+    move = bed.move(bed.boot(32, pattern="uniform", accesses_per_s=50))
+    bed.reach("half")
+    fault = bed.fault("slow", bed.a.name, mbit=5, loss_percent=30)
+    time.sleep(8)
+    healed = bed.heal(fault)
+    time.sleep(10)
+    waits = move.vm.record(bed.b).waits
+    late = [end - start for start, end in waits if start > healed + 6]
+    assert len(late) > 20 and max(late) < 0.5
+    bed.release()
+    move.completes()
+
+
+@pytest.mark.parametrize("mbit, loss_percent", [(0.3, 0), (5, 25)])
+@sandboxed
+def test_bulk_comes_back_to_speed_after_a_congested_spell(mbit, loss_percent):
+    bed = Agents(link_mbit=1000, hold=["postcopy"])
+    move = bed.move(bed.boot(64, pattern="uniform", accesses_per_s=200), bandwidth_mbit=200)
+    bed.reach("postcopy")
+    fault = bed.fault("slow", bed.a.name, mbit=mbit, loss_percent=loss_percent)
+    bed.release()
+    time.sleep(8)
+    healed = bed.heal(fault)
+    move.wait("finished")
+    assert time.time() < healed + 10 + 3  # promise 4, and what the image takes at its cap
+    move.completes()

@@ -153,7 +153,9 @@ void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
   if (found == lanes_.end()) return;
   net::Reactor& reactor = reactor_for(send.lane.index);
   Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
-    if (send.pace) lane->pace(send.pace->bytes_per_s, send.pace->through_losses);
+    if (send.pace)
+      lane->pace(send.pace->bytes_per_s, send.pace->through_losses,
+                 migration::count_pages(send.payload) * kPageBytes);
     lane->send(self->encode(send));
   };
   if (reactor.is_current()) {

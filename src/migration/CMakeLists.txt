@@ -1,5 +1,5 @@
 ferry_library(ferry_migration
-  budget.cc destination_paths.cc path_finder.cc pinger.cc ration.cc rounds.cc
+  budget.cc destination_paths.cc loss_window.cc path_finder.cc pinger.cc ration.cc rounds.cc
   destination.cc destination_channel.cc destination_transfer.cc fetch_order.cc gate.cc orders.cc
   pacer.cc page_range.cc page_server.cc page_set.cc precopy.cc puller.cc record.cc side.cc source.cc
   source_channel.cc window.cc

@@ -22,7 +22,7 @@ class Budget {
   struct Knowledge {
     Duration least_round_trip = Duration::max();
     double capacity = 0;   // bytes a second, for all of this host's migrations on the path
-    Time contested_until;  // other traffic has filled the path's queue lately
+    Time suspected_until;  // the later, the more evidence of other traffic in the path's queue
     bool has_priorities = false;
   };
 

@@ -22,19 +22,22 @@ constexpr Duration kNoise = 400us;  // a busy host answers up to this much late
 
 // Growth, in each round.
 constexpr double kLeastStep = 0.001;
+constexpr double kRecoveryStep = 0.05;
 constexpr double kMostStep = 0.25;
-constexpr double kAcceleration = 1.12;
+constexpr double kAcceleration = 1.1;
 constexpr double kGainPerSecond = 100e6;  // for each host
 constexpr double kMostAhead = 1.4;        // of what is delivered
 
+constexpr Duration kWindowAhead = 3ms;  // of the rate, for threads that are late
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
 constexpr Duration kMemory = 3s;  // of a queue or a loss
 
-// Competing: a window that is a little less bold than CUBIC's, since several hosts may do so.
+// How long a hint of other traffic is remembered. Over four at once, and the path is contested.
+constexpr Duration kSuspicion = 200ms;
+constexpr Duration kMostSuspicion = 5s;
+constexpr double kFloor = 0.55;  // of the capacity, which a competing pacer keeps
 constexpr double kBackOff = 0.7;
-constexpr double kWindowGain = 450;  // bytes in each round trip, for each host
-constexpr double kFloor = 0.5;
 constexpr double kHeavyLoss = 0.2;
 
 uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOneLane) + 1; }
@@ -65,7 +68,7 @@ void Pacer::start(Time now) {
   slack_ = 0ns;
   lanes_ = 1;
   rounds_ = {};
-  interrupted_.reset();
+  window_.reset();
   state_ = Startup{};
 }
 
@@ -94,7 +97,7 @@ void Pacer::end_round(const Round& round, Time now) {
     // The ration does the work meanwhile, and hands over at a rate that it has proved.
     pace_ = rate_ = static_cast<double>(*ration);
     capacity_ = loss_ = 0;
-    interrupted_.reset();
+    window_.reset();
     state_ = Startup{};
   } else {
     judge_losses(round, now);
@@ -126,10 +129,7 @@ void Pacer::judge_losses(const Round& round, Time now) {
   lossy_until_ = now;
   capacity_ = std::min(capacity_, delivered_);
   rate_ = std::clamp(round.delivered(), rate_ / 4, rate_) * kBackOff;
-  if (auto* compete = std::get_if<Compete>(&state_)) {
-    compete->window = rate_ * to_seconds(round.quickest);
-    compete->cut_at = now;
-  } else if (!std::holds_alternative<Drain>(state_)) {
+  if (std::holds_alternative<Startup>(state_) || std::holds_alternative<Steady>(state_)) {
     state_ = Steady{kLeastStep};
   }
 }
@@ -158,6 +158,7 @@ bool Pacer::has_priorities() const {
 // A rate that is not being used proves nothing about the link. What is short may be the window.
 void Pacer::grow(double step, const Round& round) {
   const double most = kMostAhead * std::max(delivered_, round.delivered());
+  rate_ = std::max(rate_, std::min(delivered_, round.delivered()) / 2);  // a backlog may show more
   if (rate_ * (1 + step) > most) slack_ = std::min<Duration>(slack_ + 500us, 20ms);
   pace_ = rate_ = std::clamp(most, rate_, rate_ * (1 + step));
 }
@@ -170,14 +171,16 @@ Pacer::State Pacer::next(Startup, const Round& round, Time now) {
 
 Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
   if (has_queue(round)) return meet_queue(round, now);
+  if (now >= path_.suspected_until) window_.reset();
 
   // The average shows the least hint of a queue, but may be noise, or still fading after a stall.
   // So it can only keep the rate just under a capacity that a real queue has lately confirmed.
   const bool is_fading = round.is_fading || round.average > round.quickest + target() + kNoise;
   const Duration hint = is_fading ? queue(round) : round.average - path_.least_round_trip;
   if (hint > target() && delivered_ > 0.95 * capacity_ && now < capacity_met_at_ + kMemory / 2) {
-    if (pace_ == rate_) rate_ *= 0.99;
-    pace_ = rate_ * (1 - to_seconds(std::min(hint, kNoise)) / to_seconds(kTimeToDrain));
+    const double dip = to_seconds(std::min(hint, kNoise)) / to_seconds(kTimeToDrain);
+    rate_ *= 1 - dip / 4;
+    pace_ = rate_ * (1 - dip);
     return Steady{kLeastStep};
   }
 
@@ -186,7 +189,7 @@ Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
   const double seconds = to_seconds(round.length);
   const double equal_gain = kGainPerSecond * seconds / (rate_ * crowd_.sending);
   const double recovery = delivered_ < 0.75 * capacity_ ? 1 : equal_gain;
-  double step = std::max(steady.step, std::min(recovery, kMostStep / 5));
+  double step = std::max(steady.step, std::min(recovery, kRecoveryStep));
   step = std::min(step, to_seconds(kMostAllowance) / seconds);
   // But it has few rounds, so on an idle path its steps are not tiny.
   grow(std::max(step, std::min(seconds / (hint < target() / 3 ? 2 : 16), kMostStep)), round);
@@ -195,98 +198,125 @@ Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
 
 Pacer::State Pacer::meet_queue(const Round& round, Time now) {
   slack_ = 0ns;
-  if (has_priorities() || now < path_.contested_until) return begin_competing(round, now);
+  if (has_priorities() || is_contested(now)) return begin_competing(round, now);
   return begin_drain(round, now);
 }
 
 Pacer::Drain Pacer::begin_drain(const Round& round, Time now) {
   pace_ = rate_ * (1 - std::min(to_seconds(queue(round)) / to_seconds(kTimeToDrain), 0.5));
   const auto* steady = std::get_if<Steady>(&state_);
-  return {now + round.quickest, queue(round), round.delivered(),
-          steady != nullptr ? steady->step : kMostStep / 5};
+  return {.began_at = now - round.length,
+          .cut_at = now,
+          .yielding_since = now,
+          .queue = queue(round),
+          .delivered_bytes = static_cast<double>(round.delivered_bytes),
+          .step_before = steady != nullptr ? steady->step : kRecoveryStep};
 }
 
-// While our own queue drains the link is full, so what is delivered then is our true share of it.
 Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
-  drain.most_delivered = std::max(drain.most_delivered, round.delivered());
-  if (!has_queue(round)) {
-    interrupted_.reset();
-    // A link that delivered the backlog faster than we had been sending only had a hiccup.
-    if (drain.most_delivered > 1.2 * rate_) {
-      pace_ = rate_;
-      capacity_met_at_ = {};
-      return Steady{drain.step_before};
-    }
-    rate_ = std::clamp(1.02 * std::max(drain.most_delivered, delivered_), pace_,
-                       std::max(rate_, pace_));
-    capacity_ = std::max(rate_, 0.9 * capacity_);
-    capacity_met_at_ = now;
-    pace_ = rate_ *= 0.99;
-    return Steady{kLeastStep};
-  }
-  const Duration before = std::exchange(drain.queue, queue(round));
-  if (before - drain.queue > std::min(before, round.length) / 8) {
+  drain.delivered_bytes += static_cast<double>(round.delivered_bytes);
+  // While our own queue stands the link is full, so what is delivered is our true share of it.
+  const double link = drain.delivered_bytes / to_seconds(now - drain.began_at);
+  // A link that delivers the backlog faster than we had been sending only had a hiccup. One answer
+  // more than usual in a round shows nothing.
+  const double excess = (round.delivered() - 1.1 * rate_) * to_seconds(round.length);
+  drain.was_hiccup |= round.delivered() > 1.3 * rate_ && excess > 3 * kQueuedBytes;
+  if (!has_queue(round)) return end_drain(drain, link, now);
+  const bool can_yield_more = pace_ > kLeastRate;
+  if (can_yield_more && pace_ > 0.9 * link) drain.yielding_since = now;
+  const Duration shrunk = std::exchange(drain.queue, queue(round)) - queue(round);
+  drain.lasted = true;
+  const Time sent_at = now - round.length - round.quickest;  // the round's first packets
+  drain.grew |= sent_at >= drain.cut_at && queue(round) > 2 * target() &&
+                -shrunk > std::max(kNoise, target()) / 8;
+  if (shrunk > std::min(queue(round), round.length) / 8) {
     drain.futile_rounds = 0;
     return drain;
   }
-  // A link that delivers far less than even the lower pace has slowed down.
-  if (delivered_ < pace_ / 2) drain.most_delivered = capacity_ = delivered_;
-  const double link = std::min(rate_, drain.most_delivered);
-  if (pace_ > 0.51 * link) {
-    pace_ = std::max({std::min(2 * pace_ - rate_, 0.9 * pace_), link / 2, pace_ / 8});
-    drain.heeded_at = now + round.quickest;
-  } else if (now >= drain.heeded_at && ++drain.futile_rounds == 2) {
-    path_.contested_until = now + kMemory;
+  if (can_yield_more && pace_ > 0.65 * link) {
+    // A link that delivers far less than even the lower pace has slowed down.
+    if (delivered_ < pace_ / 2) capacity_ = delivered_;
+    pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
+  } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds == 2) {
+    // Slower migrations tolerate a longer queue than we do, and are no strangers for that.
+    if (queue(round) < 2 * target() + kNoise) return end_drain(drain, link, now);
+    suspect(window_ ? kMostSuspicion : 6 * kSuspicion, now);
     return begin_competing(round, now);
   }
   return drain;
 }
 
-// Were each host to test the queue in its own time, each would take the others for other traffic.
+Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
+  // A short burst ends before a drain can fail. But its queue grows while we yield, which one of
+  // our own does only after a large step.
+  if (is_contested(now)) {
+    suspect(-4 * kSuspicion, now);
+  } else if (drain.grew && drain.step_before < kRecoveryStep) {
+    suspect(kSuspicion / crowd_.on_path, now);
+  }
+  if (drain.was_hiccup) {
+    pace_ = rate_;
+    capacity_met_at_ = {};
+    return {drain.step_before};
+  }
+  // Two rounds are too few to measure the link by.
+  if (!drain.lasted) link = 1.01 * std::max(link, delivered_);
+  rate_ = std::clamp(link, pace_, std::max(rate_, pace_));
+  capacity_ = std::max(rate_, 0.9 * capacity_);
+  capacity_met_at_ = now;
+  pace_ = rate_ *= 0.99;
+  return {kLeastStep};
+}
+
+// Suspicion is kept as the time at which it will have faded.
+void Pacer::suspect(Duration more, Time now) {
+  path_.suspected_until =
+      std::min(std::max(path_.suspected_until, now) + more, now + kMostSuspicion);
+}
+
+bool Pacer::is_contested(Time now) const { return path_.suspected_until > now + 4 * kSuspicion; }
+
+// The window outlasts the gaps between bursts, as TCP's does. Were each host to test the queue in
+// its own time, each would take the others for other traffic.
 Pacer::Compete Pacer::begin_competing(const Round& round, Time now) {
-  const double rate = capacity_ > rate_ / 2 ? capacity_ * kFloor : rate_ / 2;
-  Compete compete = interrupted_.value_or(Compete{rate * to_seconds(round.quickest), now});
-  interrupted_.reset();
-  compete.drain_at = share_.next_beat(kDrainInterval, now + 8 * round.length);
-  pace_ = rate_ = std::max(capacity_ * kFloor, compete.window / to_seconds(round.quickest));
-  return compete;
+  if (!window_) window_.emplace(std::min(rate_, 2 * delivered_) / 2 * to_seconds(round.quickest));
+  follow_window(round);
+  // Draining costs us our share, so it is done more seldom once it has failed again.
+  const bool is_sure =
+      path_.suspected_until > now + kMostSuspicion / 2 || round.length > kDrainInterval / 8;
+  return {.since = now, .drain_at = share_.next_beat(kDrainInterval * (is_sure ? 4 : 1), now)};
 }
 
 Pacer::State Pacer::next(Compete compete, const Round& round, Time now) {
-  if (queue(round) <= target()) {
-    pace_ = rate_;
-    return Steady{kMostStep / 5};
-  }
   judge_priorities(round, compete, now);
-  if (now >= compete.drain_at && !has_priorities()) {
-    interrupted_ = compete;
-    return begin_drain(round, now);
+  if (!has_priorities()) {
+    if (queue(round) <= target()) return Steady{kRecoveryStep};
+    if (now >= compete.drain_at) return begin_drain(round, now);
   }
-  const double round_trip = to_seconds(round.quickest);
-  const double round_trips = to_seconds(round.length) / round_trip;
-  if (round.lost_bytes > 0) {
-    if (now - compete.cut_at > 2 * round.quickest) {
-      compete.window *= kBackOff;
-      compete.cut_at = now;
-    }
-  } else if (rate_ < kMostAhead * delivered_) {
-    // Until the first loss it grows by a share, as TCP's slow start does.
-    const double gain =
-        compete.cut_at == Time() ? compete.window / 16 : kWindowGain / crowd_.sending;
-    compete.window += std::min(gain * round_trips, compete.window / 16);
-  }
-  const double wanted = std::max(capacity_ * kFloor, compete.window / round_trip);
-  pace_ = rate_ = std::min(wanted, 1.9 * std::max(delivered_, round.delivered()));
+  window_->on_round(round, crowd_.sending, window_->rate(round) < 2 * delivered_, now);
+  follow_window(round);
   return compete;
+}
+
+void Pacer::follow_window(const Round& round) {
+  window_->raise_to(capacity_ * kFloor * to_seconds(round.quickest));
+  pace_ = rate_ =
+      std::min(window_->rate(round), kMostAhead * std::max(delivered_, round.delivered()));
 }
 
 // TCP's average takes a while to show a queue, so only one that has stood for long can tell.
 void Pacer::judge_priorities(const Round& round, const Compete& compete, Time now) {
   constexpr int kVotesNeeded = 16;
-  if (!round.urgent_average || now - compete.since < kDrainInterval / 2) return;
+  if (!round.urgent_average || !has_queue(round) || now - compete.since < kDrainInterval / 2)
+    return;
   const bool overtook = *round.urgent_average - path_.least_round_trip < queue(round) / 4;
   priority_votes_ = std::clamp(priority_votes_ + (overtook ? 1 : -1), -kVotesNeeded, kVotesNeeded);
   if (std::abs(priority_votes_) == kVotesNeeded) path_.has_priorities = overtook;
+}
+
+// One lane's own TCP may have less than a fair share for seconds after a loss. Two seldom both do.
+uint32_t Pacer::lanes(uint32_t lanes_up) const {
+  return std::min(std::max(lanes_, window_ && crowd_.sending == 1 ? 2U : 1U), lanes_up);
 }
 
 uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
@@ -295,9 +325,9 @@ uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
 
 // Until the rate is borne out, it is the window that keeps a crowd from flooding the link.
 uint64_t Pacer::window_pages() const {
-  const bool competes = std::holds_alternative<Compete>(state_) || interrupted_;
+  const bool competes = window_.has_value();
   const Duration empty = delivered_ > 0 ? path_.least_round_trip : 0ns;
-  const Duration ahead = 3ms + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
+  const Duration ahead = kWindowAhead + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
   return static_cast<uint64_t>(std::min(rate_, 2 * delivered_) * to_seconds(ahead)) / kPageBytes;
 }
 

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "migration/budget.h"
+#include "migration/loss_window.h"
 #include "migration/rounds.h"
 
 namespace ferry::migration {
@@ -39,7 +40,7 @@ class Pacer {
   void change_path(std::string path);
   void on_sample(uint32_t lane, const LaneSample& sample, Time now);
 
-  uint32_t lanes(uint32_t lanes_up) const { return std::min(lanes_, lanes_up); }
+  uint32_t lanes(uint32_t lanes_up) const;
   uint64_t lane_rate(uint32_t lanes_up) const;
   // What the destination should keep asked for, so that a late thread doesn't idle the link.
   uint64_t window_pages() const;
@@ -55,17 +56,20 @@ class Pacer {
     double step;  // the share by which the rate grows in a round
   };
   struct Drain {
-    Time heeded_at;  // from when round trips show the lower pace
-    Duration queue;  // in the last round
-    double most_delivered;
+    Time began_at;
+    Time cut_at;
+    Time yielding_since;  // we have sent less than the link delivers
+    Duration queue;       // in the last round
+    double delivered_bytes;
     double step_before;
+    bool grew = false;
+    bool was_hiccup = false;
+    bool lasted = false;  // for more than one round
     uint32_t futile_rounds = 0;
   };
   struct Compete {
-    double window;  // bytes
     Time since;
     Time drain_at;
-    Time cut_at;
   };
   using State = std::variant<Startup, Steady, Drain, Compete>;
 
@@ -76,8 +80,12 @@ class Pacer {
   State next(Compete compete, const Round& round, Time now);
   State meet_queue(const Round& round, Time now);
   Drain begin_drain(const Round& round, Time now);
+  Steady end_drain(const Drain& drain, double link, Time now);
   Compete begin_competing(const Round& round, Time now);
 
+  void follow_window(const Round& round);
+  void suspect(Duration more, Time now);
+  bool is_contested(Time now) const;
   void grow(double step, const Round& round);
   void judge_losses(const Round& round, Time now);
   void judge_priorities(const Round& round, const Compete& compete, Time now);
@@ -104,7 +112,7 @@ class Pacer {
   double loss_ = 0;  // the share of bytes sent again, smoothed
   Time lossy_until_;
   int priority_votes_ = 0;
-  std::optional<Compete> interrupted_;  // by the present drain
+  std::optional<LossWindow> window_;  // from the first competing until the path is uncontested
 };
 
 }  // namespace ferry::migration

@@ -8,10 +8,10 @@ namespace {
 
 constexpr uint32_t kLeastCrowd = 4;
 constexpr double kFirstRate = 128 * kKiB;
-constexpr double kLeastRate = kKiB;  // for each migration
+constexpr double kLeastRate = 3 * kPageBytes;
 // For each migration. Above this it hears often enough for its own pacer to do the work.
 constexpr double kAmpleRate = 1e6;
-constexpr Duration kLifetime = 10s;  // without a loss
+constexpr Duration kLifetime = 4s;  // without a loss
 
 constexpr Duration kShortestPeriod = 20ms;
 constexpr double kLeastPeriodBytes = 4 * kPageBytes;
@@ -66,11 +66,12 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
     if (heavy_periods_ < 2) return;
     rationed_ = Rationed{delivered, now + kLifetime};
   }
+  rationed_->until = std::max(rationed_->until, lost_at_ + kLifetime);
   if (overloaded) {
     if (now < cut_at_ + kBetweenCuts) return;
     cut_at_ = now;
     const double rate = std::clamp(delivered, rationed_->rate / 2, rationed_->rate) * kBackOff;
-    rationed_ = Rationed{std::max(rate, kLeastRate * migrations), now + kLifetime};
+    rationed_ = Rationed{std::max(rate, kLeastRate), now + kLifetime};
   } else if (period.lost_in_a_queue == 0) {
     double& rate = rationed_->rate;
     const double wanted =

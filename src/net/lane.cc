@@ -1,7 +1,9 @@
 #include "net/lane.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -12,6 +14,9 @@ namespace {
 constexpr size_t kMaxQueuedFrames = 1024;
 // A whole frame in one system call, and still small enough to stay in the cache.
 constexpr size_t kWriteBatchBytes = 280 * kKiB;
+constexpr size_t kLeastFrameToWaitFor = 5 * kPageBytes;
+constexpr Duration kLongestBacklog = 250ms;
+constexpr uint64_t kPaceForAnyBacklog = 32'000'000;
 constexpr uint64_t kLeastTimedRate = 4'000'000;
 constexpr Duration kStalledRoundTrip = 50ms;
 constexpr Duration kLongPath = 500us;
@@ -42,9 +47,11 @@ tcp_info tcp_info_of(int socket) {
   return info;
 }
 
-// The pacer decides the rate, so BBR's own pacing only costs time, unless packets are being lost.
+// The pacer decides the rate, so the kernel should be in its way as little as possible. BBR's own
+// pacing costs time, and CUBIC ends its slow start at the first queue, and then stays small beside
+// a flow that came earlier. Every kernel has Reno.
 void choose_congestion_control(int socket, bool through_losses = false) {
-  for (const char* name : {through_losses ? "bbr" : "cubic", "cubic", "reno"}) {
+  for (const char* name : {through_losses ? "bbr" : "reno", "reno"}) {
     if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name, std::strlen(name)) == 0) return;
   }
 }
@@ -134,10 +141,21 @@ Stopwatch::Laps Lane::take_laps(Duration usual, Duration least) {
                                                                   : Stopwatch::Laps{1, usual};
 }
 
-void Lane::pace(uint64_t bytes_per_s, bool through_losses) {
+void Lane::pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes) {
   if (!stream_) return;
   if (std::exchange(through_losses_, through_losses) != through_losses) {
     choose_congestion_control(stream_->fd(), through_losses);
+  }
+  // The pace changes only with the next answer, which may be waiting for those before it. So a
+  // backlog from a faster time must not be left to trickle out.
+  if (bytes_per_s < kPaceForAnyBacklog) {
+    int in_kernel = 0;
+    ::ioctl(stream_->fd(), SIOCOUTQNSD, &in_kernel);
+    uint64_t backlog = in_kernel + stream_->unsent_bytes();
+    for (const Outgoing& frame : queue_) {
+      for (const auto& span : frame.payload) backlog += span.size();
+    }
+    bytes_per_s = std::max<uint64_t>(bytes_per_s, (backlog + next_bytes) * (1s / kLongestBacklog));
   }
   if (std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
   ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
@@ -204,7 +222,10 @@ void Lane::read_frames(bool unreported_bytes) {
 
 // A paced frame comes in many packets, and a wake-up for each would cost more than decrypting it.
 // The lane still looks now and then, so that a frame that trickles in is not taken for silence.
+// Small frames are a slow lane's. Left unread, their packets would be acknowledged late, which
+// looks like a queue to the sender.
 void Lane::wake_at(size_t bytes) {
+  if (expected_ < kLeastFrameToWaitFor) bytes = 1;
   if (std::exchange(wake_bytes_, bytes) != bytes) {
     set_option(stream_->fd(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
   }

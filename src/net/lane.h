@@ -60,8 +60,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   Statistics statistics();
   Duration usual_round_trip() const;
   // Has the kernel spread what is sent evenly, at this rate. With `through_losses` it does not slow
-  // down for lost packets, if it has BBR.
-  void pace(uint64_t bytes_per_s, bool through_losses);
+  // down for lost packets, if it has BBR. `next_bytes` are about to be sent.
+  void pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes);
 
   void send(Outgoing frame);
   // Drops what is queued, and ends the stream. Reading goes on.
