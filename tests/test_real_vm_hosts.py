@@ -67,6 +67,8 @@ def test_a_host_that_cannot_run_the_vm_refuses_it_before_it_stops():
     bed.move(vm, to=bed.c).aborts("not set up for real VMs")
     (STORAGE / "disk").unlink()
     bed.move(vm, to=bed.hosts["r0h3"]).aborts("No such file")
+    bed.make_disk()  # as if the destination had a local file of that name
+    bed.move(vm, to=bed.hosts["r0h3"]).aborts("not on storage that both share")
     assert [run.stop for run in vm.record(bed.a).runs] == [None]
     assert "CPU model" in bed.create(bootable(STORAGE / "disk") | {"cpu": "KnightsMill"})
 

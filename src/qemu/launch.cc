@@ -109,6 +109,17 @@ Result<Fd> add_guest_agent(Child::Plan& plan, const Machine& machine) {
   return channel;
 }
 
+// The source's QEMU has its disks locked. A file with no lock is some other file of that name, or
+// lies on storage that would let two hosts write to it at once.
+Result<> check_shared(const std::vector<Launched::WritableDisk>& disks) {
+  for (const auto& [path, file] : disks) {
+    if (!has_writer(file)) {
+      return fail(path + " is not locked by the source, so it is not on storage that both share");
+    }
+  }
+  return {};
+}
+
 bool is_pinned(const Machine& machine) {
   return !machine.type().empty() && !machine.cpu().empty() &&
          machine.accelerator() != wire::ANY_ACCELERATOR &&
@@ -135,6 +146,7 @@ Result<Launched> launch(const HostSettings& settings, const wire::VmSpec& spec, 
   add_board(plan, spec, image_fd);
   Result<> added = add_kernel(plan, host, machine);
   if (added) added = add_disks(plan, host, machine, disks);
+  if (added && origin == Origin::kIncoming) added = check_shared(disks);
   if (added) added = add_nics(plan, host, machine, taps);
   if (!added) return fail(added.error());
 
