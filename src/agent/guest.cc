@@ -17,6 +17,11 @@ std::string read_first_line(const std::filesystem::path& path) {
   return migration::printable(text.substr(0, text.find('\n')));
 }
 
+bool prints_to(int pid, const std::filesystem::path& file) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/fd/1", pid), file, ignored);
+}
+
 // The name comes first, for whoever looks in the folder.
 std::string folder_name(const wire::VmSpec& spec, Generation generation) {
   return fmt::format("{}{}{}.{}", spec.name(), spec.name().empty() ? "" : "@", spec.vm(),
@@ -32,14 +37,19 @@ Guest::Guest(Machine& machine, wire::VmSpec vm, Generation generation)
       folder_(runtime_.options.run_dir / "guests" / folder_name(spec(), generation)) {}
 
 Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesystem::path& folder) {
-  // Only a socket that nobody listens on proves death: the process id may be another's by now.
+  // The process id may be another's by now, so the socket says whether the guest lives. If somebody
+  // has removed the socket, the guest is kept, and is reported as unresponsive.
+  const int pid = std::atoi(read_file(folder / "pid").value_or("").c_str());
   if (!connect(folder)) {
-    if (errno == ECONNREFUSED || errno == ENOENT) return nullptr;
-    if (errno != EAGAIN) return fail_with_errno("can't reach the guest in " + folder.string());
+    if (errno == ECONNREFUSED) return nullptr;
+    if (errno == ENOENT) {
+      if (!prints_to(pid, folder / "output")) return nullptr;
+    } else if (errno != EAGAIN) {
+      return fail_with_errno("can't reach the guest in " + folder.string());
+    }
   }
 
   wire::GuestReport identity;
-  const int pid = std::atoi(read_file(folder / "pid").value_or("").c_str());
   if (!identity.ParseFromString(read_file(folder / "identity").value_or("")) ||
       !migration::check_spec(identity.spec()) || pid <= 0) {
     return fail("can't make out the guest in " + folder.string());
