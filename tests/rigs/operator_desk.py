@@ -23,7 +23,10 @@ def on_fleet(**changes):
             os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
             check(fleet)
 
-        return lambda: sandbox.run(start_and_check)
+        def test():  # pytest can't put a mark on a lambda
+            sandbox.run(start_and_check)
+
+        return test
 
     return decorate
 
