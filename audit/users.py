@@ -4,6 +4,8 @@ import itertools
 import threading
 import time
 
+from lab.run.runbook import UNGUARDED_ROLL
+
 FINAL = ("completed", "failed", "cancelled")
 POPULATION = 32
 MARKS_FROM = 100_000  # Mbit/s
@@ -89,6 +91,7 @@ class Users:
         hosts = [draw.choice(self._fleet.topology.racks[rack]) for rack in racks]
         request = {"kind": draw.choice(["evacuate", "evacuate", "rolling"]), "hosts": hosts}
         request |= {"max_in_flight": draw.randint(1, 4), "max_per_host": draw.randint(1, 2)}
+        request |= UNGUARDED_ROLL if request["kind"] == "rolling" else {"must_fit": False}
         self._run_job(client, request | {"fill": draw.random() < 0.6})
         for host in hosts:
             status, said = client.insist("GET", f"/v1/hosts/{host}")

@@ -29,6 +29,7 @@ paths:
         - $ref: "#/components/parameters/cell"
         - $ref: "#/components/parameters/state"
         - {name: rack, in: query, schema: {type: string}}
+        - {name: selector, in: query, description: "By labels, as in `tier=db,!gpu`", schema: {type: string}}
       responses:
         "200":
           description: One page
@@ -47,7 +48,16 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{id}/cordon:
     parameters: [{$ref: "#/components/parameters/id"}]
-    post: {summary: Give the host no new guests, responses: *host}
+    post:
+      summary: Give the host no new guests until it is uncordoned, even after a reboot
+      requestBody: {content: {application/json: {schema: {type: object, properties: {reason: {type: string, maxLength: 200}}}}}}
+      responses: *host
+  /v1/hosts/{id}/retry:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Have its rolling job patch it again after a failure, responses: *host}
+  /v1/hosts/{id}/skip:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Have its rolling job go on without it, responses: *host}
   /v1/hosts/{id}/uncordon:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: "Put the host back in service, also after a drain or a declared death", responses: *host}
@@ -77,6 +87,7 @@ paths:
         - $ref: "#/components/parameters/cell"
         - $ref: "#/components/parameters/state"
         - {name: host, in: query, schema: {type: string}}
+        - {name: selector, in: query, description: "By labels, as in `tier=db,!gpu`", schema: {type: string}}
         - {name: vm, in: query, description: A name or a uid, schema: {type: string}}
       responses:
         "200":
@@ -163,6 +174,13 @@ paths:
         "200": {description: The migration, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/migrations/{id}/abort:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Give a move up. It is a 409 once the guest is handed over, and a handover may still win the race
+      responses:
+        "202": {description: Asked for, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
       summary: Jobs, oldest first
@@ -222,6 +240,25 @@ paths:
   /v1/jobs/{id}/resume:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: Undo a pause, responses: *job}
+  /v1/jobs/{id}/change:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Change a job's limits while it runs. A 0 lifts one. A new bandwidth applies to moves in flight too
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max_in_flight: {type: integer}
+                max_per_host: {type: integer}
+                max_per_rack: {type: integer}
+                max_hosts_down: {type: integer}
+                bandwidth_mbit: {type: integer}
+                soak_s: {type: integer}
+                not_before: {type: number}
+                not_after: {type: number}
+      responses: *job
   /v1/jobs/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: "Abort moves before handover, let the others finish, and end", responses: *job}
@@ -337,6 +374,7 @@ components:
         patched: {type: boolean, description: A rolling job has finished with it}
         hypervisor: {type: string, description: "What runs real VMs here, or why nothing can. Absent if they are not turned on"}
         patch_level: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
         incarnation: {type: string}
         address: {type: string}
         fallback_address: {type: string, description: Its address on the fallback network}
@@ -360,6 +398,8 @@ components:
         huge_pages: {type: boolean, default: true}
         priority: {type: integer, default: 0}
         anti_affinity: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
+        host_selector: {type: string, description: The hosts that it may be on}
         workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
         machine: {$ref: "#/components/schemas/Machine"}
     Machine:
@@ -421,6 +461,10 @@ components:
         vcpus: {type: integer}
         priority: {type: integer}
         anti_affinity: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
+        host_selector: {type: string, description: The hosts that it may be on}
+        policy: {type: string, description: The rule that applies to it}
+        budgets: {type: array, items: {type: string}}
         machine: {$ref: "#/components/schemas/Machine"}
         reboots: {type: integer, description: How often a real VM has rebooted itself}
         migration: {type: string, description: "The one that moves it, or lost it"}
@@ -464,6 +508,7 @@ components:
         stall_s: {type: number, description: As last measured}
         stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked"}
         stale_frames: {type: integer}
+        bandwidth_mbit: {type: integer, description: The cap in force; 0 is none}
         bytes_total: {type: integer, description: An estimate of the non-zero bytes}
         bytes_done: {type: integer}
         pages_missing: {type: integer, description: "Absent if it is lost, and its destination could not tell"}
@@ -489,6 +534,19 @@ components:
         over_fallback: {type: boolean, description: Its moves may start over the fallback network}
         fill: {type: boolean, description: Start as many as the ceilings allow}
         dry_run: {type: boolean}
+        selector: {type: string, description: Only those of `hosts` whose labels match}
+        destination_selector: {type: string}
+        urgent: {type: boolean, description: "For evacuate: go first, and take the hosts from any rolling job"}
+        must_fit: {type: boolean, default: true, description: "Refuse with 422, unless every guest has a place"}
+        not_before: {type: number}
+        not_after: {type: number, description: It halts then}
+        canary_hosts: {type: integer, default: 1, description: "For rolling, as are those below. docs/rolls.md explains them"}
+        soak_s: {type: integer, default: 600}
+        patch_deadline_s: {type: integer, default: 3600}
+        max_lost_guests: {type: integer, default: 0}
+        max_failed_patches: {type: integer, default: 0}
+        max_failed_moves: {type: integer, default: 20}
+        max_host_failures: {type: integer, default: 3, description: An evacuation may have it too}
     Waiting:
       type: array
       items:
@@ -542,6 +600,19 @@ components:
           description: The last three are final. A completed job may have lost guests; see `vms.lost`.
         reason: {type: string}
         request: {$ref: "#/components/schemas/JobRequest"}
+        first_request: {$ref: "#/components/schemas/JobRequest"}
+        halted: {type: boolean, description: "It paused itself, for `reason`"}
+        resume_after: {type: string, description: What must be dealt with before it can be resumed}
+        stuck: {type: boolean, description: It has made no progress for five minutes}
+        canary:
+          type: object
+          properties:
+            state: {type: string, enum: [patching, loading, soaking, passed, waiting]}
+            hosts: {type: array, items: {type: string}}
+            soak_left_s: {type: number}
+        failures:
+          type: array
+          items: {type: object, properties: {host: {type: string}, reason: {type: string}, skipped: {type: boolean}}}
         created_by: {type: string}
         created_at: {type: number}
         ended_at: {type: number}

@@ -42,6 +42,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | --- | --- | --- |
 | [planner](planner.md) | how many moves to start, and where to send them | [edits](../experiments/planner-policies/compare.py) to `a5f45b0` |
 | [real-vms-in-the-fleet](real-vms-in-the-fleet.md) | kinds of host in the planner, the console's path, and judging a guest by its client | argued |
+| [rolls-that-stop](rolls-that-stop.md) | a canary that carries guests, halts that reach every cell, and rules in a file | argued |
 | [forecast](forecast.md) | running the real protocol for 9 PiB without stepping its frames | `3d6c364` |
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
 | [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |

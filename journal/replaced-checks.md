@@ -268,3 +268,8 @@ guests and moves is as it was.
 The first draft of `fallback: a_split_guest_runs_through_a_cut_and_its_move_goes_back` waited for a fresh `flowing` line. That is logged only after 100 ms
 without a page, so it never came while faults were served steadily. The test now demands ten more pages within 10 s, where it had demanded one within 180 s.
 Its rig also took a job that was still `cancelling` for ended, and now waits for the end; no assertion changed.
+
+## A failed patch halts its roll
+`Jobs.ASignalEndsAPatchAndAFailureEndsTheRoll` demanded that a failed patch ends the job. [It now halts it](rolls-that-stop.md), so the test demands that, with the same reason, that no other host
+goes down in the next 300 s, and, as before, that the next host is back in service once the job has ended. The audit, the scenarios and the benchmarks ask for rolls without a canary or
+halts, as they had, and one test of the patch command asks for no soak.

@@ -76,6 +76,7 @@ void Controller::take_seat() {
   seat_ = store.seat = world_.random.word() | 1;
   store.lease_ends_at = world_.scheduler.now() + kLease;
   if (std::exchange(store.rolled_back, false)) {
+    world_.conduct.on_amnesia();
     world_.reach("leader from a rolled-back or empty store");
   }
   std::vector<records::Record> records;
@@ -95,6 +96,7 @@ void Controller::take_seat() {
     }
     cell_->set_hosts(hosts);
   }
+  cell_->set_rules(world_.conduct.rules());
   poll_due_ = false;
   tick();
 }
@@ -204,6 +206,7 @@ void Controller::poll() {
     highest_term_ = std::max(highest_term_, effects.superseded_by->value);
     return step_down("a host has obeyed another");
   }
+  if (leading_cell()) world_.conduct.on_effects(*cell_, effects);
   for (const api::Event& event : effects.events) {
     world_.trace("c{} announces {} {}: {}", node, event.kind(), event.state(), event.message());
     world_.referee.on_event(event);

@@ -17,6 +17,10 @@ Inbound::Inbound(World& world, Machine& machine, Guest& guest)
 
 void Inbound::check() { world_.referee.on_destination_step(guest_); }
 
+void Inbound::set_bandwidth(uint32_t mbit) {
+  step([&](Time now) { core_.set_bandwidth(mbit, now); });
+}
+
 void Inbound::refuse(const std::string& reason) {
   step([&](Time) { core_.refuse(reason); });
 }

@@ -82,6 +82,7 @@ void Migration::perform(migration::Effect& effect) {
                    describe(note->event, note->fields));
     }
     world_.referee.on_note(spec, *note);
+    if (note->event == "committed") world_.conduct.on_commit();
     if (note->event == "flowing" || note->event == "stale_frame") return;
     world_.nemesis.on_milestone(spec);
     machine_.agent->host().report_soon();

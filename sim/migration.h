@@ -78,6 +78,7 @@ class Inbound final : public Migration {
 
   migration::Destination& side() override { return core_; }
   void refuse(const std::string& reason) override;
+  void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   void on_attached();
   // Sends one of its earlier hellos again, on a connection that then goes quiet.

@@ -68,6 +68,13 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
   if (last_job_ && !cell.job(JobId(last_job_->submit_job().id()))) send(*last_job_);
   for (const api::Job& job : cell.jobs(kActive)) {
     if (job.state() != api::Job::paused) continue;
+    for (const api::Job::Failure& failure : job.failures()) {
+      if (failure.skipped()) continue;
+      send(command_to([&](auto& command) {
+        world_.random.percent(50) ? command.set_retry_host(failure.host())
+                                  : command.set_skip_host(failure.host());
+      }));
+    }
     send(command_to([&](auto& command) { command.set_resume_job(job.id()); }));
   }
 }
@@ -143,8 +150,16 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
   if (request.kind() == request.rolling) {
     request.set_max_hosts_down(random.below(3));
     if (random.percent(50)) request.set_patch_level("new");
+    if (random.percent(50)) {
+      request.set_canary_hosts(1);
+      request.set_soak_s(random.below(3));
+      request.set_max_lost_guests(0);
+      request.set_max_failed_moves(random.between(1, 20));
+      request.set_patch_deadline_s(random.between(3, 60));
+    }
   }
   if (random.percent(world_.mix.warm_percent)) request.set_mode(api::warm);
+  request.set_urgent(request.kind() == request.evacuate && random.percent(30));
   if (random.percent(10)) request.set_bandwidth_mbit(random.between(4, 50));
   send(submission(request));
 }
@@ -155,7 +170,7 @@ void Operator::meddle(const fleet::Cell& cell) {
   if (random.percent(30) || jobs.empty()) return meddle_with_guests(cell);
   const std::string& job = random.pick(jobs).id();
   api::Command command;
-  switch (random.below(6)) {
+  switch (random.below(8)) {
     case 0:
       command.set_pause_job(job);
       break;
@@ -163,7 +178,15 @@ void Operator::meddle(const fleet::Cell& cell) {
       command.set_resume_job(job);
       break;
     case 2:
-      command.set_cordon_host(random.pick(world_.machines).name);
+      command.mutable_cordon_host()->set_host(random.pick(world_.machines).name);
+      break;
+    case 3:
+      command.mutable_change_job()->set_job(job);
+      command.mutable_change_job()->mutable_change()->set_bandwidth_mbit(random.one_of({0, 4, 50}));
+      break;
+    case 4:
+      for (const api::Migration& move : cell.migrations(kActive))
+        command.set_abort_migration(move.id());
       break;
     default:
       command.set_cancel_job(job);

@@ -257,6 +257,14 @@ bool Referee::is_stranger_to(const std::string& name, Node node) const {
          });
 }
 
+size_t Referee::count_split_guests() const {
+  return std::ranges::count_if(vms_, [](const auto& entry) {
+    const Vm& vm = entry.second;
+    return !vm.doomed && !vm.misled &&
+           (has_committed(*vm.owner) || vm.whole_generation < vm.owner->generation);
+  });
+}
+
 void Referee::on_given_up(const std::string& name) const {
   if (!knows(name)) return;  // it was never created
   const Vm& vm = vms_.at(name);

@@ -57,6 +57,8 @@ class Referee {
   std::string unrest(const fleet::Cell& leader) const;
   // That host has never had an image of the guest, and no move of it is bound there.
   bool is_stranger_to(const std::string& vm, Node node) const;
+  // Those that no fault has doomed, and no host of which was wrongly called dead.
+  size_t count_split_guests() const;
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/conduct.h"
 #include "sim/nemesis.h"
 #include "sim/operator.h"
 #include "sim/referee.h"
@@ -27,6 +28,7 @@ struct World : Stage {
   Store store;
   std::deque<Machine> machines;
   std::deque<Controller> controllers;
+  Conduct conduct{*this};
   Nemesis nemesis{*this};
   Operator person{*this};
 

@@ -23,6 +23,7 @@ from tests.rigs.small_fleet import (
 
 pytestmark = pytest.mark.xdist_group("api")  # they share one fleet, in this order
 
+NEEDS_A_SLOW_MOVE = "POST", "/v1/migrations/{id}/abort"  # test_rolls.py has it
 NEEDS_A_REAL_VM = ("GET", "/v1/vms/{id}/console")  # test_linux_fleet.py has one
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}
@@ -216,7 +217,12 @@ def test_a_refusal_in_one_cell_keeps_a_job_out_of_the_other(api):
     waiting = wait_until(
         lambda: api.items("/v1/hosts", "state=patching"), "a host awaits its patch"
     )
-    api.insist("POST", f"/v1/hosts/{waiting[0]['id']}/patched")
+    host = f"/v1/hosts/{waiting[0]['id']}"
+    api.insist("POST", f"{host}/skip")
+    api.insist("POST", f"{host}/retry")
+    wait_until(lambda: api.get(host)["state"] == "patching", "it awaits its patch again")
+    api.insist("POST", f"{host}/patched")
+    assert api.insist("POST", f"{path}/change", {"soak_s": 5})["request"]["soak_s"] == 5
     api.insist("POST", f"{path}/cancel")
     api.wait_for_job(roll, "cancelled")
 
@@ -244,4 +250,4 @@ def test_real_vms_are_refused_with_the_reason_where_hosts_do_not_offer_them(api)
 def test_the_tests_above_used_every_operation(api):
     for path in "/healthz", "/readyz", "/metrics":
         api.get(path)
-    assert CheckedClient.succeeded == set(OPERATIONS) - {NEEDS_A_REAL_VM}
+    assert CheckedClient.succeeded == set(OPERATIONS) - {NEEDS_A_REAL_VM, NEEDS_A_SLOW_MOVE}

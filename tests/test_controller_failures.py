@@ -228,7 +228,9 @@ def test_the_power_probe_and_the_patch_command(tmp_path):
     with small_fleet(["--power-probe", probe, "--patch-command", patch]) as plane:
         api = plane.client()
         survivor, victim = create_guests(api, ["a0h0", "b0h0"], each=1)
-        api.wait_for_job(api.insist("POST", "/v1/jobs", {"kind": "rolling", "hosts": ["a0", "a1"]}))
+        api.wait_for_job(
+            api.insist("POST", "/v1/jobs", {"kind": "rolling", "hosts": ["a0", "a1"], "soak_s": 0})
+        )
         patched = sorted((tmp_path / "patched").read_text().splitlines())
         assert patched == [f"{host[:2]} {host}" for host in HOSTS[:4]]
 

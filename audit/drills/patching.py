@@ -5,6 +5,7 @@ import time
 
 from audit.drills.operator import Operator
 from lab import sandbox
+from lab.run.runbook import UNGUARDED_ROLL
 
 _DESK = sandbox.ROOT / "patch-desk"
 # Leaves a note for `attend`, and exits as the answer says.
@@ -36,6 +37,7 @@ class Roller(Operator):
         number = next(self._levels)
         self._level = f"level-{number}"
         request = {"kind": "rolling", "hosts": self.hosts, "mode": self.mode, "max_hosts_down": 2}
+        request |= UNGUARDED_ROLL
         for broken in (self.draw.choice(self.hosts) if number % 2 else None, None):
             self._broken = broken
             job = self.submit(request | {"patch_level": self._level})

@@ -76,6 +76,7 @@ class Bench:
         self.truth = {}  # what each cell of light hosts last said of itself
         self.peak_mib = 0
         self.roll = {"kind": "rolling", "hosts": ["all"], "patch_level": "1+", "fill": True}
+        self.roll |= {"canary_hosts": 0, "must_fit": False}
 
     def start_hosts(self):
         def listen(cell):

@@ -116,6 +116,8 @@ class Job:
     fill: bool = key(flag, False)
     mode: str = key(one_of(*MODES), "postcopy")
     warmup_s: float = key(number(), 2)
+    canary_hosts: int = key(whole(0), 0)
+    soak_s: int = key(whole(0), 0)
 
 
 @dataclass(frozen=True, kw_only=True)

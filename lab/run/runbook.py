@@ -1,14 +1,32 @@
 """What an operator does for a job, and no more: submit it, patch hosts, replace a dead store."""
 
+import functools
 import threading
 import time
 
+from lab import system
 from lab.plan import schema
 
 PATCH_LEVEL = "patched"
 FINAL_STATES = ("completed", "failed", "cancelled")
 _STORE_PATIENCE_S = 5
 _MAYBE_SAFE = "&state=safe_to_reboot,patching"
+
+# A scenario's faults are meant to lose guests and break moves, and its job to go on regardless.
+UNGUARDED_ROLL = {
+    "canary_hosts": 0,
+    "patch_deadline_s": 0,
+    "max_lost_guests": 10**9,
+    "max_failed_moves": 10**9,
+    "max_host_failures": 0,
+    "must_fit": False,
+}
+
+
+@functools.cache
+def _rolls_are_guarded():
+    """The benchmarks also run the last release, whose API would refuse these keys."""
+    return "--canary-hosts" in system.run(system.program("ferry"), "roll", "--help")
 
 
 class JobKeeper:
@@ -19,6 +37,11 @@ class JobKeeper:
         self._records = deployment.records
         self._request = schema.given(job)
         del self._request["patch_s"], self._request["warmup_s"]
+        trial = {key: self._request.pop(key, 0) for key in ("canary_hosts", "soak_s")}
+        if _rolls_are_guarded():
+            self._request |= (
+                UNGUARDED_ROLL | trial if job.kind == "rolling" else {"must_fit": False}
+            )
         if job.mode == "hybrid":
             self._request["mode"] = "warm"  # every version of the API knows this name
         if job.kind == "rolling":
@@ -59,14 +82,20 @@ class Patcher:
     """Powers a host off, on the API's word alone, as soon as it is called safe to reboot."""
 
     def __init__(self, deployment, job, chores, say):
+        # What the patch does to a host: "fails", "never_returns" or "kills_guests". None is well.
+        self.firmware = lambda host: None
+        self._killers = set()
         self._deployment = deployment
         self._patch_s = job.patch_s
         self._chores = chores
         self._say = say
         self._boots_patched = set()
 
-    def step(self):
-        for listed in self._deployment.api.items("/v1/hosts", _MAYBE_SAFE) or []:
+    def step(self, which=_MAYBE_SAFE):
+        for host in list(self._killers):
+            if host.guests() and not (host.ask() or {}).get("migrations"):
+                host.kill_guest()
+        for listed in self._deployment.api.items("/v1/hosts", which) or []:
             boot = listed["id"], listed.get("incarnation")
             host = self._deployment.hosts.get(listed["id"])  # it may be on another machine
             if (
@@ -82,7 +111,7 @@ class Patcher:
         """For a fleet whose jobs a person submits. A host that is merely emptied stays on."""
         jobs = self._deployment.api.get("/v1/jobs?state=running") or {"items": []}
         if any(job["kind"] == "rolling" for job in jobs["items"]):
-            self.step()
+            self.step("&state=patching")
 
     def _patch(self, host):
         self._say(f"patching {host.name}")
@@ -90,9 +119,14 @@ class Patcher:
         guests = [vm for vm, _, _ in host.guests()]
         power_on = host.power_off()
         self._chores.stopping.wait(self._patch_s)
-        host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")
+        effect = self.firmware(host)
+        if effect != "fails":
+            host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")
         self._deployment.records.add("patches", host=host.name, began=began, guests=guests)
-        power_on()
+        if effect == "kills_guests":
+            self._killers.add(host)
+        if effect != "never_returns":
+            power_on()
 
 
 class Inspector:

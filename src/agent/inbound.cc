@@ -15,6 +15,10 @@ Inbound::Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> b
       core_(block_->inbound(), block_->held(), block_->provisional(),
             runtime.bulk_lanes_for(spec()), runtime.options.protocol, net::now()) {}
 
+void Inbound::set_bandwidth(uint32_t mbit) {
+  step([&](Time now) { core_.set_bandwidth(mbit, now); });
+}
+
 void Inbound::refuse(const std::string& reason) {
   step([&](Time) { core_.refuse(reason); });
 }

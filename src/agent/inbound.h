@@ -14,6 +14,7 @@ class Inbound final : public Migration {
           std::shared_ptr<memory::GuestMemory> memory, Listener listener);
 
   void refuse(const std::string& reason) override;
+  void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   // The guest has answered. Nothing is asked of it before this.
   void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);

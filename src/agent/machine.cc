@@ -9,6 +9,7 @@
 #include "agent/hypervisor_probe.h"
 #include "agent/outcome_files.h"
 #include "base/files.h"
+#include "wire/labels.h"
 
 namespace ferry::agent {
 
@@ -95,6 +96,10 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
   description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
   if (!options.real_vms.folders.empty()) {
     description.mutable_hypervisor()->set_unavailable("the host has yet to hear from its QEMU");
+  }
+  description.mutable_labels()->Add(options.labels.begin(), options.labels.end());
+  if (const Result<> valid = wire::check_labels(description.labels()); !valid) {
+    return fail("--labels: " + valid.error());
   }
   description.set_link_mbit(options.link_mbit);
   description.set_rack_uplink_mbit(options.rack_uplink_mbit);

@@ -45,6 +45,7 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   app.add_option("--data-dir", options.data_dir, "Outcomes not yet acknowledged");
   app.add_option("--rack", options.rack, "The host's rack")->check(name);
   app.add_option("--cell", options.cell, "The rack's cell")->check(name);
+  app.add_option("--labels", options.labels, "KEY=VALUE,... for selectors")->delimiter(',');
   app.add_option("--controllers", options.controllers, "IP:PORT,... of the controllers")
       ->delimiter(',')
       ->check(address);

@@ -29,6 +29,7 @@ struct Options {
   std::filesystem::path record_dir;
   std::filesystem::path guest_program;
   qemu::HostSettings real_vms;
+  std::vector<std::string> labels;
   uint32_t link_mbit = 0;
   uint32_t rack_uplink_mbit = 0;
   migration::Priorities priorities = migration::Priorities::kDetect;

@@ -14,7 +14,7 @@ ferry_library(ferry_controller
   crypto.cc
   election/election.cc election/housekeeping.cc election/roster.cc
   jobs/job_history.cc jobs/job_parts.cc jobs/shares.cc
-  services/event_log.cc services/host_command.cc services/host_keys.cc services/hosts_file.cc
+  services/event_log.cc services/host_command.cc services/host_keys.cc services/hosts_file.cc services/rules_file.cc
   services/metrics.cc services/patch_locks.cc
   cells/answers.cc cells/cell_desk.cc cells/desks.cc cells/fleet_port.cc cells/job_sampler.cc
   cells/leaders.cc cells/paging.cc cells/reign.cc cells/turns.cc

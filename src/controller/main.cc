@@ -16,6 +16,7 @@ namespace ferry::controller {
 namespace {
 
 constexpr size_t kProbesAtOnce = 32;
+constexpr Duration kMoveCommandTimeLimit = 60s;
 constexpr Duration kProbeTimeLimit = 10s;
 constexpr size_t kPatchesAtOnce = 1000;
 constexpr size_t kApiConnections = 1024;
@@ -99,8 +100,28 @@ net::Monitoring monitoring_of(const Services& services) {
   const Duration patch_time_limit = from_seconds(options.patch_time_limit_s);
   HostCommand patch_command(options.patch_command, kPatchesAtOnce, patch_time_limit);
   PatchLocks patch_locks(*store, name + " at " + options.advertise, patch_time_limit);
-  const Services services{options, name,        *credentials,  *store,      election,   events,
-                          metrics, power_probe, patch_command, patch_locks, hosts_file, host_keys};
+  HostCommand health_command(options.health_command, kPatchesAtOnce, patch_time_limit);
+  HostCommand before_move_command(options.before_move_command, kProbesAtOnce,
+                                  kMoveCommandTimeLimit);
+  HostCommand after_move_command(options.after_move_command, kProbesAtOnce, kMoveCommandTimeLimit);
+  RulesFile rules_file;
+  or_exit(rules_file.load(options.rules_file));
+  const Services services{options,
+                          name,
+                          *credentials,
+                          *store,
+                          election,
+                          events,
+                          metrics,
+                          power_probe,
+                          patch_command,
+                          patch_locks,
+                          hosts_file,
+                          host_keys,
+                          rules_file,
+                          health_command,
+                          before_move_command,
+                          after_move_command};
   Housekeeping housekeeping(*store, election, name);
   Webhooks webhooks(services);
   or_exit(webhooks.load(options.webhooks));
@@ -132,6 +153,7 @@ net::Monitoring monitoring_of(const Services& services) {
     if (reloaded) reloaded = store->reload();
     if (reloaded) reloaded = tokens.load(options.tokens);
     if (reloaded) reloaded = hosts_file.load(options.hosts_file);
+    if (reloaded) reloaded = rules_file.load(options.rules_file);
     if (reloaded) reloaded = host_keys.load(options.tls_dir, options.revoked_keys);
     if (reloaded) reloaded = webhooks.load(options.webhooks);
     reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});

@@ -40,6 +40,13 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--patch-time-limit-s", options.patch_time_limit_s,
                  "Time after which the patch command is killed")
       ->check(CLI::Range(1.0, 1e6));
+  app.add_option("--health-command", options.health_command,
+                 "A command that succeeds if a host is well after its patch");
+  app.add_option("--before-move-command", options.before_move_command,
+                 "A command that must succeed before a guest is moved");
+  app.add_option("--after-move-command", options.after_move_command,
+                 "A command that runs once a guest's move has ended");
+  app.add_option("--rules-file", options.rules_file, "Disruption budgets and migration policies");
   app.add_option("--max-in-flight", options.max_in_flight, "Migrations at once in the whole fleet")
       ->check(CLI::PositiveNumber);
   app.add_option_function<std::string>(

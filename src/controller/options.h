@@ -24,6 +24,10 @@ struct Options {
   std::string metrics_listen;
   std::string power_probe;
   std::string patch_command;
+  std::string health_command;
+  std::string before_move_command;
+  std::string after_move_command;
+  std::filesystem::path rules_file;
   double patch_time_limit_s = 3600;
   uint32_t max_in_flight = 2000;
   api::Mode default_mode = api::postcopy;

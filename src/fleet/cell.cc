@@ -31,6 +31,7 @@ void let_go(Effects& held, Effects& effects) {
   append(effects.orders, held.orders);
   append(effects.replies, held.replies);
   append(effects.patches, held.patches);
+  append(effects.approvals, held.approvals);
   append(effects.events, held.events);
 }
 
@@ -90,8 +91,9 @@ struct Cell::Parts {
   // The host, if that job still waits for it to be patched.
   const Host* being_patched(const Patch& patch) const {
     const Host* host = find(model.hosts(), patch.host.value);
+    const auto phase = patch.step == Patch::Step::kPatch ? Phase::PATCHING : Phase::CHECKING;
     const bool waits = host && host->status->job && host->status->job->id == patch.job.value &&
-                       host->phase() == Phase::PATCHING && !host->status->rebooted_for_patch;
+                       host->phase() == phase && !host->status->rebooted_for_patch;
     return waits ? host : nullptr;
   }
 };
@@ -164,6 +166,20 @@ void Cell::handle_patched(const Patch& patch, const std::string& failure, Time n
   parts_->settle();
 }
 
+void Cell::handle_approval(const MigrationId& id, const std::string& failure, Time now) {
+  Model& model = parts_->model;
+  model.advance_to(now);
+  const Migration* migration = find(model.migrations(), id.value);
+  if (migration == nullptr || !migration->status->in_flight()) return;
+  if (failure.empty()) {
+    model.edit(*migration).awaits_approval = false;
+    model.plan_due = true;
+  } else {
+    abort_migration(model, *migration, "the command before the move failed: " + failure);
+  }
+  parts_->settle();
+}
+
 // Whatever was decided goes out only once everything decided with it, or before it, is recorded.
 Effects Cell::poll(Time now) {
   Model& model = parts_->model;
@@ -195,6 +211,8 @@ void Cell::set_hosts(const std::vector<ListedHost>& hosts) {
   parts_->observer.list_hosts(hosts);
   parts_->settle();
 }
+
+void Cell::set_rules(api::Rules rules) { parts_->model.set_rules(std::move(rules)); }
 
 void Cell::set_max_in_flight(uint32_t share) { parts_->model.settings.max_in_flight = share; }
 

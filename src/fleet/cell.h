@@ -38,8 +38,10 @@ class Cell {
   void handle_probe(const Probe& probe, Power power, Time now);
   // Whether a patch that had to wait may still be run. If not, it is asked for again when it may.
   bool confirm_patch(const Patch& patch, Time now);
-  // How the patch command ended; `failure` is empty if it succeeded.
+  // How the patch or health command ended; `failure` is empty if it succeeded.
   void handle_patched(const Patch& patch, const std::string& failure, Time now);
+  // Likewise, for the command that runs before a move.
+  void handle_approval(const MigrationId& id, const std::string& failure, Time now);
 
   // Also runs the timers and the planner. Call it after each input or run of inputs, and every 10
   // to 50 ms besides; it costs next to nothing when nothing is due.
@@ -50,6 +52,8 @@ class Cell {
   // All that may ever be given a guest. Call it before any other input, and again when it changes.
   // Without it, a guest that this leader has never seen is at worst presumed lost.
   void set_hosts(const std::vector<ListedHost>& hosts);
+  // They must have passed check_rules(). Call it before the first poll(), and when they change.
+  void set_rules(api::Rules rules);
   // The cell's share of the fleet's ceiling changes as cells appear.
   void set_max_in_flight(uint32_t share);
 

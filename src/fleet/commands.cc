@@ -4,10 +4,11 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "fleet/dispatch.h"
+#include "fleet/guard.h"
 #include "fleet/jobs.h"
 #include "fleet/observer.h"
-#include "fleet/reconciler.h"
-#include "fleet/views.h"
+#include "fleet/replies.h"
+#include "fleet/steering.h"
 #include "wire/machine.h"
 
 namespace ferry::fleet {
@@ -22,36 +23,6 @@ using google::protobuf::util::MessageDifferencer;
 
 constexpr uint32_t kMaxMemoryMib = 4096 * 1024;
 constexpr uint32_t kMaxVcpus = 256;
-
-template <typename... Args>
-Reply refuse(Error::Code code, fmt::format_string<Args...> format, Args&&... args) {
-  Reply reply;
-  reply.mutable_error()->set_code(code);
-  reply.mutable_error()->set_message(fmt::format(format, std::forward<Args>(args)...));
-  return reply;
-}
-
-// Each shows its subject as the command has left it.
-Reply show(Model& model, const Job& job) {
-  reconcile(model);
-  Reply reply;
-  *reply.mutable_job() = view_of(model, job, Query());
-  return reply;
-}
-
-Reply show(Model& model, const Vm& vm) {
-  reconcile(model);
-  Reply reply;
-  *reply.mutable_vm() = view_of(model, vm);
-  return reply;
-}
-
-Reply show(Model& model, const Host& host) {
-  reconcile(model);
-  Reply reply;
-  *reply.mutable_host() = view_of(model, host);
-  return reply;
-}
 
 // Says why not, unless `found` is exactly one guest.
 std::optional<Reply> check_unique(const Members<Vm>& found, const std::string& name) {
@@ -80,6 +51,9 @@ std::optional<Reply> check_migrate(const Model& model, const Request& request) {
       return refuse(Error::conflict, "job {} is already moving {}", id, request.vm());
     }
   }
+  if (const std::string why = model.treatment_of(*vm).why_forbidden(); !why.empty()) {
+    return refuse(Error::impossible, "{} can't be moved: {}", request.vm(), why);
+  }
   if (request.destination().empty()) return std::nullopt;
   if (!model.hosts().contains(request.destination())) {
     return refuse(Error::impossible, "{}'s cell has no host '{}'", request.vm(),
@@ -99,8 +73,16 @@ std::optional<Reply> check_hosts(const Model& model, const Request& request) {
   for (const auto& [id, host] : model.hosts()) {
     if (!covers(request, host)) continue;
     any = true;
-    if (model.job_of(host)) {
-      return refuse(Error::conflict, "{} is part of job {}", id, host.status->job->id);
+    const Job* owner = model.job_of(host);
+    if (owner == nullptr) continue;
+    const bool may_be_taken = request.kind() == Request::evacuate && owner->is(Request::rolling);
+    if (!may_be_taken || !request.urgent()) {
+      return refuse(Error::conflict, "{} is part of job {}{}", id, owner->id,
+                    may_be_taken ? "; an urgent evacuation would take it from that" : "");
+    }
+    if (host.status->state == api::patching || host.phase() == Phase::LATCHING) {
+      return refuse(Error::conflict, "{} is empty already, and job {} is patching it", id,
+                    owner->id);
     }
   }
   if (!any) return refuse(Error::not_found, "none of those hosts is known");
@@ -117,7 +99,9 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   if (!request.dry_run()) {
     if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
     if (const Job* first = find(model.jobs(), command.id())) {
-      if (MessageDifferencer::Equals(first->request(), request)) return show(model, *first);
+      const api::Job& view = first->record->view();
+      const Request& asked = view.has_first_request() ? view.first_request() : view.request();
+      if (MessageDifferencer::Equals(asked, request)) return show(model, *first);
       return refuse(Error::conflict, "that key was used for a different request");
     }
   }
@@ -135,6 +119,11 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   view.set_created_at(model.unix_time());
   *view.mutable_cells() = command.cells();
   view.set_after_cell(command.after_cell());
+  if (request.canary_hosts() > 0) {
+    view.mutable_canary()->set_state(command.wait_for_canary() ? api::Canary::waiting
+                                                               : api::Canary::patching);
+  }
+  if (!migrate) note_earlier_losses(model, record);
   const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
   record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
   record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
@@ -154,31 +143,14 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
     if (host.intent->record.job() == command.id()) model.edit(host).record.clear_job();
   }
   const Job& stored = model.add_job(record);
-  for (const auto& [id, host] : model.hosts()) join_covering_job(model, host);
+  for (const auto& [id, host] : model.hosts()) {
+    if (covers(request, host)) join(model, stored, host);
+  }
   return show(model, stored);
 }
 
-Reply steer(Model& model, const std::string& id, api::Job::State state) {
-  const Job* job = find(model.jobs(), id);
-  if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
-  const bool already = job->state() == state ||
-                       (state == api::Job::cancelling && job->state() == api::Job::cancelled);
-  if (!already && job->state() >= api::Job::cancelling) {
-    return refuse(Error::conflict, "job {} is {}", id, api::Job::State_Name(job->state()));
-  }
-  if (!already) set_state(model, *job, state);
-  return show(model, *job);
-}
-
-Reply release(Model& model, const std::string& id) {
-  const Job* job = find(model.jobs(), id);
-  if (job == nullptr) return refuse(Error::not_found, "there is no job '{}'", id);
-  model.edit(*job).mutable_view()->clear_after_cell();
-  return show(model, *job);
-}
-
 // Why a host can't take a new guest; empty if it can.
-std::string objection(const Host& host, const wire::VmSpec& spec) {
+std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec) {
   if (!host.status->reachable) return "is unreachable";
   if (!host.status->takes_guests) return "is not in service";
   if (host.status->used_pages + spec.pages() > host.status->recorded.memory_pages)
@@ -187,6 +159,8 @@ std::string objection(const Host& host, const wire::VmSpec& spec) {
       contains(host.status->labels, label_of(spec.anti_affinity()))) {
     return "has a guest with that anti-affinity label";
   }
+  const std::string selector = treatment_of(model.rules(), spec).host_selector(spec);
+  if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
   const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host.report->hypervisor());
   if (!pinned) return "can't run it: " + pinned.error();
   return "";
@@ -198,7 +172,7 @@ const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
   for (const auto& [id, host] : model.hosts()) {
     const uint64_t memory = host.status->recorded.memory_pages;
     const uint64_t room = memory - std::min(memory, host.status->used_pages);
-    if (room <= most || !objection(host, spec).empty()) continue;
+    if (room <= most || !objection(model, host, spec).empty()) continue;
     best = &host;
     most = room;
   }
@@ -209,7 +183,7 @@ const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
 std::string example_objection(const Model& model, const wire::VmSpec& spec) {
   for (const auto& [id, host] : model.hosts()) {
     if (!host.status->reachable || !host.status->takes_guests) continue;
-    return fmt::format(" ({} {})", id, objection(host, spec));
+    return fmt::format(" ({} {})", id, objection(model, host, spec));
   }
   return "";
 }
@@ -231,6 +205,9 @@ Reply create(Model& model, const api::VmRequest& request) {
   spec.set_huge_pages(!request.has_huge_pages() || request.huge_pages());
   spec.set_priority(request.priority());
   spec.set_anti_affinity(request.anti_affinity());
+  *spec.mutable_labels() = request.labels();
+  std::ranges::sort(*spec.mutable_labels());
+  spec.set_host_selector(request.host_selector());
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   if (const Result<> valid = wire::check_machine(spec); !valid) {
     return refuse(Error::invalid, "{}", valid.error());
@@ -263,7 +240,7 @@ Reply create(Model& model, const api::VmRequest& request) {
                         example_objection(model, spec))
                : refuse(Error::not_found, "there is no host '{}'", request.host());
   }
-  if (const std::string why = objection(*host, spec); !why.empty()) {
+  if (const std::string why = objection(model, *host, spec); !why.empty()) {
     return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",
                   host->name(), why);
   }
@@ -295,10 +272,9 @@ Reply destroy(Model& model, const Vm& vm) {
   return reply;
 }
 
-Reply cordon(Model& model, const Host& host) {
-  HostIntent& intent = model.edit(host);
-  intent.record.set_cordoned(true);
-  intent.reopen = false;
+Reply cordon(Model& model, const Host& host, const std::string& reason) {
+  cordon_host(model, host, reason.empty() ? "an operator cordoned it" : reason);
+  model.edit(host).record.clear_barred();
   return show(model, host);
 }
 
@@ -309,7 +285,11 @@ Reply uncordon(Model& model, const Host& host) {
   if (held && !host.status->recorded.quarantined && !host.intent->record.cordoned()) {
     return refuse(Error::conflict, "job {} is emptying {}", job->id, host.id);
   }
-  model.edit(host).record.set_cordoned(false);
+  records::Host& record = model.edit(host).record;
+  record.set_cordoned(false);
+  record.clear_cordon_reason();
+  record.clear_barred();
+  if (!job) record.clear_patch_failure();
   Observer(model).lift_quarantine(host);
   reconcile(model);
   if (!held) return_to_service(model, host);
@@ -330,7 +310,7 @@ Reply declare_dead(Model& model, const Host& host, uint64_t incarnation) {
 Reply patched(Model& model, const Host& host) {
   if (host.status->job && host.phase() == Phase::PATCHING) {
     note_patch(model, host, "");
-  } else if (!view_of(model, host).patched()) {
+  } else if (!view_of(model, host).patched() && host.phase() != Phase::CHECKING) {
     return refuse(Error::conflict, "no job is waiting for {} to be patched", host.id);
   }
   return show(model, host);
@@ -344,9 +324,16 @@ Reply with_vm(Model& model, const std::string& name, Action action) {
 }
 
 template <typename Action>
-Reply with_host(Model& model, const std::string& name, Action action) {
+Reply with_host(Model& model, const std::string& name, Action action, const auto&... more) {
   const Host* host = find(model.hosts(), name);
-  return host ? action(model, *host) : refuse(Error::not_found, "there is no host '{}'", name);
+  return host ? action(model, *host, more...)
+              : refuse(Error::not_found, "there is no host '{}'", name);
+}
+
+template <typename Action>
+Reply with_job(Model& model, const std::string& id, Action action, const auto&... more) {
+  const Job* job = find(model.jobs(), id);
+  return job ? action(model, *job, more...) : refuse(Error::not_found, "there is no job '{}'", id);
 }
 
 }  // namespace
@@ -360,13 +347,26 @@ Reply carry_out(Model& model, const Command& command) {
     case Command::kSubmitJob:
       return submit(model, command.submit_job());
     case Command::kPauseJob:
-      return steer(model, command.pause_job(), api::Job::paused);
+      return with_job(model, command.pause_job(), steer, api::Job::paused);
     case Command::kResumeJob:
-      return steer(model, command.resume_job(), api::Job::running);
+      return with_job(model, command.resume_job(), steer, api::Job::running);
     case Command::kCancelJob:
-      return steer(model, command.cancel_job(), api::Job::cancelling);
+      return with_job(model, command.cancel_job(), steer, api::Job::cancelling);
+    case Command::kChangeJob:
+      return with_job(model, command.change_job().job(), change_job, command.change_job());
     case Command::kReleaseJob:
-      return release(model, command.release_job());
+      return with_job(model, command.release_job(), release_job);
+    case Command::kHaltJob:
+      return with_job(model, command.halt_job().job(), halt_with_other_cell, command.halt_job());
+    case Command::kCanaryEnded:
+      return with_job(model, command.canary_ended().job(), end_wait_for_canary,
+                      command.canary_ended().passed());
+    case Command::kRetryHost:
+      return with_host(model, command.retry_host(), retry_host);
+    case Command::kSkipHost:
+      return with_host(model, command.skip_host(), skip_host);
+    case Command::kAbortMigration:
+      return abort_move(model, command.abort_migration());
     case Command::kCreateVm:
       return create(model, command.create_vm());
     case Command::kVerifyVm:
@@ -374,7 +374,7 @@ Reply carry_out(Model& model, const Command& command) {
     case Command::kDeleteVm:
       return with_vm(model, command.delete_vm(), destroy);
     case Command::kCordonHost:
-      return with_host(model, command.cordon_host(), cordon);
+      return with_host(model, command.cordon_host().host(), cordon, command.cordon_host().reason());
     case Command::kUncordonHost:
       return with_host(model, command.uncordon_host(), uncordon);
     case Command::kHostPatched:

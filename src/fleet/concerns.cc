@@ -39,6 +39,27 @@ ConcernWords words_for(Concern::Kind kind) {
     case Concern::old_authority:
       return {"Hosts lag behind the authority's rotation",
               "Take the rotation's next step only once they have caught up.", "hosts", false};
+    case Concern::job_halted:
+      return {"A job has halted itself",
+              "See why with 'ferry job show'. Deal with the cause, then 'ferry job resume'.",
+              "jobs", true};
+    case Concern::job_paused:
+      return {"A job is paused", "It starts nothing until 'ferry job resume'.", "jobs", false};
+    case Concern::job_failed:
+      return {"A job has failed", "See what it left with 'ferry job show', and submit it again.",
+              "jobs", true};
+    case Concern::job_stuck:
+      return {"A job is stuck", "'ferry job show' says what each guest is waiting for.", "jobs",
+              true};
+    case Concern::host_failed:
+      return {"Hosts have failed their patch or are overdue",
+              "Look at each, then 'ferry host retry' or 'ferry host skip'.", "hosts", true};
+    case Concern::host_barred:
+      return {"Hosts are given no more guests",
+              "Guests died on them, or moves to them failed. Mend each, then uncordon it.", "hosts",
+              false};
+    case Concern::moves_keep_failing:
+      return {"Guests keep failing to move", "'ferry migration explain' says why.", "vms", false};
     case Concern::name_conflict:
       return {"Guests share a name", "Delete the one that is not wanted, by its uid.", "vms",
               false};

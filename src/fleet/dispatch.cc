@@ -4,6 +4,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "fleet/guard.h"
 #include "fleet/jobs.h"
 #include "fleet/observer.h"
 #include "fleet/planner/links.h"
@@ -37,10 +38,6 @@ constexpr double kReleaseLeadS = 0.03;
 // A shorter pause is probably a stream being replaced, and will want its links back at once.
 constexpr Duration kLongPause = 2s;
 
-wire::Mode mode_of(const Job& job) {
-  return job.request().mode() == api::warm ? wire::WARM : wire::POSTCOPY;
-}
-
 HostStage stage_of(Phase::Phase phase) {
   switch (phase) {
     case Phase::WAITING:
@@ -49,6 +46,7 @@ HostStage stage_of(Phase::Phase phase) {
       return HostStage::kEmptying;
     case Phase::LATCHING:
     case Phase::PATCHING:
+    case Phase::CHECKING:
       return HostStage::kDown;
     default:
       return HostStage::kSettled;
@@ -128,6 +126,7 @@ class Survey {
     }
     for (const Migration* migration : model.totals->in_flight) {
       if (migration->status->one_sided) continue;
+      rules_.add_moving(model.treatment_of(**migration->vm));
       flows.push_back(migration);
       layout.flows.push_back({migration->source->index_in_plan,
                               migration->destination->index_in_plan,
@@ -139,9 +138,17 @@ class Survey {
   std::string misfit(Index guest, Wait wait) const {
     if (!cannot_fit(wait)) return "";
     const Layout::Guest& entry = layout.guests[guest];
-    const std::string stays =
-        why_unmovable(*hosts[entry.host]->report, *guests[guest]->spec, mode_of(*jobs[entry.job]));
-    return stays.empty() ? kinds_.explain(guests[guest]->plan.objections) : stays;
+    const Vm& vm = *guests[guest];
+    const api::JobRequest& request = jobs[entry.job]->request();
+    const Treatment& treatment = model_.treatment_of(vm);
+    const std::string selector = treatment.host_selector(*vm.spec, request.destination_selector());
+    for (const std::string& why :
+         {treatment.why_forbidden(),
+          why_unmovable(*hosts[entry.host]->report, *vm.spec, treatment.mode(request)),
+          kinds_.explain(vm.plan.objections)}) {
+      if (!why.empty()) return why;
+    }
+    return selector.empty() ? "" : "it may go only to hosts that match " + selector;
   }
 
   Layout layout;
@@ -166,7 +173,10 @@ class Survey {
                            .bandwidth_mbit = request.bandwidth_mbit(),
                            .fill = request.fill(),
                            .rolling = job.is(api::JobRequest::rolling),
-                           .paused = !job.may_start_moves()});
+                           .paused = !job.may_start_moves(),
+                           .urgent = request.urgent(),
+                           .hosts_to_begin = job.watch.allowance.hosts_to_begin,
+                           .feeding_canaries = job.watch.allowance.feeding_canaries});
   }
 
   void add_host(const Host& host, const Job* proposed) {
@@ -194,6 +204,8 @@ class Survey {
          .labels = host.status->labels,
          .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
          .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now())});
+    layout.hosts.back().canary = job && !joins && host.intent->record.canary();
+    rules_.add_host(*host.report);
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
     // A host that keeps a lost guest's image never goes down, so it must not hold the job's place.
@@ -216,7 +228,10 @@ class Survey {
     for (const Host* shunned : vm.attempts->shunned)
       guest.shunned.push_back(shunned->index_in_plan);
     guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
-    if (!why_unmovable(*hosts[host]->report, spec, mode_of(*jobs[job])).empty()) {
+    const api::JobRequest& request = jobs[job]->request();
+    const Treatment& treatment = model_.treatment_of(vm);
+    rules_.restrict(guest, spec, treatment, request);
+    if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty()) {
       guest.unfit_kinds.resize(kinds_.size());
       std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);
     }
@@ -249,6 +264,7 @@ class Survey {
   std::set<const Vm*> migrants_;
   std::vector<const Vm*> by_name_;
   HostKinds kinds_;
+  RuleLayout rules_{layout};
 };
 
 // Returns whether the job can empty none of the hosts that it has left.
@@ -276,8 +292,8 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
   spec.set_start_over_fallback(job.request().over_fallback());
   spec.set_destination(destination.name());
   spec.set_destination_incarnation(destination.status->recorded.incarnation);
-  spec.set_mode(mode_of(job));
-  spec.set_bandwidth_mbit(job.request().bandwidth_mbit());
+  spec.set_mode(model.treatment_of(vm).mode(job.request()));
+  spec.set_bandwidth_mbit(model.treatment_of(vm).bandwidth_mbit(job.request()));
   spec.set_job(std::string(job.id));
 
   MigrationIntent& intent = model.edit(Observer(model).expect_migration(spec));
@@ -285,13 +301,16 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
     const uint64_t word = model.reign.random();
     intent.ticket.append(reinterpret_cast<const char*>(&word), sizeof word);
   }
-  intent.released = !parked;
+  intent.awaits_approval = model.settings.before_move_command;
+  if (intent.awaits_approval) model.outbox.approvals.emplace_back(spec.id());
+  intent.released = !parked && !intent.awaits_approval;
   intent.source_ordered_at = model.ask(source);
 }
 
 void release(Model& model, const Migration& migration) {
   const MigrationIntent& intent = *migration.intent;
   const Progress& sides = *migration.progress;
+  if (intent.awaits_approval) return;
   // One adopted from another leader goes on only if both of its sides are there.
   if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
   // If that leader never let it go, it may have called it aborted, and the store have forgotten.
@@ -305,8 +324,11 @@ void release(Model& model, const Migration& migration) {
 }  // namespace
 
 void dispatch(Model& model, Scope scope) {
+  weigh_ended_moves(model);
   bool any_job = false;
   for (const auto& [id, job] : model.jobs()) {
+    if (job.active()) guard(model, job);
+    reconcile(model);
     if (job.active()) advance(model, job);
     reconcile(model);
     any_job |= job.active();
@@ -330,7 +352,7 @@ void dispatch(Model& model, Scope scope) {
     if (migration.progress->figures.bytes_done() > 0) release(model, migration);
     if (flow.stage == FlowStage::kParked && !migration.intent->released &&
         !migration.destination->status->takes_guests) {
-      abort_migration(model, migration, "its destination was taken out of service");
+      withdraw_migration(model, migration, "its destination was taken out of service");
     }
   }
   for (Index index = 0; index < survey.guests.size(); ++index) {

@@ -35,6 +35,8 @@ struct Patch {
   HostId host;
   Incarnation incarnation;
   JobId job;
+  // The host is back from its patch: run the health command instead.
+  enum class Step { kPatch, kCheckHealth } step = Step::kPatch;
 };
 
 // All but `writes` depend only on what is already recorded, and may be acted on at once.
@@ -47,6 +49,8 @@ struct Effects {
   std::vector<std::pair<CommandId, api::Reply>> replies;
   std::vector<Probe> probes;
   std::vector<Patch> patches;
+  // Run the operator's command for each move, which waits for Cell::handle_approval().
+  std::vector<MigrationId> approvals;
   std::vector<api::Event> events;
 
   // A host has obeyed this term, and not from us. Drop the Cell; lead again only above it.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "fleet/job_views.h"
 #include "fleet/reconciler.h"
 #include "fleet/routes.h"
 #include "fleet/views.h"
@@ -27,7 +28,8 @@ bool shows_patch(const Request& request, const Host& host) {
 }
 
 bool is_down(const Host& host) {
-  return host.phase() == Phase::LATCHING || host.phase() == Phase::PATCHING;
+  return host.phase() == Phase::LATCHING || host.phase() == Phase::PATCHING ||
+         host.phase() == Phase::CHECKING;
 }
 
 bool is_empty(const Host& host) {
@@ -38,8 +40,10 @@ bool is_empty(const Host& host) {
 
 // Why a job can end without this host, once it has no guest left to move; empty if it can't.
 std::string excuse(const Model& model, const Job& job, const Host& host) {
-  if (host.phase() == Phase::FAILED)
-    return "was not patched: " + host.intent->record.patch_failure();
+  const records::Host& record = host.intent->record;
+  if (host.phase() == Phase::FAILED) {
+    return record.skipped() ? "was skipped" : "was not patched: " + record.patch_failure();
+  }
   if (is_written_off(model, job, host)) return "is dead";
   if (host.status->recorded.quarantined) return "is quarantined";
   if (host.status->keeps_only_lost_images) return "keeps the image of a lost guest";
@@ -59,29 +63,51 @@ void advance_evacuated(Model& model, const Host& host) {
   set_phase(model, host, Phase::DONE);
 }
 
+void end_patch(Model& model, const Job& job, const Host& host) {
+  if (host.phase() == Phase::PATCHING && host.intent->phase_since >= model.reign.start) {
+    records::Job& record = model.edit(job);
+    record.set_patches(record.patches() + 1);
+    record.set_patching_s(record.patching_s() +
+                          to_seconds(model.awake() - host.intent->phase_since));
+  }
+  model.edit(host).record.set_patched(true);
+  set_phase(model, host, model.settings.health_command ? Phase::CHECKING : Phase::DONE);
+}
+
 void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& down) {
   const Phase::Phase phase = host.phase();
   const HostStatus& status = *host.status;
   const wire::Report& report = *host.report;
   const std::string& wanted = job.request().patch_level();
+  const auto ask = [&](Patch::Step step) {
+    model.edit(host).patch = PatchStep::kAsked;
+    model.outbox.patches.push_back(
+        {HostId(host.name()), Incarnation(report.incarnation()), JobId(std::string(job.id)), step});
+  };
   if (status.rebooted_for_patch && status.reachable) {
-    if (wanted.empty() || report.patch_level() == wanted)
-      return set_phase(model, host, Phase::DONE);
-    return note_patch(model, host, fmt::format("it came back at level '{}'", report.patch_level()));
+    if (wanted.empty() || report.patch_level() == wanted) return end_patch(model, job, host);
+    return fail_host(model, host, fmt::format("it came back at level '{}'", report.patch_level()));
+  }
+  if (phase == Phase::CHECKING && status.reachable && host.intent->patch == PatchStep::kNotAsked) {
+    return model.settings.health_command ? ask(Patch::Step::kCheckHealth)
+                                         : set_phase(model, host, Phase::DONE);
   }
   if (phase >= Phase::DONE || !status.reachable || status.recorded.quarantined) return;
 
   if (host.intent->patch == PatchStep::kDone) {
     // It stays down in the record until it is back, so that a new leader would finish the step.
-    if (!status.reopening) set_phase(model, host, Phase::DONE);
+    if (!status.reopening) end_patch(model, job, host);
   } else if (shows_patch(job.request(), host) && !report.safe_to_reboot()) {
-    if (phase != Phase::WAITING) return_to_service(model, host);
-    set_phase(model, host, Phase::DONE);
-  } else if (!job.may_start_moves()) {
+    if (phase == Phase::WAITING) return set_phase(model, host, Phase::DONE);
+    return_to_service(model, host);
+    end_patch(model, job, host);
+  } else if (!job.may_start_moves() ||
+             (job.watch.allowance.only_canaries_go_down && !host.intent->record.canary())) {
     return;
   } else if (phase <= Phase::EMPTYING) {
     const bool emptied = phase == Phase::EMPTYING && report.cordoned() && is_empty(host);
-    if ((status.says_safe || emptied) && below(down, job.record->max_hosts_down())) {
+    const bool its_turn = phase == Phase::EMPTYING || job.request().canary_hosts() == 0;
+    if ((status.says_safe || emptied) && its_turn && below(down, job.record->max_hosts_down())) {
       ++down;
       set_phase(model, host, status.says_safe ? Phase::PATCHING : Phase::LATCHING);
     }
@@ -91,9 +117,7 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   } else if (status.says_safe && phase == Phase::LATCHING) {
     set_phase(model, host, Phase::PATCHING);
   } else if (status.safe_to_reboot && host.intent->patch == PatchStep::kNotAsked) {
-    model.edit(host).patch = PatchStep::kAsked;
-    model.outbox.patches.push_back(
-        {HostId(host.name()), Incarnation(report.incarnation()), JobId(std::string(job.id))});
+    ask(Patch::Step::kPatch);
   }
 }
 
@@ -112,8 +136,13 @@ void finish(Model& model, const Job& job, api::Job::State state, const std::stri
   view.set_ended_at(model.unix_time());
   view.set_bytes_per_s(0);
   view.set_time_left_s(0);
+  view.clear_stuck();
+  view.clear_resume_after();
 
   for (const Host* host : job.status->hosts) {
+    if (host->phase() == Phase::CHECKING) {
+      cordon_host(model, *host, "its job ended before its health was known");
+    }
     if (host->phase() >= Phase::DONE) continue;
     if (job.is(Request::evacuate) && state != api::Job::cancelled) {
       keep_empty(model, *host);
@@ -198,6 +227,11 @@ std::string why_stuck(const Model& model, const Migration& migration) {
 }  // namespace
 
 bool covers(const Request& request, const Host& host) {
+  // Only its own report tells a host's labels.
+  if (!request.selector().empty() &&
+      (host.report->host().empty() || !wire::selects(request.selector(), labelled(*host.report)))) {
+    return false;
+  }
   return std::ranges::any_of(request.hosts(), [&](const std::string& name) {
     return name == "all" || name == host.id || name == host.rack();
   });
@@ -210,16 +244,36 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
   return patched ? Phase::DONE : Phase::WAITING;
 }
 
+void join(Model& model, const Job& job, const Host& host) {
+  if (const Job* roll = model.job_of(host)) {
+    const std::string& failure = host.intent->record.patch_failure();
+    api::Job::Failure& entry = *model.edit(*roll).mutable_view()->add_failures();
+    entry.set_host(host.name());
+    entry.set_reason(
+        fmt::format("{}{}job {} took it over", failure, failure.empty() ? "" : "; ", job.id));
+    entry.set_skipped(true);
+  }
+  HostIntent& intent = model.edit(host);
+  records::Host& record = intent.record;
+  record.set_job(std::string(job.id));
+  record.set_patch_level(host.report->patch_level());
+  // A host that failed one roll's patch is given another try by the next.
+  if (job.is(Request::rolling) && !record.patch_failure().empty()) {
+    record.clear_patch_failure();
+    record.set_cordoned(!record.cordon_reason().empty());
+  }
+  record.clear_patched();
+  record.clear_skipped();
+  record.clear_canary();
+  intent.reopen = false;
+  set_phase(model, host, first_phase(job.request(), host));
+}
+
 void join_covering_job(Model& model, const Host& host) {
   if (model.job_of(host)) return;
   for (const auto& [id, job] : model.jobs()) {
     if (!job.active() || !covers(job.request(), host)) continue;
-    HostIntent& intent = model.edit(host);
-    intent.record.set_job(id);
-    intent.record.set_patch_level(host.report->patch_level());
-    intent.record.clear_patch_failure();
-    intent.reopen = false;
-    return set_phase(model, host, first_phase(job.request(), host));
+    if (job.is(Request::evacuate) || may_lack_hosts(model, job)) return join(model, job, host);
   }
 }
 
@@ -234,6 +288,8 @@ void set_phase(Model& model, const Host& host, Phase::Phase phase) {
   intent.record.set_phase(phase);
   intent.record.set_phase_incarnation(host.status->recorded.incarnation);
   intent.phase_batch = model.batch;
+  intent.phase_since = model.awake();
+  if (phase == Phase::WAITING || phase == Phase::FAILED) intent.record.clear_canary();
   intent.patch = PatchStep::kNotAsked;
   if (phase == Phase::EMPTYING) intent.reopen = false;
 }
@@ -246,15 +302,30 @@ void return_to_service(Model& model, const Host& host) {
   intent.reopened_at = model.ask(host);
 }
 
-void note_patch(Model& model, const Host& host, const std::string& failure) {
+void cordon_host(Model& model, const Host& host, const std::string& reason) {
   HostIntent& intent = model.edit(host);
-  if (failure.empty()) {
-    intent.patch = PatchStep::kDone;
-    return return_to_service(model, host);
+  intent.record.set_cordoned(true);
+  intent.record.set_cordon_reason(reason);
+  intent.reopen = false;
+}
+
+void note_patch(Model& model, const Host& host, const std::string& failure) {
+  if (host.phase() == Phase::CHECKING) {
+    if (failure.empty()) return set_phase(model, host, Phase::DONE);
+    return fail_host(model, host, "its health command failed: " + failure);
   }
+  if (!failure.empty()) return fail_host(model, host, failure);
+  model.edit(host).patch = PatchStep::kDone;
+  return_to_service(model, host);
+}
+
+void fail_host(Model& model, const Host& host, const std::string& failure) {
+  HostIntent& intent = model.edit(host);
   intent.record.set_patch_failure(failure);
   intent.record.set_cordoned(true);
+  intent.reopen = false;
   set_phase(model, host, Phase::FAILED);
+  model.announce("host", "failed", host.name() + " failed: " + failure).set_host(host.name());
 }
 
 void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason) {
@@ -266,6 +337,11 @@ void set_state(Model& model, const Job& job, api::Job::State state, const std::s
 void abort_migration(Model& model, const Migration& migration, std::string reason) {
   if (migration.intent->abort_reason.empty())
     model.edit(migration).abort_reason = std::move(reason);
+}
+
+void withdraw_migration(Model& model, const Migration& migration, std::string reason) {
+  if (migration.intent->abort_reason.empty()) model.edit(migration).withdrawn = true;
+  abort_migration(model, migration, std::move(reason));
 }
 
 void abort_stuck_migrations(Model& model) {
@@ -281,20 +357,10 @@ void advance(Model& model, const Job& job) {
   for (const Host* host : job.status->hosts) {
     down += is_down(*host) && !is_written_off(model, job, *host);
   }
-  // A patch that broke one host would break the next.
-  const auto stop_at_failure = [&] {
-    const bool failed = std::ranges::count(job.status->hosts, Phase::FAILED, &Host::phase) > 0;
-    if (failed && job.state() != api::Job::cancelling) {
-      set_state(model, job, api::Job::cancelling, "a patch failed");
-    }
-    return failed;
-  };
-  stop_at_failure();
   for (const Host* host : job.status->hosts) {
     job.is(Request::rolling) ? advance_rolled(model, job, *host, down)
                              : advance_evacuated(model, *host);
   }
-  const bool patch_failed = stop_at_failure();
   const bool flying = wind_down_flights(model, job);
   reconcile(model);
   if (flying || job.state() == api::Job::paused) return job.stuck_since.reset();
@@ -309,14 +375,16 @@ void advance(Model& model, const Job& job) {
   }
   const std::string remarks = fmt::format("{}", fmt::join(excuses, "; "));
   if (job.state() == api::Job::cancelling) {
-    return finish(model, job, patch_failed ? api::Job::failed : api::Job::cancelled, remarks);
+    return finish(model, job, api::Job::cancelled, remarks);
   }
   if (down > 0 && job.status->waiting_guests > 0) return job.stuck_since.reset();
   const std::vector<const Vm*> waiting = waiting_guests(model, job);
   if (waiting.empty()) {
     job.stuck_since.reset();
     if (!hosts_finished || may_lack_hosts(model, job)) return;
-    return finish(model, job, api::Job::completed, remarks);
+    const size_t failures = unresolved_failures(job).size();
+    if (failures > job.request().max_failed_patches()) return;  // it is about to halt
+    return finish(model, job, failures > 0 ? api::Job::failed : api::Job::completed, remarks);
   }
   const Vm& first = *waiting.front();
   if (job.is(Request::migrate) && job.status->failed_moves >= kMigrateAttempts) {

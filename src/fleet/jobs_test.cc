@@ -193,7 +193,7 @@ TEST(Jobs, AnEvacuationWaitsForHostsThatAnEmptiedStoreHasNotHeardFrom) {
   EXPECT_EQ(rig.finish().vms().moved(), 2u);
 }
 
-TEST(Jobs, ASignalEndsAPatchAndAFailureEndsTheRoll) {
+TEST(Jobs, ASignalEndsAPatchAndAFailureHaltsTheRoll) {
   Rig rig(1, 3, 2048);
   rig.reboots_safe_hosts = false;
   rig.submit("kind: rolling hosts: 'all' max_hosts_down: 1");
@@ -204,8 +204,12 @@ TEST(Jobs, ASignalEndsAPatchAndAFailureEndsTheRoll) {
   EXPECT_FALSE(rig.hosts["r0h0"].self.cordoned());
 
   rig.cell->handle_patched({HostId("r0h1"), {}, JobId("job")}, "exit 3", rig.now);
-  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  rig.run(300s);
+  EXPECT_TRUE(rig.job().halted());
   EXPECT_THAT(rig.job().reason(), HasSubstr("exit 3"));
+  EXPECT_FALSE(rig.host("r0h2").safe_to_reboot());
+  rig.command("cancel_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::cancelled);
   rig.run(1s);
   EXPECT_EQ(rig.host("r0h2").state(), api::in_service);
 }

@@ -52,11 +52,11 @@ HostStatus Judge::status_of(const Host& host) const {
   const bool in_roll = status.job && status.job->is(api::JobRequest::rolling);
   status.rebooted_for_patch =
       in_roll && phase == Phase::PATCHING && intent.record.phase_incarnation() != seen.incarnation;
-  status.takes_guests = !status.dead() && !seen.quarantined && !intent.record.cordoned() &&
-                        !status.recorded.evacuated && !report.cordoned() &&
-                        !report.safe_to_reboot() &&
-                        (seen.listed || !model_.cell->hosts_are_listed) &&
-                        (!status.job || phase == Phase::WAITING || phase == Phase::DONE);
+  status.takes_guests =
+      !status.dead() && !seen.quarantined && !intent.record.cordoned() &&
+      !status.recorded.evacuated && !report.cordoned() && !report.safe_to_reboot() &&
+      (seen.listed || !model_.cell->hosts_are_listed) &&
+      (!status.job || phase == Phase::WAITING || phase == Phase::DONE || phase == Phase::FAILED);
 
   status.reopening = intent.reopen && seen.uncordoned_as_of < intent.reopened_at;
   const bool may_reopen = status.reopening || seen.as_of < intent.reopened_at;
@@ -111,7 +111,7 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
   }
   if (status.recorded.declared_dead) return api::dead;
   const Phase::Phase phase = host.phase();
-  if (status.job && phase == Phase::PATCHING) return api::patching;
+  if (status.job && (phase == Phase::PATCHING || phase == Phase::CHECKING)) return api::patching;
   if (status.powered_off) return api::dead;
   if (!status.reachable) return api::unreachable;
   if (status.recorded.quarantined) return api::quarantined;
@@ -130,6 +130,9 @@ std::string Judge::explain(const Host& host) const {
   if (status.recorded.declared_dead) {
     return "it was declared dead to an earlier leader, but may be back; look again";
   }
+  if (record.cordoned() && !record.patch_failure().empty() && state != api::quarantined) {
+    return "its patch failed: " + record.patch_failure();
+  }
   if (state == api::unreachable) {
     return fmt::format("silent for {:.0f} s", to_seconds(model_.silence(host)));
   }
@@ -139,9 +142,9 @@ std::string Judge::explain(const Host& host) const {
   if (model_.cell->hosts_are_listed && !observed(host).listed) {
     return "it is not in the controller's hosts file";
   }
-  if (record.cordoned() && !record.patch_failure().empty()) {
-    return "its patch failed: " + record.patch_failure();
-  }
+  if (record.cordoned() && !record.cordon_reason().empty()) return record.cordon_reason();
+  if (state == api::patching && host.phase() == Phase::CHECKING)
+    return "its health is being checked";
   if (state == api::in_service && host.report->over_fallback()) {
     return "it is heard only over the fallback network";
   }
@@ -205,7 +208,8 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
     const Vm* vm = seen.images[index++];
     if (vm == nullptr || seen.quarantined) continue;
-    // Its source took the guest back and sent it elsewhere. An orphan that has started ignores this.
+    // Its source took the guest back and sent it elsewhere. An orphan that has started ignores
+    // this.
     if (image.state() == wire::GuestReport::ORPHANED && vm->status->runs_whole &&
         vm->status->recorded.generation >= image.generation()) {
       verdicts.push_back(verdict(image.arrived_by(), Orders::Verdict::SUPERSEDED, ""));

@@ -158,4 +158,18 @@ void Model::erase(const Vm& vm) {
   vms_.erase(vms_.find(vm.id));
 }
 
+void Model::set_rules(api::Rules rules) {
+  rules_ = std::move(rules);
+  ++rules_version_;
+  plan_due = true;
+}
+
+// A guest's labels never change, so this is worked out once for each set of rules.
+const Treatment& Model::treatment_of(const Vm& vm) const {
+  if (std::exchange(vm.plan.rules_version, rules_version_) != rules_version_) {
+    vm.plan.treatment = fleet::treatment_of(rules_, *vm.spec);
+  }
+  return vm.plan.treatment;
+}
+
 }  // namespace ferry::fleet

@@ -14,6 +14,8 @@
 #include "fleet/compatibility.h"
 #include "fleet/effects.h"
 #include "fleet/planner/planner.h"
+#include "fleet/roll_policy.h"
+#include "fleet/rules.h"
 #include "fleet/settings.h"
 #include "fleet/status.h"
 #include "wire/vm.h"
@@ -51,6 +53,7 @@ struct HostIntent {
   bool reopen = false;
   Stamp reopened_at = 0;
   uint64_t phase_batch = 0;  // the writes that record its phase
+  Time phase_since;          // by Model::awake()
   enum class Patch { kNotAsked, kAsked, kDone } patch = Patch::kNotAsked;
 };
 
@@ -69,6 +72,8 @@ struct MigrationIntent {
   Stamp source_ordered_at = 0;
   Stamp destination_ordered_at = 0;
   bool released = false;
+  bool awaits_approval = false;  // by the operator's command
+  bool withdrawn = false;        // it is aborted for no fault of its hosts
   std::string abort_reason;
 
   bool ours() const { return source_ordered_at > 0; }
@@ -119,6 +124,8 @@ struct Vm : Entity {
     Wait wait = Wait::kNotPlanned;
     std::string misfit;  // why some hosts can't take it, while it fits nowhere
     Objections objections;
+    Treatment treatment;  // see Model::treatment_of()
+    uint64_t rules_version = 0;
   };
   mutable Plan plan;
 
@@ -149,13 +156,39 @@ struct Job : Entity {
   Part<JobStatus, Reconciler> status;
   mutable std::optional<Time> stuck_since;
 
+  // What this leader has seen of it (guard.h).
+  struct Watch {
+    Canaries canaries;
+    Allowance allowance;
+    Strikes strikes;
+    uint32_t failed_moves = 0;
+    std::string last_move_failure;
+    bool too_early = false;
+    uint64_t done = 0;                // its guests moved and its hosts finished
+    std::optional<Time> progress_at;  // by Model::awake()
+    std::optional<Time> worked_at;    // likewise; up to when `working_s` counts
+    Duration unrecorded_work{};
+  };
+  mutable Watch watch;
+
   const api::JobRequest& request() const { return record->view().request(); }
   api::Job::State state() const { return record->view().state(); }
   bool active() const { return state() <= api::Job::cancelling; }
   bool may_start_moves() const {
-    return state() == api::Job::running && record->view().after_cell().empty();
+    return state() == api::Job::running && record->view().after_cell().empty() &&
+           record->view().canary().state() != api::Canary::waiting && !watch.too_early;
   }
   bool is(api::JobRequest::Kind kind) const { return request().kind() == kind; }
+};
+
+// A move that tells something of its hosts: it completed, or failed while both could be heard.
+struct EndedMove {
+  std::string job;
+  std::string vm;
+  const Host* source;
+  const Host* destination;
+  bool completed;
+  std::string failure;
 };
 
 // What the Reconciler keeps in step with every change of status.
@@ -182,6 +215,7 @@ class Model {
   Effects outbox;                       // what Cell::poll has yet to hand out
   std::vector<const Host*> orders_due;  // see review_orders()
   std::vector<const Host*> newcomers;   // first heard since the jobs last looked
+  std::vector<EndedMove> ended_moves;   // likewise
   bool plan_due = true;
   Stamp stamp = 1;              // of the next orders
   uint64_t batch = 1;           // the number of the writes being gathered
@@ -203,6 +237,10 @@ class Model {
   const std::set<std::string>& shared_names() const { return shared_names_; }
   // The guest with that id, or else all that have that name.
   Members<Vm> vms_called(std::string_view id_or_name) const;
+
+  void set_rules(api::Rules rules);
+  const api::Rules& rules() const { return rules_; }
+  const Treatment& treatment_of(const Vm& vm) const;
 
   // The unfinished job that covers a host, or that a migration counts for.
   const Job* job_of(const Host& host) const;
@@ -255,6 +293,8 @@ class Model {
   void attach(const Migration& migration, const Vm* vm);
   void erase(const Vm& vm);
 
+  api::Rules rules_;
+  uint64_t rules_version_ = 0;
   Time now_;
   Duration frozen_{};
   Table<Host> hosts_;

@@ -15,6 +15,8 @@ Orders::Service service_for(const Host& host) {
   if (status.recorded.quarantined) return Orders::CORDONED;
   if (status.reopening) return Orders::IN_SERVICE;
   const bool kept_empty = host.intent->record.cordoned() || status.recorded.evacuated;
+  // In a roll, "safe to reboot" is the signal to patch, which a host that has failed must not give.
+  if (host.phase() == Phase::FAILED && kept_empty) return Orders::CORDONED;
   if (status.job == nullptr || host.phase() >= Phase::DONE || status.rebooted_for_patch) {
     return kept_empty ? Orders::DRAINING : Orders::UNCHANGED;
   }
@@ -57,6 +59,18 @@ void add_migration(const Host& host, const Migration& migration, Orders& orders)
   order.set_wait(is_source && !intent.released);
 }
 
+// The job's cap may have been changed since the migration began, or the guest's policy.
+void add_bandwidth(const Model& model, const Migration& migration, Orders& orders) {
+  const Job* job = find(model.jobs(), migration.spec.job());
+  const wire::MigrationReport* side = migration.progress->destination;
+  if (job == nullptr || side == nullptr) return;
+  const uint32_t mbit = model.treatment_of(**migration.vm).bandwidth_mbit(job->request());
+  if (side->bandwidth_mbit() == mbit || side->state() >= wire::FINISHING) return;
+  Orders::Bandwidth& order = *orders.add_bandwidths();
+  order.set_migration(migration.spec.id());
+  order.set_mbit(mbit);
+}
+
 // Until we know what this boot of the host has, we ask only for an echo.
 bool is_known(const Host& host) {
   const HostStatus& status = *host.status;
@@ -74,7 +88,10 @@ Orders orders_for(const Model& model, const Host& host) {
     for (const Vm* vm : *host.vms) add_guest(*vm, orders);
     for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
   }
-  for (const Migration* migration : *host.migrations) add_migration(host, *migration, orders);
+  for (const Migration* migration : *host.migrations) {
+    add_migration(host, *migration, orders);
+    if (migration->destination == &host) add_bandwidth(model, *migration, orders);
+  }
   for (auto& verdict : Judge(model).verdicts_for(host)) *orders.add_verdicts() = std::move(verdict);
   orders.mutable_routes()->Add(host.mail.routes.begin(), host.mail.routes.end());
   for (const wire::Outcome& outcome : host.report->outcomes()) {
@@ -123,7 +140,8 @@ void issue_orders(Model& model) {
     // that has yet to answer it.
     const bool unfinished = host->status->as_of < mail.sent || orders.migrate_size() > 0 ||
                             orders.verdicts_size() > 0 || orders.routes_size() > 0 ||
-                            orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0;
+                            orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0 ||
+                            orders.bandwidths_size() > 0;
     const bool repeat = unfinished && model.now() - mail.sent_at >= kResendAfter;
     if (content == mail.orders && mail.sent >= mail.echo_wanted && !repeat) continue;
 

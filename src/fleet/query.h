@@ -18,7 +18,8 @@ struct Query {
   std::string host;
   std::string rack;
   std::string job;
-  std::string vm;  // a name or an id
+  std::string vm;        // a name or an id
+  std::string selector;  // of hosts or guests
 
   bool spans(std::string_view name) const {
     return name > after && (through.empty() || name <= through);

@@ -295,7 +295,16 @@ void Reconciler::count_for_job(const Migration& migration, const MigrationStatus
 
 void Reconciler::count_attempt(const Migration& migration, const Job* job) {
   Attempts& attempts = (*migration.vm)->attempts.value_;
-  if (migration.status->state == View::completed) {
+  const bool completed = migration.status->state == View::completed;
+  const bool hosts_failed_it = migration.intent->ours() && !migration.intent->withdrawn &&
+                               migration.status->state == View::aborted &&
+                               migration.source->status->steady &&
+                               migration.destination->status->steady;
+  if (job && job->state() == api::Job::running && (completed || hosts_failed_it)) {
+    model_.ended_moves.push_back({std::string(job->id), migration.spec.vm().vm(), migration.source,
+                                  migration.destination, completed, migration.status->reason});
+  }
+  if (completed) {
     attempts = {};
   } else if (migration.intent->ours() && job && job->state() == api::Job::running) {
     attempts.retry_at = model_.now() + std::min(attempts.failed++, 20U) * 500ms;

@@ -25,8 +25,10 @@ struct ListedHost {
 };
 
 struct Settings {
-  bool power_probe = false;    // whether anything answers Effects::probes
-  uint32_t max_in_flight = 0;  // this cell's share of the fleet's ceiling; 0 = none
+  bool power_probe = false;          // whether anything answers Effects::probes
+  bool health_command = false;       // likewise, for Patch::Step::kCheckHealth
+  bool before_move_command = false;  // and for Effects::approvals
+  uint32_t max_in_flight = 0;        // this cell's share of the fleet's ceiling; 0 = none
 
   Duration quiet_limit = 1800ms;  // without a report, a host is given no new work
   Duration silence_limit = 3s;    // and then is unreachable
@@ -40,6 +42,7 @@ struct Settings {
 
   Duration stuck_prepare = 10s;     // plus 3 s a GiB: then the guest is tried elsewhere
   Duration stuck_warm_pass = 120s;  // the same, once there are pages to lose
+  Duration stuck_job = 300s;        // without progress, a job needs attention
   Duration plan_interval = 5ms;     // and as much again for each 200 hosts and guests
 
   size_t ended_migrations_kept = 5000;

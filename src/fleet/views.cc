@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "fleet/concerns.h"
+#include "fleet/job_views.h"
 #include "fleet/reconciler.h"
 #include "fleet/routes.h"
 
@@ -126,11 +127,13 @@ bool admits(const Query& query, const Host& host) {
 
 bool matches(const Query& query, const Host& host) {
   return admits(query, host) && admits(query.job, host.intent->record.job()) &&
+         wire::selects(query.selector, {host.report->labels(), host.id, host.rack()}) &&
          admits_state(query, api::HostState_Name(*host.status->state));
 }
 
 bool matches(const Query& query, const Vm& vm) {
-  return admits(query, vm.host()) && admits_state(query, api::Vm::State_Name(*vm.status->state));
+  return admits(query, vm.host()) && wire::selects(query.selector, labelled(*vm.spec)) &&
+         admits_state(query, api::Vm::State_Name(*vm.status->state));
 }
 
 bool matches(const Query& query, const Migration& migration) {
@@ -223,6 +226,7 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_patched(job && job->is(api::JobRequest::rolling) && host.phase() == Phase::DONE);
   view.set_patch_level(host.report->patch_level());
   view.set_hypervisor(describe(host.report->hypervisor()));
+  *view.mutable_labels() = host.report->labels();
   view.set_incarnation(status.recorded.incarnation);
   view.set_address(host.report->address());
   view.set_fallback_address(host.report->fallback_address());
@@ -252,6 +256,11 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   view.set_vcpus(spec.vcpus());
   view.set_priority(spec.priority());
   view.set_anti_affinity(spec.anti_affinity());
+  *view.mutable_labels() = spec.labels();
+  view.set_host_selector(spec.host_selector());
+  const Treatment& treatment = model.treatment_of(vm);
+  view.set_policy(treatment.policy.name());
+  for (const Treatment::Group& group : treatment.groups) view.add_budgets(group.name);
   view.set_reboots(condition.reboots());
   if (spec.has_machine()) *view.mutable_machine() = spec.machine();
   for (const Migration* migration : *vm.migrations) {
@@ -272,6 +281,9 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
   api::Migration view = summary_of(model, migration);
   view.set_source_rack(migration.source->rack());
   view.set_destination_rack(migration.destination->rack());
+  const wire::MigrationReport* destination = migration.progress->destination;
+  view.set_bandwidth_mbit(destination ? destination->bandwidth_mbit()
+                                      : migration.spec.bandwidth_mbit());
   view.set_figures_age_s(figures_age_s(model, migration));
   view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(model, migration));
   view.set_blocked_vcpus(view.blocked_vcpus());
@@ -284,6 +296,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
           std::min(model.silence(*migration.source), model.silence(*migration.destination));
       view.set_reason("neither host can be heard");
       if (status.committed) view.set_paused_for_s(view.paused_for_s() + to_seconds(unheard));
+    } else if (migration.intent->awaits_approval) {
+      view.set_reason("waiting for the command that runs before each move");
     } else if (!status.committed && !migration.intent->released && migration.intent->ours()) {
       view.set_reason("prepared ahead, to go when its links are free");
     }
@@ -316,12 +330,7 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   vms.set_total(vms.waiting() + vms.moving() + vms.moved() + vms.lost());
   view.mutable_hosts()->set_total(job.status->hosts.size());
   view.mutable_hosts()->set_done(job.status->hosts_done);
-
-  // A rolling job's pace is set by its patches too, so it is judged by its pace so far.
-  const double elapsed_s = model.unix_time() - view.created_at();
-  const bool by_average = job.is(api::JobRequest::rolling) && elapsed_s > 0;
-  const double pace = by_average ? view.bytes_done() / elapsed_s : view.bytes_per_s();
-  if (pace > 0) view.set_time_left_s((view.bytes_total() - view.bytes_done()) / pace);
+  add_outlook(model, job, view);
   return view;
 }
 
@@ -359,6 +368,7 @@ api::CellStatus status_of(const Model& model) {
   write_counts(model.totals->vms, *status.mutable_vms());
   write_counts(model.totals->migrations, *status.mutable_migrations());
   for (const auto& [id, host] : model.hosts()) add_concerns(host, status);
+  add_job_concerns(model, status);
   for (const Migration* migration : model.totals->in_flight) {
     if (const auto* report = freshest_report(*migration)) {
       add_path_concerns(status, *report, migration->source->status->reachable);

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <deque>
 #include <map>
 #include <numeric>
 
 #include "base/units.h"
+#include "fleet/rules.h"
 
 namespace ferry::forecast {
 namespace {
@@ -55,7 +57,32 @@ Result<> choose_hosts(Cells& cells, const Inventory& inventory, const HostIndex&
   return {};
 }
 
+// The budgets and selectors of one cell's guests, which are in the order of the layout's.
+void apply_rules(Layout& cell, const Inventory& inventory, const std::string& name,
+                 const std::vector<const api::Vm*>& guests) {
+  fleet::RuleLayout rules(cell);
+  std::deque<wire::Report> hosts;
+  for (const api::Host& host : inventory.hosts()) {
+    if (host.cell() != name) continue;
+    wire::Report& report = hosts.emplace_back();
+    report.set_host(host.id());
+    report.set_rack(host.rack());
+    *report.mutable_labels() = host.labels();
+    rules.add_host(report);
+  }
+  for (Index index = 0; const api::Vm* vm : guests) {
+    wire::VmSpec spec;
+    spec.set_name(vm->id());
+    *spec.mutable_labels() = vm->labels();
+    spec.set_host_selector(vm->host_selector());
+    rules.restrict(cell.guests[index++], spec, fleet::treatment_of(inventory.rules(), spec), {});
+  }
+}
+
 Result<Cells> from_lists(const Inventory& inventory) {
+  if (const Result<> valid = fleet::check_rules(inventory.rules()); !valid) {
+    return fail(valid.error());
+  }
   Cells cells;
   std::map<std::string, Index> cell_index;
   std::map<std::pair<Index, std::string>, Index> rack_index;
@@ -71,6 +98,7 @@ Result<Cells> from_lists(const Inventory& inventory) {
     }
     add_host(layout, rack, pages_of(host.memory_mib()));
   }
+  std::vector<std::vector<const api::Vm*>> guests(cells.size());
   for (const api::Vm& vm : inventory.vms()) {
     if (vm.state() == api::Vm::lost || vm.state() == api::Vm::failed) continue;
     const auto found = host_index.find(vm.host());
@@ -86,7 +114,10 @@ Result<Cells> from_lists(const Inventory& inventory) {
                             .pages = pages,
                             .priority = vm.priority(),
                             .label = fleet::label_of(vm.anti_affinity())});
+    guests[cell].push_back(&vm);
   }
+  for (const auto& [name, cell] : cell_index)
+    apply_rules(cells[cell], inventory, name, guests[cell]);
   if (inventory.evacuate().empty()) return cells;
   const Result<> chosen = choose_hosts(cells, inventory, host_index);
   if (!chosen) return fail(chosen.error());
@@ -149,6 +180,7 @@ void add_spares(Layout& cell, uint32_t count) {
   for (uint32_t i = 0; i < count; ++i) {
     cell.hosts.push_back(
         {.rack = static_cast<Index>(i % cell.racks.size()), .free_pages = std::ranges::max(sizes)});
+    for (std::vector<bool>& selected : cell.selections) selected.push_back(false);
   }
 }
 

@@ -42,6 +42,14 @@ const std::string kTwoRacks = R"(
     vms { id: "stays" host: "b2" memory_mib: 1 }
     host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 evacuate: "a" )";
 
+TEST(Forecast, KeepsToTheRules) {
+  const double free_hours = predict_text(kTwoRacks)->hours().mean();
+  const std::string budget = "rules { budgets { name: 'one' max_moving: 1 } }";
+  EXPECT_NEAR(predict_text(kTwoRacks + budget)->hours().mean() / free_hours, 2, 0.1);
+  const std::string policy = "rules { policies { name: 'p' selector: 'name=x' never_move: true } }";
+  EXPECT_FALSE(predict_text(kTwoRacks + policy)->fits());
+}
+
 TEST(Forecast, StreamsShareAnUplink) {
   EXPECT_NEAR(predict_text(kTwoRacks)->hours().mean() * 3600, 100, 1);
   const Forecast shared = predict_text(kTwoRacks + "rack_uplink_mbit: 800 fill: true").value();

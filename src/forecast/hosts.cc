@@ -46,6 +46,9 @@ Hosts::Hosts(const fleet::Layout& cell, const Inventory& inventory, Listener lis
     self.set_memory_pages(host.free_pages);
     self.set_link_mbit(host.link_mbit);
     self.set_rack_uplink_mbit(cell.racks[host.rack].uplink_mbit);
+    for (Index selection = 0; selection < cell.selections.size(); ++selection) {
+      if (cell.selections[selection][index]) self.add_labels(name_of('s', selection) + "=yes");
+    }
     listed.push_back({self.host(), self.rack()});
     with_news_.insert(index++);
   }
@@ -55,10 +58,20 @@ Hosts::Hosts(const fleet::Layout& cell, const Inventory& inventory, Listener lis
     spec.set_pages(guest.pages);
     spec.set_priority(guest.priority);
     if (guest.label) spec.set_anti_affinity(std::to_string(guest.label));
+    if (guest.selection != fleet::kNone) spec.set_host_selector(name_of('s', guest.selection));
+    for (const Index budget : guest.budgets) spec.add_labels(name_of('b', budget) + "=yes");
     Host& host = hosts_[guest.host];
     host.self.set_memory_pages(host.self.memory_pages() + guest.pages);
     host.guests.insert(index++);
   }
+  api::Rules rules;
+  for (Index index = 0; index < cell.budgets.size(); ++index) {
+    api::Rules::Budget& budget = *rules.add_budgets();
+    budget.set_name(name_of('b', index));
+    budget.set_selector(budget.name());
+    budget.set_max_moving(cell.budgets[index]);
+  }
+  leader_.set_rules(std::move(rules));
   leader_.set_hosts(listed);
   exchange(now);
   submit(cell, inventory, now);

@@ -37,6 +37,10 @@ void Host::obey(const wire::Orders& orders) {
     if (found != migrations_.end()) found->second->on_route(route);
   }
   for (const auto& verdict : orders.verdicts()) judge(verdict);
+  for (const auto& order : orders.bandwidths()) {
+    const auto found = migrations_.find(MigrationId(order.migration()));
+    if (found != migrations_.end()) found->second->set_bandwidth(order.mbit());
+  }
 }
 
 void Host::refuse_order(const std::string& reason) {

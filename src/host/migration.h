@@ -37,6 +37,7 @@ class Migration {
   // For a destination. A refusal has no effect once the guest has started.
   virtual void refuse(const std::string& /*reason*/) {}
   virtual void on_route(const wire::Orders::Route& /*route*/) {}
+  virtual void set_bandwidth(uint32_t /*mbit*/) {}
   // Its outcome has been taken.
   virtual void retire() {}
 

@@ -16,6 +16,7 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   state.set_fallback_bulk_mbit(description.fallback_bulk_mbit());
   state.set_fallback_rack_bulk_mbit(description.fallback_rack_bulk_mbit());
   state.set_memory_pages(description.memory_pages());
+  *state.mutable_labels() = description.labels();
   state.set_link_mbit(description.link_mbit());
   state.set_rack_uplink_mbit(description.rack_uplink_mbit());
   state.set_patch_level(description.patch_level());

@@ -40,6 +40,7 @@ void Destination::prepare(DestinationRecord& record, const wire::Orders::Migrate
   FERRY_CHECK(secret.size() == wire::kProofBytes);
   record.begin(order);
   record.secret.assign(secret);
+  record.bandwidth_mbit = order.spec().bandwidth_mbit();
   record.receiver = receiver;
   record.phase = Phase::kPrepared;
 }
@@ -56,6 +57,7 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
       jitter_(record.receiver + record.epoch) {
   FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
   finder_.set_addresses(spec().source_address(), spec().source_fallback_address());
+  puller_.window().set_cap(record_.bandwidth_mbit, now);
   // The last agent may have died between recording a step and taking it.
   if (record_.orphaned && (phase() == Phase::kStarted || phase() == Phase::kRefused)) {
     announce_orphan(now);
@@ -219,6 +221,11 @@ void Destination::on_source_answered() {
   note("reopened");
 }
 
+void Destination::set_bandwidth(uint32_t mbit, Time now) {
+  record_.bandwidth_mbit = mbit;
+  puller_.window().set_cap(mbit, now);
+}
+
 void Destination::on_guest_died() {
   refuse("the destination's guest died before it started");
   guest_died_ = true;
@@ -303,6 +310,7 @@ wire::MigrationReport Destination::report(Time now) const {
   } else {
     report.set_state(has_lane(kUrgentLane) ? wire::RECONCILING : wire::PAUSED);
   }
+  report.set_bandwidth_mbit(record_.bandwidth_mbit);
   report.set_orphaned(record_.orphaned);
   if (stuck_since_ && now - *stuck_since_ >= 1s) {
     report.set_stuck_for_ms((now - *stuck_since_) / 1ms);

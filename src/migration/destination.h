@@ -41,6 +41,8 @@ class Destination final : public Side {
   void on_fault(PageIndex page, Time now);
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override;
+  // The operator has changed the cap. 0 = none.
+  void set_bandwidth(uint32_t mbit, Time now);
   // Promises never to start the guest, unless it has started.
   void refuse(std::string_view reason);
 

@@ -98,6 +98,7 @@ struct DestinationRecord : Record {
   StoredBytes<wire::kProofBytes> secret;
   // The source commits only after we have acted on its Proceed.
   uint32_t may_be_committed;
+  uint32_t bandwidth_mbit;  // the spec's at first
   // Started or refused, and a controller says that the source is dead. That may be wrong, so
   // everything is kept for the source's return.
   std::atomic<uint32_t> orphaned;

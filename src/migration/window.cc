@@ -30,7 +30,13 @@ void Window::restart() {
   ration_free_at_ = {};
 }
 
+void Window::set_cap(uint32_t mbit, Time now) {
+  operators_cap_mbit_ = mbit;
+  limit(limit_mbit_, now);
+}
+
 void Window::limit(uint32_t mbit, Time now) {
+  limit_mbit_ = mbit;
   const bool holds = mbit != 0 && (operators_cap_mbit_ == 0 || mbit < operators_cap_mbit_);
   const uint32_t before = std::exchange(cap_mbit_, holds ? mbit : operators_cap_mbit_);
   // The debt is in bytes, and is paid off at the new rate.

@@ -19,6 +19,8 @@ class Window {
   // A second cap, of which the lower holds; 0 for none.
   void limit(uint32_t mbit, Time now);
 
+  void set_cap(uint32_t mbit, Time now);
+
   // A new channel starts small. The cap's debt stays.
   void restart();
 
@@ -45,7 +47,8 @@ class Window {
   uint64_t slice_pages() const;
   void charge_ration(uint64_t pages, Time now);
 
-  const uint32_t operators_cap_mbit_;
+  uint32_t operators_cap_mbit_;
+  uint32_t limit_mbit_ = 0;
   uint32_t cap_mbit_;
   std::minstd_rand jitter_;
   uint64_t pages_ = kLeastPages;

@@ -57,6 +57,20 @@ CLI::App& add_command_on(const std::string& kind, CLI::App& parent, const std::s
   return command;
 }
 
+void add_time_option(CLI::App& command, const std::string& name, std::function<void(double)> set,
+                     const std::string& description) {
+  const auto parse = [name, set = std::move(set)](const std::string& text) {
+    std::tm time{};
+    const char* end = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &time);
+    if (end == nullptr || *end != '\0') {
+      throw CLI::ValidationError(name, "must be a time such as 2027-01-09T22:00:00Z");
+    }
+    const long offset_s = time.tm_gmtoff;
+    set(static_cast<double>(::timegm(&time) - offset_s));
+  };
+  command.add_option_function<std::string>(name, parse, description)->type_name("TIME");
+}
+
 CLI::Validator at_least(double least) {
   const auto check = [least](const std::string& given) {
     double value = 0;

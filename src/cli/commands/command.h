@@ -19,6 +19,10 @@ CLI::App& add_command_on(const std::string& kind, CLI::App& parent, const std::s
                          const std::string& description,
                          std::function<Exit(const std::string& id)> action);
 
+// An option that takes a time such as 2027-01-09T22:00:00Z, and gives it in Unix seconds.
+void add_time_option(CLI::App& command, const std::string& name, std::function<void(double)> set,
+                     const std::string& description);
+
 // Accepts numbers from `least` up.
 CLI::Validator at_least(double least);
 

@@ -32,6 +32,7 @@ std::string host_details(const Json& host) {
       {"Safe to reboot", is_safe_to_reboot(host) ? "yes" : "no"},
       {"Rack", text(host, "rack")},
       {"Cell", text(host, "cell")},
+      {"Labels", list_text(host, "labels")},
       {"Address", text(host, "address")},
       {"Guests", text(host, "vms")},
       {"Memory", memory_text(host, "used_mib") + " used of " + memory_text(host)},
@@ -48,6 +49,22 @@ Exit change(Client& client, const std::string& id, const std::string& verb,
   const Json host = client.api().post(path_of("hosts", id, "/" + verb), body);
   client.print(host, fmt::format("{}: {}\n", id, with_reason(text(host, "state"), host)));
   return Exit::kOk;
+}
+
+void add_cordon_command(CLI::App& hosts, Client& client) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto reason = std::make_shared<std::string>();
+  auto& command = *hosts.add_subcommand("cordon", "Give them no new guests, even after a reboot");
+  command.add_option("HOST", *names, "The hosts")->type_name("")->delimiter(',')->required();
+  command.add_option("--reason", *reason, "Shown with each of them")->type_name("TEXT");
+  on_run(command, [&client, names, reason] {
+    // A mistyped name changes nothing.
+    for (const std::string& name : *names) client.api().get(path_of("hosts", name));
+    for (const std::string& name : *names) {
+      change(client, name, "cordon", boost::json::object{{"reason", *reason}});
+    }
+    return Exit::kOk;
+  });
 }
 
 Exit check_safe_to_reboot(Client& client, const std::string& id, bool wait) {
@@ -96,7 +113,7 @@ void add_host_commands(CLI::App& program, Client& client) {
       add_collection(program, client,
                      {"host",
                       "List hosts, and take them in and out of service",
-                      {"state", "rack", "cell"},
+                      {"state", "rack", "cell", "selector"},
                       {"HOST", "RACK", "STATE", "GUESTS", "USED", "MEMORY", "IN", "OUT", "PATCH"},
                       host_row,
                       host_details});
@@ -104,7 +121,9 @@ void add_host_commands(CLI::App& program, Client& client) {
     add_command_on("HOST", hosts, verb, description,
                    [&client, verb](const auto& id) { return change(client, id, verb); });
   };
-  add_change("cordon", "Give it no new guests");
+  add_cordon_command(hosts, client);
+  add_change("retry", "Have its rolling job patch it again after a failure");
+  add_change("skip", "Have its rolling job go on without it");
   add_change("uncordon", "Put it back in service");
   add_change("patched", "Tell a rolling job that its patch is done");
 

@@ -9,7 +9,7 @@ namespace {
 
 std::string state_cell(const Json& migration) {
   if (flag(migration, "presumed_lost")) return "presumed_lost";
-  const std::string state = text(migration, "state");
+  const std::string state = migration_phase(migration);
   if (state != "paused" && number(migration, "stuck_for_s") > 0) return state + " (stuck)";
   return text(migration, "network") == "fallback" ? state + " (fallback)" : state;
 }
@@ -124,6 +124,17 @@ void add_migration_commands(CLI::App& program, Client& client) {
                       {"MIGRATION", "VM", "FROM", "TO", "STATE", "DONE", "PAUSES", "STALL"},
                       migration_row,
                       migration_details});
+  add_command_on(
+      "MIGRATION", migrations, "abort", "Give it up, unless its guest is handed over",
+      [&client](const auto& id) {
+        client.api().post(path_of("migrations", id, "/abort"));
+        const Json move = client.wait_for(path_of("migrations", id), [](const Json& now) {
+          return text(now, "state") != "queued" && text(now, "state") != "preparing";
+        });
+        client.print(move, fmt::format("{}: {}\n", id, migration_state(move)));
+        if (text(move, "state") == "aborted") return Exit::kOk;
+        return complain(Exit::kFailed, "it was too late: the guest had been handed over");
+      });
   add_command_on("MIGRATION", migrations, "explain",
                  "Tell its story, and what to do next; a guest's name means its latest",
                  [&client](const auto& name) { return tell_story(client, name); });

@@ -90,6 +90,10 @@ class JobCommand {
     command.add_flag_callback(
         "--over-fallback", [set = setter("over_fallback")] { set(true); },
         "Start moves even where only the management network works");
+    add_text("--to-hosts", "destination_selector", "Move guests only to hosts whose labels match")
+        ->type_name("SELECTOR");
+    add_time_option(command, "--not-before", setter("not_before"), "Start nothing before then");
+    add_time_option(command, "--not-after", setter("not_after"), "Halt then");
     on_run(command, [&client, submission = submission_] { return submit(client, *submission); });
   }
 
@@ -97,10 +101,14 @@ class JobCommand {
     return command_.add_option_function<std::string>(name, setter(key), help)->type_name("");
   }
 
-  void add_count(const std::string& name, const char* key, const std::string& help) {
+  void add_switch(const std::string& name, const char* key, bool value, const std::string& help) {
+    command_.add_flag_callback(name, [set = setter(key), value] { set(value); }, help);
+  }
+
+  void add_count(const std::string& name, const char* key, const std::string& help, int least = 1) {
     command_.add_option_function<uint32_t>(name, setter(key), help)
         ->type_name("N")
-        ->check(at_least(1));
+        ->check(at_least(least));
   }
 
   void add_hosts_and_ceilings() {
@@ -112,6 +120,11 @@ class JobCommand {
         ->type_name("")
         ->delimiter(',')
         ->required();
+    add_text("--selector", "selector", "Only those of the hosts whose labels match")
+        ->type_name("SELECTOR");
+    add_switch("--best-effort", "must_fit", false, "Start even if some guests would fit nowhere");
+    add_count("--bar-after", "max_host_failures",
+              "Deaths or failed arrivals that bar a host", 0);
     add_count("--max-in-flight", "max_in_flight", "A ceiling on the job's migrations");
     add_count("--max-per-host", "max_per_host", "A ceiling on a host's, out and in");
     add_count("--max-per-rack", "max_per_rack", "A ceiling on a rack uplink's, each way");
@@ -144,11 +157,18 @@ void add_submit_commands(CLI::App& program, Client& client) {
   JobCommand evacuate(*program.add_subcommand("evacuate", "Empty hosts onto the others"), client,
                       "evacuate");
   evacuate.add_hosts_and_ceilings();
+  evacuate.add_switch("--urgent", "urgent", true, "Go first, and take the hosts from any roll");
 
   JobCommand roll(*program.add_subcommand("roll", "Empty and patch hosts, wave after wave"), client,
                   "rolling");
   roll.add_hosts_and_ceilings();
   roll.add_count("--max-hosts-down", "max_hosts_down", "A ceiling on hosts out of service");
+  roll.add_count("--canary-hosts", "canary_hosts", "Hosts to try first; 1 unless given", 0);
+  roll.add_count("--soak-s", "soak_s", "How long they must carry guests; 600 unless given", 0);
+  roll.add_count("--patch-deadline-s", "patch_deadline_s", "For each host; 3600 unless given", 0);
+  roll.add_count("--max-lost-guests", "max_lost_guests", "Halt after more; 0 unless given", 0);
+  roll.add_count("--max-failed-patches", "max_failed_patches", "Likewise; 0 unless given", 0);
+  roll.add_count("--max-failed-moves", "max_failed_moves", "Likewise; 20 unless given", 0);
   roll.add_text("--patch-level", "patch_level", "Hosts that report this level are done")
       ->type_name("LEVEL");
 }

@@ -21,6 +21,8 @@ struct CreateOptions {
   std::string host;
   std::string cell;
   std::string anti_affinity;
+  std::vector<std::string> labels;
+  std::string host_selector;
   std::vector<std::string> workload;
   std::string machine_file;
   std::string qmp_socket;  // of a QEMU to adopt
@@ -56,6 +58,10 @@ std::string vm_details(const Json& vm) {
       {"Memory", memory_text(vm)},
       {"vCPUs", text(vm, "vcpus")},
       {"Priority", text(vm, "priority")},
+      {"Labels", list_text(vm, "labels")},
+      {"Only on hosts", text(vm, "host_selector")},
+      {"Policy", text(vm, "policy")},
+      {"Budgets", list_text(vm, "budgets")},
       {"Anti-affinity", text(vm, "anti_affinity")},
       {"Machine", machine_text(field(vm, "machine"))},
       {"Reboots", number(vm, "reboots") > 0 ? text(vm, "reboots") : ""},
@@ -111,6 +117,9 @@ Exit create(Client& client, const std::string& id, const CreateOptions& options)
                               {"huge_pages", !options.small_pages}};
   if (!options.host.empty()) request["host"] = options.host;
   if (!options.cell.empty()) request["cell"] = options.cell;
+  if (!options.labels.empty())
+    request["labels"] = boost::json::array(options.labels.begin(), options.labels.end());
+  if (!options.host_selector.empty()) request["host_selector"] = options.host_selector;
   if (!options.anti_affinity.empty()) request["anti_affinity"] = options.anti_affinity;
   if (!options.workload.empty()) request["workload"] = workload_from(options.workload);
   if (!options.machine_file.empty()) request["machine"] = read_machine(options.machine_file);
@@ -175,6 +184,10 @@ void add_console_command(CLI::App& vms, Client& client) {
 
 void add_common_options(CLI::App& command, CreateOptions& options) {
   command.add_option("--priority", options.priority, "Higher moves first")->capture_default_str();
+  command.add_option("--labels", options.labels, "KEY=VALUE,... for budgets and policies")
+      ->delimiter(',');
+  command.add_option("--on-hosts", options.host_selector, "Keep it on hosts whose labels match")
+      ->type_name("SELECTOR");
   command.add_option("--anti-affinity", options.anti_affinity, "Guests of a group share no host")
       ->type_name("GROUP");
   command.add_flag("--small-pages", options.small_pages, "Don't use huge pages");
@@ -228,7 +241,7 @@ void add_vm_commands(CLI::App& program, Client& client) {
       add_collection(program, client,
                      {"vm",
                       "List, create, check and delete guests",
-                      {"state", "host", "cell"},
+                      {"state", "host", "cell", "selector"},
                       {"VM", "HOST", "STATE", "MEMORY", "VCPUS", "PRIORITY", "MIGRATION", "UID"},
                       vm_row,
                       vm_details});

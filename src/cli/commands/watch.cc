@@ -47,7 +47,7 @@ std::string why_waiting(const Json& job) {
 
 void show_progress(LiveView& view, Api& api, const Json& job) {
   const Json& vms = field(job, "vms");
-  const std::string state = text(job, "state");
+  const std::string state = job_state(job);
   std::vector lines{job_progress(job) + (state == "running" ? "" : "  job " + state)};
   const std::string waiting = why_waiting(job);
   if (view.is_terminal()) {
@@ -78,7 +78,7 @@ Exit watch_job(Client& client, const std::string& id) {
       [&](const Json& now) {
         if (now.is_null()) return true;
         show_progress(view, glance, now);
-        return has_ended(now);
+        return has_ended(now) || job_state(now) == "halted";
       },
       [&](const std::string& why) {
         view.show({"Out of touch, and still trying. Moves under way carry on.", "  " + why},
@@ -88,6 +88,12 @@ Exit watch_job(Client& client, const std::string& id) {
     throw CommandError{Exit::kFailed, "job " + id +
                                           " is forgotten, so the store was probably "
                                           "replaced; moves under way finish: submit the job again"};
+  }
+  if (!has_ended(job)) {
+    client.print(job, "");
+    throw CommandError{Exit::kFailed,
+                       fmt::format("job {} has halted, as {}; see 'ferry job show {}'", id,
+                                   text(job, "reason"), id)};
   }
   client.print(job, summary(job));
   if (const double lost = number(field(job, "vms"), "lost"); lost > 0) {

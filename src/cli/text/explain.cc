@@ -19,6 +19,10 @@ const std::map<std::string, Explanation, std::less<>> kByState{
      {"{vm} still runs on {source}, while {destination} makes room and connects. The move can "
       "still be called off.",
       "Nothing. If it stays like this, check that {destination} can reach {source}."}},
+    {"pre-copy",
+     {"{vm} still runs on {source}, while its memory is copied to {destination} ahead of the "
+      "handover. The move can still be called off.",
+      "Nothing."}},
     {"handover",
      {"{source} has stopped {vm} and is handing it to {destination}. It can't take the guest back "
       "unless {destination} refuses it.",
@@ -110,7 +114,7 @@ Explanation explain(const Json& migration) {
   const std::string state = text(migration, "state");
   const bool presumed_lost =
       flag(migration, "presumed_lost") && field(migration, "ended_at").is_null();
-  const auto words = kByState.find(presumed_lost ? "presumed_lost" : state);
+  const auto words = kByState.find(presumed_lost ? "presumed_lost" : migration_phase(migration));
   if (words == kByState.end()) return {"Its state is " + state + ".", "Use a newer ferry command."};
   const auto filled_in = [&](const std::string& form) {
     const double took = number(migration, "ended_at") - number(migration, "started_at");

@@ -31,12 +31,23 @@ std::string with_reason(const std::string& state, const Json& object) {
   return reason.empty() ? state : state + " (" + reason + ")";
 }
 
+std::string list_text(const Json& object, std::string_view key) {
+  std::vector<std::string> words;
+  for (const auto& word : items(object, key)) words.emplace_back(word.as_string());
+  return fmt::format("{}", fmt::join(words, ", "));
+}
+
 std::string route(const Json& migration) {
   return text(migration, "source") + " -> " + text(migration, "destination");
 }
 
+std::string migration_phase(const Json& migration) {
+  const std::string state = text(migration, "state");
+  return state == "preparing" && number(migration, "bytes_done") > 0 ? "pre-copy" : state;
+}
+
 std::string migration_state(const Json& migration) {
-  std::string state = text(migration, "state");
+  std::string state = migration_phase(migration);
   if (state == "paused") state += " for " + duration_text(number(migration, "paused_for_s"));
   return flag(migration, "presumed_lost") ? state + ", presumed lost" : state;
 }
@@ -51,6 +62,20 @@ std::string stall_text(const Json& object) {
 bool has_ended(const Json& job) {
   const std::string state = text(job, "state");
   return state == "completed" || state == "cancelled" || state == "failed";
+}
+
+std::string job_state(const Json& job) {
+  if (text(job, "state") == "paused" && flag(job, "halted")) return "halted";
+  return flag(job, "stuck") ? "stuck" : text(job, "state");
+}
+
+std::string canary_text(const Json& job) {
+  const Json& canary = field(job, "canary");
+  std::vector<std::string> hosts;
+  for (const auto& host : items(canary, "hosts")) hosts.emplace_back(host.as_string());
+  const std::string state = text(canary, "state");
+  const std::string left = ", " + duration_text(number(canary, "soak_left_s")) + " left";
+  return (hosts.empty() ? "" : some_of(hosts) + " ") + state + (state == "soaking" ? left : "");
 }
 
 std::string job_target(const Json& job) {
@@ -71,6 +96,8 @@ std::string job_progress(const Json& job) {
   if (number(vms, "lost") > 0) parts.push_back(text(vms, "lost") + " LOST");
   if (number(vms, "paused") > 0) parts.push_back(text(vms, "paused") + " paused");
   if (!has_ended(job)) {
+    const std::string canary = text(field(job, "canary"), "state");
+    if (!canary.empty() && canary != "passed") parts.push_back("canary " + canary);
     parts.push_back(bytes_text(std::round(number(job, "bytes_per_s"))) + "/s");
     if (const double left = number(job, "time_left_s"); left > 0) {
       parts.push_back(duration_text(std::max(left, 1.0)) + " left");

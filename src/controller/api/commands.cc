@@ -14,6 +14,7 @@ void order(const CallPtr& call, const std::string& cell, const api::Command& com
     json::object body;
     if (!answer.hosts().empty()) body = to_json(answer.hosts(0));
     if (!answer.vms().empty()) body = to_json(answer.vms(0));
+    if (!answer.migrations().empty()) body = to_json(answer.migrations(0));
     call->respond(status, body);
   });
 }
@@ -55,7 +56,31 @@ void order_vm(const CallPtr& call, CommandKind kind, Role needed = Role::kOperat
 
 }  // namespace
 
-void cordon_host(const CallPtr& call) { order_host(call, &api::Command::mutable_cordon_host); }
+void cordon_host(const CallPtr& call) {
+  const auto cordon = parse_cordon(call->request.body);
+  if (!cordon) return call->refuse(400, cordon.error());
+  api::Command command;
+  *command.mutable_cordon_host() = *cordon;
+  command.mutable_cordon_host()->set_host(call->id);
+  order_host(call, command);
+}
+
+void retry_host(const CallPtr& call) { order_host(call, &api::Command::mutable_retry_host); }
+
+void skip_host(const CallPtr& call) { order_host(call, &api::Command::mutable_skip_host); }
+
+void abort_migration(const CallPtr& call) {
+  if (!call->may_change()) return;
+  Question search;
+  search.set_migration(call->id);
+  call->parts.leaders.find(search, [=](const Answer& found) {
+    if (call->failed(found)) return;
+    if (found.cell().empty()) return call->refuse(404, "there is no migration " + call->id);
+    api::Command command;
+    command.set_abort_migration(call->id);
+    order(call, found.cell(), command, 202);
+  });
+}
 
 void uncordon_host(const CallPtr& call) { order_host(call, &api::Command::mutable_uncordon_host); }
 

@@ -19,6 +19,9 @@ void show_migration(const CallPtr& call);
 void cordon_host(const CallPtr& call);
 void uncordon_host(const CallPtr& call);
 void mark_host_patched(const CallPtr& call);
+void retry_host(const CallPtr& call);
+void skip_host(const CallPtr& call);
+void abort_migration(const CallPtr& call);
 void declare_host_dead(const CallPtr& call);
 void verify_vm(const CallPtr& call);
 void delete_vm(const CallPtr& call);
@@ -38,6 +41,7 @@ void show_job(const CallPtr& call);
 void show_job_history(const CallPtr& call);
 void pause_job(const CallPtr& call);
 void resume_job(const CallPtr& call);
+void change_job(const CallPtr& call);
 void cancel_job(const CallPtr& call);
 
 // events.cc

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "controller/api/handlers.h"
+#include "controller/api/requests.h"
 #include "controller/cells/paging.h"
 #include "controller/jobs/job_parts.h"
 
@@ -33,23 +34,37 @@ void find_job(const CallPtr& call, OnParts on_parts) {
   ask_for_page(call->parts.leaders, question, &Question::mutable_waiting, join);
 }
 
+// Gives the command for one cell's part.
+using CommandFor = std::function<api::Command(const std::string& cell)>;
+
+void command_parts(const CallPtr& call, const std::vector<Answer>& found, const api::Job& job,
+                   const CommandFor& command_for) {
+  std::vector<Question> commands;
+  for (const Answer& answer : found) {
+    // A part that has ended would refuse, which is the right answer only if they all have.
+    if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
+    Question& question = commands.emplace_back();
+    question.set_cell(answer.cell());
+    *question.mutable_command() = command_for(answer.cell());
+  }
+  call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
+    const auto unsure = std::ranges::find_if(answers, is_unavailable);
+    if (unsure != answers.end() && call->failed(*unsure)) return;
+    if (job_parts_in(answers).empty() && call->failed(answers)) return;
+    show_job(call);
+  });
+}
+
 void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
   if (!call->may_change()) return;
+  api::Command command;
+  *(command.*kind)() = call->id;
   find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
-    std::vector<Question> commands;
-    for (const Answer& answer : found) {
-      // A part that has ended would refuse, which is the right answer only if they all have.
-      if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
-      Question& command = commands.emplace_back();
-      command.set_cell(answer.cell());
-      *(command.mutable_command()->*kind)() = call->id;
+    // No cell may go on while another would refuse to.
+    if (command.has_resume_job() && !job.resume_after().empty()) {
+      return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
     }
-    call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
-      const auto unsure = std::ranges::find_if(answers, is_unavailable);
-      if (unsure != answers.end() && call->failed(*unsure)) return;
-      if (job_parts_in(answers).empty() && call->failed(answers)) return;
-      show_job(call);
-    });
+    command_parts(call, found, job, [&](const std::string&) { return command; });
   });
 }
 
@@ -106,6 +121,29 @@ void show_job_history(const CallPtr& call) {
 void pause_job(const CallPtr& call) { steer(call, &api::Command::mutable_pause_job); }
 
 void resume_job(const CallPtr& call) { steer(call, &api::Command::mutable_resume_job); }
+
+void change_job(const CallPtr& call) {
+  if (!call->may_change()) return;
+  const auto change = parse_job_change(call->request.body);
+  if (!change) return call->refuse(400, change.error());
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
+    if (job.kind() != api::JobRequest::rolling &&
+        (change->has_max_hosts_down() || change->has_soak_s())) {
+      return call->refuse(400, "only a rolling job takes 'max_hosts_down' and 'soak_s'");
+    }
+    std::map<std::string, api::Job> parts;
+    for (const Answer& answer : found) {
+      if (!answer.jobs().empty()) parts[answer.cell()] = answer.jobs(0);
+    }
+    const auto changes = split_change(*change, parts);
+    if (!changes) return call->refuse(422, changes.error());
+    command_parts(call, found, job, [&](const std::string& cell) {
+      api::Command command;
+      *command.mutable_change_job() = changes->at(cell);
+      return command;
+    });
+  });
+}
 
 void cancel_job(const CallPtr& call) { steer(call, &api::Command::mutable_cancel_job); }
 

@@ -121,6 +121,13 @@ Result<> set_field(Message& message, const Field* field, const json::value& valu
       return set(integer<uint32_t>(value), &Reflection::SetUInt32);
     case Field::CPPTYPE_UINT64:
       return set(integer_in_text(value), &Reflection::SetUInt64);
+    case Field::CPPTYPE_DOUBLE: {
+      constexpr double kYear10000 = 253'402'300'800;  // every such field is a time
+      const double seconds = value.is_number() ? value.to_number<double>() : -1;
+      if (seconds < 0 || seconds >= kYear10000) return fail("a time in Unix seconds");
+      reflection.SetDouble(&message, field, seconds);
+      return {};
+    }
     case Field::CPPTYPE_BOOL:
       if (!value.is_bool()) return fail("true or false");
       reflection.SetBool(&message, field, value.get_bool());

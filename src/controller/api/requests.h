@@ -17,6 +17,8 @@ struct NewVm {
 Result<NewVm> parse_vm_request(std::string_view body);
 Result<api::JobRequest> parse_job_request(std::string_view body,
                                           api::Mode default_mode = api::postcopy);
+Result<api::JobChange> parse_job_change(std::string_view body);
+Result<api::Command::Cordon> parse_cordon(std::string_view body);
 Result<api::Command::DeclareDead> parse_declare_dead(std::string_view body);
 
 }  // namespace ferry::controller

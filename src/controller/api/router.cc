@@ -7,6 +7,7 @@
 
 #include "controller/api/dashboard.h"
 #include "controller/api/handlers.h"
+#include "wire/labels.h"
 
 namespace ferry::controller {
 namespace {
@@ -27,17 +28,19 @@ const std::vector<Route>& routes() {
       {"GET",
        "/v1/hosts",
        list_hosts,
-       {"limit", "after", "partial", "cell", "state", "rack"},
+       {"limit", "after", "partial", "cell", "state", "rack", "selector"},
        api::HostState_descriptor()},
       {"GET", "/v1/hosts/{id}", show_host},
       {"POST", "/v1/hosts/{id}/cordon", cordon_host},
       {"POST", "/v1/hosts/{id}/uncordon", uncordon_host},
       {"POST", "/v1/hosts/{id}/patched", mark_host_patched},
+      {"POST", "/v1/hosts/{id}/retry", retry_host},
+      {"POST", "/v1/hosts/{id}/skip", skip_host},
       {"POST", "/v1/hosts/{id}/declare-dead", declare_host_dead},
       {"GET",
        "/v1/vms",
        list_vms,
-       {"limit", "after", "partial", "cell", "state", "host", "vm"},
+       {"limit", "after", "partial", "cell", "state", "host", "vm", "selector"},
        api::Vm::State_descriptor()},
       {"POST", "/v1/vms", create_vm},
       {"GET", "/v1/vms/{id}", show_vm},
@@ -50,6 +53,7 @@ const std::vector<Route>& routes() {
        {"limit", "after", "partial", "cell", "state", "active", "job", "vm", "host"},
        api::Migration::State_descriptor()},
       {"GET", "/v1/migrations/{id}", show_migration},
+      {"POST", "/v1/migrations/{id}/abort", abort_migration},
       {"GET", "/v1/jobs", list_jobs, {"limit", "after", "state"}, api::Job::State_descriptor()},
       {"POST", "/v1/jobs", submit_job},
       {"GET", "/v1/jobs/{id}", show_job, {"limit", "after"}},
@@ -57,6 +61,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/jobs/{id}/pause", pause_job},
       {"POST", "/v1/jobs/{id}/resume", resume_job},
       {"POST", "/v1/jobs/{id}/cancel", cancel_job},
+      {"POST", "/v1/jobs/{id}/change", change_job},
       {"GET",
        "/v1/events",
        list_events,
@@ -85,6 +90,10 @@ Result<> check_parameters(const Route& route, const Call& call) {
     const bool is_flag = name == "partial" || name == "active" || name == "follow";
     if (is_flag && value != "true" && value != "false") {
       return fail("'" + name + "' must be true or false");
+    }
+    if (const Result<> valid = name == "selector" ? wire::check_selector(value) : Result<>();
+        !valid) {
+      return valid;
     }
     if (name != "limit") continue;
     size_t limit = 0;

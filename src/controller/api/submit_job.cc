@@ -44,7 +44,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
     const api::JobRequest& request = whole_.request();
     const std::vector<api::Job> accepted = job_parts_in(answers);
     for (const api::Job& part : accepted) {
-      if (!google::protobuf::util::MessageDifferencer::Equivalent(part.request(), request)) {
+      if (!google::protobuf::util::MessageDifferencer::Equivalent(
+              part.has_first_request() ? part.first_request() : part.request(), request)) {
         return call_->refuse(409, "this Idempotency-Key belongs to another request: " + part.id());
       }
     }
@@ -57,7 +58,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
     std::vector<CellShare> cells;
     for (const Answer& answer : answers) {
       for (const std::string& name : answer.known_names()) unknown.erase(name);
-      if (!answer.known_names().empty()) cells.push_back({answer.cell(), answer.named_hosts()});
+      if (answer.named_hosts() > 0 || (!request.vm().empty() && !answer.known_names().empty()))
+        cells.push_back({answer.cell(), answer.named_hosts()});
       if (!answer.jobs().empty()) had_it_.insert(answer.cell());
     }
     if (!unknown.empty()) {
@@ -69,12 +71,14 @@ class Submission : public std::enable_shared_from_this<Submission> {
       return call_->refuse(
           409, "guests in several cells are called " + request.vm() + ", so give a uid");
     }
+    if (cells.empty())
+      return call_->refuse(422, "none of those hosts matches " + request.selector());
     for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
       Question& question = parts_.emplace_back();
       question.set_cell(cells[index++].cell);
       *question.mutable_command()->mutable_submit_job() = std::move(part);
     }
-    request.dry_run() || parts_.size() > 1 ? rehearse() : submit();
+    request.dry_run() || request.must_fit() || parts_.size() > 1 ? rehearse() : submit();
   }
 
   void rehearse() {
@@ -89,14 +93,25 @@ class Submission : public std::enable_shared_from_this<Submission> {
 
   void take_plans(const std::vector<Answer>& answers) {
     if (call_->failed(answers)) return;
-    if (!whole_.request().dry_run()) return submit();
     std::vector<api::Plan> plans;
     for (const Answer& answer : answers) plans.push_back(answer.plan());
     api::Plan plan = join_plans(plans);
-    for (const api::Mode mode : {api::postcopy, api::warm}) {
-      *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
+    if (whole_.request().dry_run()) {
+      for (const api::Mode mode : {api::postcopy, api::warm}) {
+        *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
+      }
+      return call_->respond(200, to_json(plan));
     }
-    call_->respond(200, to_json(plan));
+    // Once some cell has begun, the rest must follow.
+    const auto misfit = std::ranges::find_if(plan.unplaced(), &api::Waiting::fits_nowhere);
+    if (misfit == plan.unplaced().end() || !whole_.request().must_fit() || !had_it_.empty()) {
+      return submit();
+    }
+    call_->refuse(422,
+                  fmt::format("nothing was started, since {} of its guests would fit nowhere, "
+                              "such as {}: {}. A dry run lists them all",
+                              std::ranges::count_if(plan.unplaced(), &api::Waiting::fits_nowhere),
+                              misfit->vm(), misfit->reason()));
   }
 
   void submit() { leaders_.ask_each(parts_, then(&Submission::take_results)); }

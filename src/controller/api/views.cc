@@ -88,6 +88,7 @@ void list(const CallPtr& call, ListIn kind, ItemsOf<Item> items_of) {
   list.set_rack(call->parameter("rack"));
   list.set_job(call->parameter("job"));
   list.set_vm(call->parameter("vm"));
+  list.set_selector(call->parameter("selector"));
 
   const auto respond = [call, items_of](const std::vector<Answer>& answers,
                                         const std::string& through) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/jobs/job_parts.h"
+#include "wire/labels.h"
 
 namespace ferry::controller {
 namespace {
@@ -20,7 +21,8 @@ fleet::Query to_query(const Question::List& list) {
           .host = list.host(),
           .rack = list.rack(),
           .job = list.job(),
-          .vm = list.vm()};
+          .vm = list.vm(),
+          .selector = list.selector()};
 }
 
 template <typename Item>
@@ -68,7 +70,10 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
       known.insert(name);
       named = true;
     }
-    answer.set_named_hosts(answer.named_hosts() + named);
+    const bool selected =
+        wire::selects(request.selector(), {host.labels(), host.id(), host.rack()}) &&
+        (request.selector().empty() || !host.address().empty());
+    answer.set_named_hosts(answer.named_hosts() + (named && selected));
   }
   answer.mutable_known_names()->Add(known.begin(), known.end());
 }
@@ -140,6 +145,7 @@ Answer to_answer(api::Reply reply) {
     answer.mutable_jobs(0)->clear_waiting();
   }
   if (reply.has_vm()) answer.add_vms()->Swap(reply.mutable_vm());
+  if (reply.has_migration()) answer.add_migrations()->Swap(reply.mutable_migration());
   if (reply.has_host()) answer.add_hosts()->Swap(reply.mutable_host());
   return answer;
 }

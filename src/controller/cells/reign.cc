@@ -64,12 +64,14 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
   }
   const fleet::Settings settings{
       .power_probe = services_.power_probe.exists(),
+      .health_command = services_.health_command.exists(),
+      .before_move_command = services_.before_move_command.exists(),
       .max_in_flight = max_in_flight_,
       .presume_lost_after = from_seconds(services_.options.presume_lost_after_s),
       .ended_migrations_kept = services_.options.migrations_kept};
   mind_.emplace(fleet::Reign{cell_, term_, now(), unix_seconds(), random_number}, settings,
                 records);
-  follow_hosts_file();
+  follow_files();
 
   api::Event elected;
   elected.set_kind("leader");
@@ -93,10 +95,13 @@ void Reign::renew(Time lease_end, uint32_t max_in_flight) {
   max_in_flight_ = max_in_flight;
   if (!mind_) return;
   mind_->set_max_in_flight(max_in_flight);
-  follow_hosts_file();
+  follow_files();
 }
 
-void Reign::follow_hosts_file() {
+void Reign::follow_files() {
+  if (const auto rules = services_.rules_file.rules(); std::exchange(rules_, rules) != rules) {
+    mind_->set_rules(*rules);
+  }
   const auto cells = services_.hosts_file.cells();
   if (std::exchange(listed_, cells) == cells) return;
   mind_->set_hosts(cells->contains(cell_) ? cells->at(cell_) : std::vector<fleet::ListedHost>());
@@ -149,7 +154,10 @@ void Reign::poll() {
     if (auto command = commands_.extract(id)) command.mapped()(to_answer(std::move(reply)));
   }
   for (const fleet::Probe& wanted : effects.probes) probe(wanted);
-  for (const fleet::Patch& wanted : effects.patches) patch(wanted);
+  for (const fleet::Patch& wanted : effects.patches) {
+    wanted.step == fleet::Patch::Step::kPatch ? patch(wanted) : check_health(wanted);
+  }
+  for (const MigrationId& id : effects.approvals) seek_approval(id);
   for (api::Event& event : effects.events) announce(std::move(event));
 }
 
@@ -206,7 +214,45 @@ void Reign::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock) {
                               }));
 }
 
+void Reign::check_health(const fleet::Patch& patch) {
+  services_.health_command.run(target(patch.host), resuming([this, patch](const auto& printed) {
+                                 mind_->handle_patched(patch, printed ? "" : printed.error(),
+                                                       now());
+                                 poll_soon();
+                               }));
+}
+
+void Reign::seek_approval(const MigrationId& id) {
+  const std::optional<api::Migration> move = mind_->migration(id);
+  if (!move) return;
+  services_.before_move_command.run(target(*move), resuming([this, id](const auto& printed) {
+                                      mind_->handle_approval(id, printed ? "" : printed.error(),
+                                                             now());
+                                      poll_soon();
+                                    }));
+}
+
+HostCommand::Target Reign::target(const api::Migration& move) const {
+  HostCommand::Target subject = target(HostId(move.source()));
+  subject.vm = move.vm();
+  subject.environment = {"FERRY_VM_UID=" + move.vm_uid(), "FERRY_MIGRATION=" + move.id(),
+                         "FERRY_JOB=" + move.job(), "FERRY_DESTINATION=" + move.destination(),
+                         "FERRY_STATE=" + api::Migration::State_Name(move.state())};
+  return subject;
+}
+
 void Reign::announce(api::Event event) {
+  const bool ends_move =
+      event.kind() == "migration" &&
+      (event.state() == "completed" || event.state() == "aborted" || event.state() == "lost");
+  if (ends_move && services_.after_move_command.exists()) {
+    if (const auto move = mind_->migration(MigrationId(event.migration()))) {
+      services_.after_move_command.run(target(*move), [id = move->id()](const auto& printed) {
+        if (!printed)
+          log_warning("after_move_failed", {{"migration", id}, {"reason", printed.error()}});
+      });
+    }
+  }
   event.set_cell(cell_.value);
   event.set_term(term_.value);
   services_.metrics.count_event(event);

@@ -60,7 +60,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   auto resuming(Step step);
 
   void begin(const Result<std::vector<store::Entry>>& entries);
-  void follow_hosts_file();
+  void follow_files();
   void poll_soon();
   void poll();
   void write(const std::vector<fleet::Write>& writes);
@@ -68,8 +68,11 @@ class Reign : public std::enable_shared_from_this<Reign> {
   void probe(const fleet::Probe& probe);
   void patch(const fleet::Patch& patch);
   void run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock);
+  void check_health(const fleet::Patch& patch);
+  void seek_approval(const MigrationId& id);
   void announce(api::Event event);
   HostCommand::Target target(const HostId& host) const;
+  HostCommand::Target target(const api::Migration& move) const;
 
   const Services& services_;
   net::EventLoop& loop_;
@@ -80,6 +83,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   const std::shared_ptr<store::CellRecords> records_;
   std::optional<fleet::Cell> mind_;
   std::shared_ptr<const HostsFile::Cells> listed_;  // as the mind last heard
+  std::shared_ptr<const api::Rules> rules_;         // likewise
   Time lease_end_;
   uint32_t max_in_flight_ = 1;
   net::Timer poll_timer_{loop_};

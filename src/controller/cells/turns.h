@@ -6,7 +6,8 @@
 
 namespace ferry::controller {
 
-// Releases the parts of jobs that wait, in the cells led here, for another cell's part to end.
+// Keeps the parts of a job in step, for the cells led here: it releases those that wait for another
+// cell's part to end or for its canary, and tells the other cells of a part that has halted.
 // It lives on the loop of `leaders`.
 class Turns {
  public:
@@ -16,6 +17,8 @@ class Turns {
   void look_for_waiting_parts();
   void release_after(const std::string& earlier_cell, const std::string& cell,
                      const std::string& job);
+  void follow_canary(const std::string& cell, const api::Job& part);
+  void spread_halt(const std::string& cell, const api::Job& part);
 
   const Election& election_;
   Leaders& leaders_;

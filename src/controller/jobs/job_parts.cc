@@ -22,6 +22,16 @@ void add_part(api::Job& job, const api::Job& part) {
   const auto weight = [](auto state) { return std::ranges::find(kStatesByWeight, state); };
   if (weight(part.state()) < weight(job.state())) job.set_state(part.state());
   add_reason(job, part.reason());
+  job.set_halted(job.halted() || part.halted());
+  job.set_stuck(job.stuck() || part.stuck());
+  if (job.resume_after().empty()) job.set_resume_after(part.resume_after());
+  job.mutable_failures()->MergeFrom(part.failures());
+  // The canary that counts is the one that is on trial now, or else the one that passed.
+  const auto rank = [](const api::Job& one) {
+    const api::Canary::State state = one.canary().state();
+    return std::pair(state < api::Canary::passed && !has_ended(one), !one.canary().hosts().empty());
+  };
+  if (part.has_canary() && rank(part) > rank(job)) *job.mutable_canary() = part.canary();
   job.set_created_at(std::min(job.created_at(), part.created_at()));
   job.set_ended_at(std::max(job.ended_at(), part.ended_at()));
 
@@ -72,9 +82,47 @@ std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& wh
     part.set_max_in_flight(in_flight[index % at_once]);
     part.set_max_hosts_down(hosts_down[index % at_once]);
     if (index >= at_once) part.set_after_cell(cells[index - at_once].cell);
+    part.set_wait_for_canary(index > 0 && request.canary_hosts() > 0);
     for (const CellShare& share : cells) part.add_cells(share.cell);
   }
   return parts;
+}
+
+Result<std::map<std::string, api::Command::ChangeJob>> split_change(
+    const api::JobChange& change, const std::map<std::string, api::Job>& parts) {
+  // A part that waits for its turn will take over the shares of the one that it waits for.
+  const auto head_of = [&](std::string cell) {
+    std::string head = cell;
+    while (parts.contains(cell) && !(cell = parts.at(cell).after_cell()).empty()) {
+      if (parts.contains(cell) && !has_ended(parts.at(cell))) head = cell;
+    }
+    return head;
+  };
+  std::map<std::string, size_t> heads;
+  std::vector<uint32_t> weights;
+  for (const auto& [cell, part] : parts) {
+    if (has_ended(part)) continue;
+    const auto [head, added] = heads.try_emplace(head_of(cell), weights.size());
+    if (added) weights.push_back(0);
+    weights[head->second] += part.hosts().total();
+  }
+  for (const uint32_t ceiling : {change.max_in_flight(), change.max_hosts_down()}) {
+    if (ceiling == 0 || ceiling >= weights.size()) continue;
+    return fail("a ceiling can't be lower than the number of cells at work, which is " +
+                std::to_string(weights.size()));
+  }
+  const auto in_flight = share_out(change.max_in_flight(), weights);
+  const auto hosts_down = share_out(change.max_hosts_down(), weights);
+  std::map<std::string, api::Command::ChangeJob> changes;
+  for (const auto& [cell, part] : parts) {
+    api::Command::ChangeJob& command = changes[cell];
+    command.set_job(part.id());
+    *command.mutable_change() = change;
+    if (has_ended(part)) continue;
+    command.set_max_in_flight(in_flight[heads.at(head_of(cell))]);
+    command.set_max_hosts_down(hosts_down[heads.at(head_of(cell))]);
+  }
+  return changes;
 }
 
 std::optional<api::Job> join_job(const std::vector<api::Job>& parts) {
@@ -82,13 +130,17 @@ std::optional<api::Job> join_job(const std::vector<api::Job>& parts) {
   api::Job job = parts[0];
   for (size_t index = 1; index < parts.size(); ++index) add_part(job, parts[index]);
   job.clear_after_cell();
+  job.clear_halt_id();
+  // The cells that still run are about to hear of it.
+  if (job.halted() && job.state() == api::Job::running) job.set_state(api::Job::paused);
+  if (job.state() == api::Job::paused || job.stuck()) job.clear_time_left_s();
   if (!has_ended(job)) job.clear_ended_at();
 
   if (job.cells_size() > std::ssize(parts)) {
     if (has_ended(job)) return std::nullopt;
     add_reason(job, "some of its cells don't have it; submit it again with the same key");
   }
-  if (parts.size() > 1 && job.bytes_per_s() > 0) {
+  if (parts.size() > 1 && job.time_left_s() > 0 && job.bytes_per_s() > 0) {
     // Cells that wait their turn have no estimate of their own.
     const double at_this_rate = (job.bytes_total() - job.bytes_done()) / job.bytes_per_s();
     job.set_time_left_s(std::max(job.time_left_s(), at_this_rate));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "fleet/api.pb.h"
 #include "fleet/cell.h"
 
@@ -32,5 +34,10 @@ std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);
 bool page_waiting(api::Job& job, const fleet::Query& page);
 
 api::Plan join_plans(const std::vector<api::Plan>& parts);
+
+// The change for each cell's part, with its shares of any new ceilings. Fails if a ceiling is lower
+// than the number of cells that are at work.
+Result<std::map<std::string, api::Command::ChangeJob>> split_change(
+    const api::JobChange& change, const std::map<std::string, api::Job>& parts);
 
 }  // namespace ferry::controller

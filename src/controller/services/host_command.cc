@@ -63,7 +63,7 @@ void HostCommand::advance() {
     return true;
   });
   for (auto next = waiting_.begin(); next != waiting_.end() && running_.size() < most_at_once_;) {
-    if (running_.contains(next->target.host)) {
+    if (running_.contains(next->target.subject())) {
       ++next;
       continue;
     }
@@ -73,7 +73,7 @@ void HostCommand::advance() {
       log_warning("command_delayed", {{"host", next->target.host}, {"reason", running.error()}});
       return timer_.after(kRetryPause, [this] { advance(); });
     }
-    running_.emplace(next->target.host, std::move(*running));
+    running_.emplace(next->target.subject(), std::move(*running));
     next = waiting_.erase(next);
   }
   if (!running_.empty()) timer_.after(kCheckInterval, [this] { advance(); });
@@ -90,8 +90,8 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
                                      "-c",
                                      command_ + " \"$@\"",
                                      "sh",
-                                     target.host.value};
-  std::vector<std::string> environment;
+                                     target.subject()};
+  std::vector<std::string> environment = target.environment;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     environment.emplace_back(*variable);
   }

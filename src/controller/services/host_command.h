@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/ids.h"
@@ -23,6 +24,11 @@ class HostCommand {
     RackId rack;
     CellId cell;
     std::shared_ptr<const Fd> lock;  // if there is one, the run holds it for as long as it lasts
+    // For a command about a move: the guest takes the host's place as its argument.
+    std::string vm;
+    std::vector<std::string> environment;
+
+    const std::string& subject() const { return vm.empty() ? host.value : vm; }
   };
   // The first line that it printed, if it exited with 0. Runs on this object's thread.
   using Done = std::function<void(const Result<std::string>&)>;
@@ -34,7 +40,7 @@ class HostCommand {
   bool exists() const { return !command_.empty(); }
 
   // Each call gets a run of its own that starts after it: an earlier run may tell of an earlier
-  // boot. Runs for one host never overlap.
+  // boot. Runs for one subject never overlap.
   void run(Target target, Done done);
 
  private:
@@ -57,7 +63,7 @@ class HostCommand {
   net::EventLoop loop_;
   net::Timer timer_{loop_};
   std::deque<Request> waiting_;
-  std::map<HostId, Running> running_;
+  std::map<std::string, Running> running_;
 };
 
 }  // namespace ferry::controller

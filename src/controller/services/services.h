@@ -10,6 +10,7 @@
 #include "controller/services/hosts_file.h"
 #include "controller/services/metrics.h"
 #include "controller/services/patch_locks.h"
+#include "controller/services/rules_file.h"
 #include "net/tls.h"
 #include "store/client.h"
 
@@ -29,6 +30,10 @@ struct Services {
   PatchLocks& patch_locks;
   const HostsFile& hosts_file;
   HostKeys& host_keys;
+  const RulesFile& rules_file;
+  HostCommand& health_command;
+  HostCommand& before_move_command;
+  HostCommand& after_move_command;
 };
 
 }  // namespace ferry::controller

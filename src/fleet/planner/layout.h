@@ -48,6 +48,7 @@ struct Layout {
     // The speed that its last large move each way has shown; 0 = none lately.
     uint32_t sent_mbit = 0;
     uint32_t received_mbit = 0;
+    bool canary = false;
   };
 
   // One that a job has yet to move.
@@ -62,8 +63,8 @@ struct Layout {
     std::vector<Index> barred;       // hosts that still have an older image of it
     std::vector<Index> shunned;      // hosts to which it failed to move lately
     std::vector<Index> unfit_kinds;  // of hosts that it can't be moved to
-
-    bool can_run_on(const Host& other) const { return !contains(unfit_kinds, other.kind); }
+    Index selection = kNone;         // of the hosts that the operator lets it go to
+    std::vector<Index> budgets;
   };
 
   struct Flow {
@@ -89,6 +90,9 @@ struct Layout {
     bool fill = false;
     bool rolling = false;
     bool paused = false;
+    bool urgent = false;  // its guests go before all others
+    uint32_t hosts_to_begin = UINT32_MAX;
+    bool feeding_canaries = false;
   };
 
   std::vector<Rack> racks;
@@ -97,6 +101,13 @@ struct Layout {
   std::vector<Flow> flows;  // oldest first
   std::vector<Job> jobs;
   uint32_t max_in_flight = 0;
+  std::vector<std::vector<bool>> selections;  // each says of every host whether it is selected
+  std::vector<uint32_t> budgets;              // how many more guests of each group may move
+
+  bool can_run_on(const Guest& guest, Index host) const {
+    return !contains(guest.unfit_kinds, hosts[host].kind) &&
+           (guest.selection == kNone || selections[guest.selection][host]);
+  }
 
   // A guest of a rolling job stays put until its host's turn.
   bool is_due(const Guest& guest) const {

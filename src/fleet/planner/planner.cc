@@ -174,14 +174,15 @@ class Planner {
     }
   }
 
-  // Greatest first: priority; a critical host that would otherwise sit idle; the rack where a
-  // switch reboot would freeze fewest; the host with fewest flows, so that none takes every slot;
-  // the longest backlog, which bounds the job's time. Sending now is no reason not to prepare, or
-  // the longest backlog would get only every other turn.
+  // Greatest first: urgency and priority; a critical host that would otherwise sit idle; the rack
+  // where a switch reboot would freeze fewest; the host with fewest flows, so that none takes every
+  // slot; the longest backlog, which bounds the job's time. Sending now is no reason not to
+  // prepare, or the longest backlog would get only every other turn.
   auto urgency(Index source, bool parked) const {
     const int64_t flows = parked ? 0 : host_flows_[source].out;
     const bool has_next = host_flows_[source].out > (parked ? 1 : 0);
-    return std::tuple(layout_.guests[queues_[source].front()].priority,
+    const Guest& next = layout_.guests[queues_[source].front()];
+    return std::tuple(std::pair(layout_.jobs[next.job].urgent, next.priority),
                       has_next ? 0 : critical_time_[source], -int64_t{exposed_[rack_of(source)]},
                       -flows, backlog_[source], kNone - source);
   }
@@ -219,6 +220,7 @@ class Planner {
       links.add(source, destination, guest.job);
       count(source, destination, guest.job);
       room_.place(guest, destination);
+      for (const Index budget : guest.budgets) --budgets_[budget];
       backlog_[source] -= guest.pages;
       queue.erase(entry);
       return true;
@@ -230,6 +232,8 @@ class Planner {
 
   Choice choose(const Guest& guest, const Links& links) {
     const Layout::Job& job = layout_.jobs[guest.job];
+    const auto is_spent = [&](Index budget) { return budgets_[budget] == 0; };
+    if (std::ranges::any_of(guest.budgets, is_spent)) return Wait::kBudget;
     if (!below(all_flows_, layout_.max_in_flight)) return Wait::kJobCeiling;
     if (!below(job_flows_[guest.job], job.max_in_flight)) return Wait::kJobCeiling;
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
@@ -239,7 +243,7 @@ class Planner {
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           guest.shunned.empty() && !layout_.hosts[guest.host].open;
     const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label,
-                           guest.unfit_kinds);
+                           guest.unfit_kinds, guest.selection);
     if (const auto known = refusals_.find(likes); ordinary && known != refusals_.end()) {
       return known->second;
     }
@@ -302,10 +306,11 @@ class Planner {
       if (index == guest.host || room_.free_pages(index) < guest.pages) continue;
       const Layout::Host& host = layout_.hosts[index];
       const int kind_at_best = 2 * (host.stage == Layout::Host::Stage::kWaiting);
+      const bool spares_canary = layout_.jobs[guest.job].feeding_canaries && !host.canary;
       if (kind_at_best > best_kind) break;
       if (kind_at_best == best_kind && best != kNone && cost(guest, index) >= best_cost) continue;
       if (guest.destination != kNone && guest.destination != index) continue;
-      if (!guest.can_run_on(host)) {
+      if (!layout_.can_run_on(guest, index)) {
         note(Wait::kIncompatible);
         continue;
       }
@@ -326,7 +331,7 @@ class Planner {
       }
       note(Wait::kDestinationsBusy);
 
-      const int kind = 4 * contains(guest.shunned, index) + kind_at_best +
+      const int kind = 8 * contains(guest.shunned, index) + 4 * spares_canary + kind_at_best +
                        (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;
@@ -341,6 +346,7 @@ class Planner {
   }
 
   const Layout& layout_;
+  std::vector<uint32_t> budgets_ = layout_.budgets;
   Room room_;
   Links running_;
   Links parked_;  // one more set of flows may be prepared behind those that run
@@ -358,7 +364,7 @@ class Planner {
   std::vector<double> critical_time_;  // 0 for a host that doesn't decide when the job ends
   std::vector<Index> destinations_;
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
-  std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>>, Wait> refusals_;
+  std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>, Index>, Wait> refusals_;
   Moves moves_;
 };
 
@@ -375,13 +381,15 @@ std::string_view describe(Wait wait) {
     case Wait::kNotPlanned:
       return "it has not been planned yet";
     case Wait::kJobPaused:
-      return "the job is paused, or waits for its turn after another cell";
+      return "the job is paused, or waits for its window or for another cell";
     case Wait::kHostsTurn:
       return "its host's turn has not come";
     case Wait::kSourceUnsteady:
       return "its host is silent or flapping";
     case Wait::kGuestBusy:
       return "it is starting, being verified, or just out of a failed move";
+    case Wait::kBudget:
+      return "as many of its group are moving as its disruption budget allows";
     case Wait::kJobCeiling:
       return "as many are in flight as the ceiling allows";
     case Wait::kHostCeiling:

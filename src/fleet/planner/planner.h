@@ -15,6 +15,7 @@ enum class Wait {
   kHostsTurn,
   kSourceUnsteady,
   kGuestBusy,
+  kBudget,
   kJobCeiling,
   kHostCeiling,
   kSourceLink,

@@ -95,7 +95,7 @@ class Packing {
       const Layout::Host& host = layout_.hosts[index];
       const uint64_t free_pages = host.free_pages - taken_[index];
       if (index == guest.host || free_pages < guest.pages || free_pages >= least) continue;
-      if (!guest.can_run_on(host) || clashes(guest.label, index)) continue;
+      if (!layout_.can_run_on(guest, index) || clashes(guest.label, index)) continue;
       best = index;
       least = free_pages;
     }
@@ -188,11 +188,12 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
-  // Least first: empty hosts; those whose guests can stay in their rack; those of idle racks; and
-  // light ones, which add most to the patched room.
+  // Least first: empty hosts, unless canaries need guests; those whose guests can stay in their
+  // rack; those of idle racks; and light ones, which add most to the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
-    return std::tuple(load_[host] > 0, load_[host] > packing_.patched_room(rack),
+    const bool wants_guests = layout_.jobs[job_].feeding_canaries;
+    return std::tuple((load_[host] > 0) != wants_guests, load_[host] > packing_.patched_room(rack),
                       rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
                       load_[host]);
   }
@@ -204,6 +205,7 @@ class WavePlanner {
     const bool any_waits = !candidates_.empty();
 
     for (int misfits = 0; misfits < kMaxMisfits || !under_way_;) {
+      if (wave_.begin.size() >= job.hosts_to_begin) return;  // it is held back, and not stuck
       if (!below(emptying_.size(), job.max_hosts_down)) break;
       const bool onto_unpatched = begun_ < first_wave() || !under_way_;
       std::erase_if(candidates_, [&](Index host) {

@@ -166,6 +166,14 @@ export interface Job {
   stall_s: number;
   stall_at_most_s?: number;
   waiting?: Waiting[];
+  halted?: boolean;
+  stuck?: boolean;
+  canary?: {
+    state: "patching" | "loading" | "soaking" | "passed" | "waiting";
+    hosts?: string[];
+    soak_left_s: number;
+  };
+  failures?: { host: string; reason: string; skipped: boolean }[];
 }
 
 export interface Sample {

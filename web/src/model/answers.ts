@@ -31,6 +31,17 @@ export function blindSpot({ store_reachable, cells, controller }: Status) {
   if (away.length > 0) return `No leader is ready in cell ${some(away)}.`;
 }
 
+export function canaryText({ state, hosts = [], soak_left_s }: NonNullable<Job["canary"]>) {
+  const doing = {
+    waiting: "is in another cell",
+    patching: "is being patched",
+    loading: "is being given guests",
+    soaking: `soaks for ${duration(soak_left_s)} more`,
+    passed: "has passed",
+  };
+  return `the canary ${hosts.length > 0 ? `${some(hosts)} ` : ""}${doing[state]}`;
+}
+
 export function willItFinish(job: Job | undefined, stranded: number, now: number): Answer {
   if (!job) return answer("quiet", "No job", "Nothing has been started.");
   const { vms } = job;
@@ -50,7 +61,14 @@ export function willItFinish(job: Job | undefined, stranded: number, now: number
     case "cancelling":
       return answer("warning", "Being cancelled", "Moves past their handover will finish.");
     case "paused":
-      return answer("warning", "Not until it is resumed", why);
+      return job.halted
+        ? answer("grave", "No: it has halted itself", why)
+        : answer("warning", "Not until it is resumed", why);
+  }
+  if (job.stuck) return answer("grave", "Not as things stand", `It is stuck. ${moved}.`);
+  if (job.reason) return answer("quiet", "Not yet", why);
+  if (job.canary && job.canary.state !== "passed") {
+    return answer("busy", "If the canary passes", `${sentence(canaryText(job.canary))}. ${moved}.`);
   }
   // A rolling job frees room as it goes, so there a guest is stranded only once all else has stopped.
   if (stranded > 0 && (job.kind !== "rolling" || stranded === vms.total - vms.moved - vms.lost)) {
@@ -64,6 +82,12 @@ export function willItFinish(job: Job | undefined, stranded: number, now: number
     return answer("busy", "Under way", `${done}. No pace to judge by just now.`);
   const left = duration(Math.ceil(job.time_left_s));
   const end = `${done}, ending near ${moment(now + job.time_left_s)}`;
+  const failed = job.failures?.filter(({ skipped }) => !skipped).length ?? 0;
+  if (vms.lost > 0 || failed > 0) {
+    const harm =
+      vms.lost > 0 ? `${count(vms.lost, "guest")} lost` : `${count(failed, "host")} failed`;
+    return answer("warning", `In ${left}, with ${harm}`, `${end}.`);
+  }
   return vms.paused > 0
     ? answer("warning", `In ${left}, if pauses heal`, `${end}.`)
     : answer("good", `Yes, in about ${left}`, `${end}.`);

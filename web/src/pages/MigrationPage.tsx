@@ -15,7 +15,7 @@ import {
 } from "../model/format";
 import { isPaused } from "../model/incidents";
 import { Facts, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
-import { arrived, stateOf } from "../parts/listings";
+import { arrived, isInPreCopy, stateOf } from "../parts/listings";
 import { Table } from "../parts/Table";
 import { link } from "../route";
 
@@ -27,7 +27,7 @@ function storyOf(m: Migration) {
   const before = `${vm} still runs on ${source}, and nothing is at risk yet.`;
   return {
     queued: before,
-    preparing: before,
+    preparing: isInPreCopy(m) ? `${before} Its memory is being copied to ${destination}.` : before,
     handover: `${vm} has stopped on ${source}, and is about to start on ${destination}.`,
     postcopy: `${vm} runs on ${destination} and fetches its pages from ${source}. It needs both hosts until the last page arrives.`,
     paused: `The path between ${source} and ${destination} is broken. A vCPU that touches a missing page waits. Do not reboot either host: they resume by themselves.`,

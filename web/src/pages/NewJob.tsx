@@ -27,7 +27,7 @@ function requestOf(form: HTMLFormElement) {
 
 function Field(props: { label: string; name: string; hint: string; required?: boolean }) {
   const { label, name, hint, required } = props;
-  const numeric = /^(max|bandwidth)_/.test(name);
+  const numeric = /^(max|bandwidth|canary|soak)_/.test(name);
   return (
     <label>
       {label}
@@ -35,7 +35,7 @@ function Field(props: { label: string; name: string; hint: string; required?: bo
         name={name}
         placeholder={hint}
         required={required}
-        {...(numeric && { type: "number", min: 1 })}
+        {...(numeric && { type: "number", min: /^(canary|soak)_/.test(name) ? 0 : 1 })}
       />
     </label>
   );
@@ -125,6 +125,8 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
           {kind === "rolling" && (
             <Field label="Most hosts down" name="max_hosts_down" hint="the default" />
           )}
+          {kind === "rolling" && <Field label="Canary hosts" name="canary_hosts" hint="1" />}
+          {kind === "rolling" && <Field label="Seconds of soak" name="soak_s" hint="600" />}
           {kind !== "migrate" && (
             <Field label="Most in flight" name="max_in_flight" hint="what the links can serve" />
           )}

@@ -72,6 +72,30 @@ function Guests({ vms }: Job) {
   );
 }
 
+function Failures({ job, onProblem }: { job: Job; onProblem?: (text: string) => void }) {
+  const act = (host: string, verb: string) =>
+    post(`/hosts/${host}/${verb}`).then(
+      () => onProblem?.(""),
+      ({ message }: ApiError) => onProblem?.(`${sentence(message)}.`),
+    );
+  return (
+    <ul class="stack" aria-label="Failed hosts">
+      {job.failures!.map(({ host, reason, skipped }) => (
+        <li key={host}>
+          <a href={link(`hosts/${host}`)}>{host}</a> {skipped ? "was skipped" : "failed"}: {reason}{" "}
+          {onProblem &&
+            !skipped &&
+            ["retry", "skip"].map((verb) => (
+              <button key={verb} onClick={() => act(host, verb)}>
+                {sentence(verb)}
+              </button>
+            ))}
+        </li>
+      ))}
+    </ul>
+  );
+}
+
 export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
   const [problem, setProblem] = useState("");
   const steerable = mayChange && (job.state === "running" || job.state === "paused");
@@ -93,6 +117,7 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
       }
     >
       {problem && <Problem>{problem}</Problem>}
+      {job.failures && <Failures job={job} onProblem={steerable ? setProblem : undefined} />}
       <Facts
         of={{
           Progress: percent(progressOf(job)),

@@ -19,7 +19,10 @@ import { Table } from "./Table";
 export const arrived = (m: Migration) =>
   m.state === "completed" ? 1 : share(m.bytes_done, m.bytes_total);
 
-export const stateOf = (m: Migration) => (m.presumed_lost ? "presumed_lost" : m.state);
+export const isInPreCopy = (m: Migration) => m.state === "preparing" && m.bytes_done > 0;
+
+export const stateOf = (m: Migration) =>
+  m.presumed_lost ? "presumed_lost" : isInPreCopy(m) ? "pre-copy" : m.state;
 
 /** What is unusual about the way that its pages go, if anything. */
 const pathNote = (m: Migration) =>

@@ -1,0 +1,87 @@
+#include "wire/labels.h"
+
+#include <algorithm>
+#include <set>
+
+namespace ferry::wire {
+namespace {
+
+constexpr int kMostLabels = 16;
+constexpr size_t kLongestWord = 63;
+constexpr size_t kLongestSelector = 512;
+
+bool is_word(std::string_view text) {
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.' || c == '/';
+  };
+  return !text.empty() && text.size() <= kLongestWord && std::ranges::all_of(text, allowed);
+}
+
+struct Term {
+  std::string_view key;
+  std::optional<std::string_view> value;
+  bool negated = false;
+};
+
+Term parse_term(std::string_view text) {
+  const size_t equals = text.find('=');
+  if (equals == std::string_view::npos) {
+    return {.key = text.substr(text.starts_with('!')), .negated = text.starts_with('!')};
+  }
+  const bool negated = text.substr(0, equals).ends_with('!');
+  return {text.substr(0, equals - negated), text.substr(equals + 1), negated};
+}
+
+bool all_terms(std::string_view selector, auto holds) {
+  for (size_t at = 0; !selector.empty() && at <= selector.size();) {
+    const size_t end = std::min(selector.find(',', at), selector.size());
+    if (!holds(parse_term(selector.substr(at, end - at)))) return false;
+    at = end + 1;
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<> check_labels(const Labels& labels) {
+  if (labels.size() > kMostLabels) return fail("there may be at most 16 labels");
+  std::set<std::string_view> keys{"name", "rack"};
+  for (const std::string& label : labels) {
+    const Term term = parse_term(label);
+    if (term.negated || !is_word(term.key) || !is_word(term.value.value_or(""))) {
+      return fail("a label is KEY=VALUE, each of 1 to 63 letters, digits, '-', '_', '.' or '/'");
+    }
+    if (!keys.insert(term.key).second) {
+      return fail("the label '" + std::string(term.key) + "' is given twice, or is Ferry's own");
+    }
+  }
+  return {};
+}
+
+std::optional<std::string_view> Labelled::value_of(std::string_view key) const {
+  if (key == "name") return name;
+  if (key == "rack" && !rack.empty()) return rack;
+  for (const std::string_view label : labels) {
+    if (label.size() > key.size() && label.starts_with(key) && label[key.size()] == '=') {
+      return label.substr(key.size() + 1);
+    }
+  }
+  return std::nullopt;
+}
+
+Result<> check_selector(std::string_view selector) {
+  const auto is_sound = [](const Term& term) {
+    return is_word(term.key) && (!term.value || is_word(*term.value));
+  };
+  if (selector.size() <= kLongestSelector && all_terms(selector, is_sound)) return {};
+  return fail("a selector is KEY=VALUE, KEY!=VALUE, KEY or !KEY, or several with commas between");
+}
+
+bool selects(std::string_view selector, const Labelled& subject) {
+  return all_terms(selector, [&](const Term& term) {
+    const std::optional<std::string_view> value = subject.value_of(term.key);
+    return (term.value ? value == term.value : value.has_value()) != term.negated;
+  });
+}
+
+}  // namespace ferry::wire

@@ -1,0 +1,35 @@
+// Labels on hosts and guests, and the selectors that pick by them, as in Kubernetes.
+#pragma once
+
+#include <google/protobuf/repeated_field.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace ferry::wire {
+
+// Each is "KEY=VALUE". A list, unlike a map, has one encoding, so specs can be compared as bytes.
+using Labels = google::protobuf::RepeatedPtrField<std::string>;
+
+// At most 16, with different keys. `name` and `rack` are taken: every host has both, and every
+// guest a name.
+Result<> check_labels(const Labels& labels);
+
+// All that a selector sees of a host or a guest.
+struct Labelled {
+  const Labels& labels;
+  std::string_view name;
+  std::string_view rack;
+
+  std::optional<std::string_view> value_of(std::string_view key) const;
+};
+
+// A selector is terms with commas between, which must all hold: KEY=VALUE, KEY!=VALUE, KEY (it has
+// that label) or !KEY. The empty selector picks everything.
+Result<> check_selector(std::string_view selector);
+bool selects(std::string_view selector, const Labelled& subject);
+
+}  // namespace ferry::wire
