@@ -150,6 +150,8 @@ void finish(Model& model, const Job& job, api::Job::State state, const std::stri
                !host->report->safe_to_reboot()) {
       // A host that was called safe may be about to lose power, so only an operator reopens it.
       return_to_service(model, *host);
+    } else if (host->phase() != Phase::WAITING && !host->status->reopening) {
+      keep_empty(model, *host);  // whichever of our orders it has yet to receive
     }
   }
   *model.edit(job).mutable_view() = std::move(view);

@@ -173,6 +173,9 @@ Facts Judge::facts_of(const Migration& migration, const Vm& vm) {
   const Copy* origin = guest.copy_on(migration.source, migration.spec.generation());
   const bool gave_up = origin && origin->state == Guest::RUNNING && !sides.source &&
                        observed(*migration.source).as_of >= migration.intent->source_ordered_at;
+  // Only a liar can have told of a move whose guest runs elsewhere, and which neither end has.
+  const bool is_void = guest.latest_copy() && guest.latest_copy()->is_live &&
+                       source_gone(migration, &vm) && destination_gone(migration, &vm);
   // A host that the store's record leads to may yet show that the guest has not moved on.
   const Unproven* unproven = std::get_if<Unproven>(&guest.whereabouts);
   const bool may_object =
@@ -191,7 +194,7 @@ Facts Judge::facts_of(const Migration& migration, const Vm& vm) {
          when(!place.arrived_by.empty() || seen.committed_at > 0, kKnownAsCause) |
          when(place.generation > next && !in_doubt, kGuestMovedOn) |
          when(listed != nullptr, kListed) | when(listed && listed->committed(), kListedCommitted) |
-         when(place.generation < next && gave_up, kSourceGaveUp) |
+         when(place.generation < next && (gave_up || is_void), kSourceGaveUp) |
          when(!migration.intent->ours() || migration.intent->released, kMayCommit);
 }
 

@@ -110,6 +110,7 @@ struct Copy {
 struct VmObserved {
   Place place;
   Whereabouts whereabouts;
+  bool is_corroborated = false;  // its place rests on an order of ours, not on one host's claim
   std::vector<Copy> copies;
   uint64_t whole_generation = 0;  // the latest known to have held every page
   std::string death;              // what a host said when an image of it went

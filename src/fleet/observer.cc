@@ -100,6 +100,7 @@ const Migration& Observer::add_migration(const wire::MigrationSpec& spec, bool h
 const Vm& Observer::expect_guest(const wire::VmSpec& spec, const Host& host) {
   const Vm& vm = add_vm(spec, {&host, observed(host).incarnation, 0, model_.ask(host)});
   observed(vm).whereabouts = Tracked{};
+  observed(vm).is_corroborated = true;
   return vm;
 }
 

@@ -53,6 +53,7 @@ class Observer {
   void replace_report(const Host& host, wire::Report& other);
   std::vector<int> list_images(const Host& host, const wire::Report& before);
   const Migration* find_migration(const Host& host, std::string_view id) const;
+  bool may_dispute(const Host& host, const Vm& vm) const;
   bool take_over(const Host& host, const Vm& vm, const wire::GuestReport& image);
   bool is_party(const Host& host, const Vm& vm) const;
   bool admit(const Host& host, const Vm& vm);

@@ -139,7 +139,7 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     const bool is_live = is_live_claim(host, *vm, image);
     const bool is_past = image.generation() < observed(*vm).place.generation && !is_live;
     const bool believed = !has_started(image) || is_past || admit(host, *vm);
-    if (!believed && !(is_live && observed(host).inherited.contains(image.spec().vm()))) continue;
+    if (!believed && !(is_live && may_dispute(host, *vm))) continue;
     observed(*vm).copies.push_back(
         {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
     model_.touch(*vm);
@@ -149,11 +149,19 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
   return changed;
 }
 
-// A host that has claimed a guest since its first report may only have been slower than a liar. It
-// is believed once the other host no longer has the guest.
+// A host that has run a guest since its first report may only have been slower than a liar, unless
+// we have ourselves created the guest or seen it arrive.
+bool Observer::may_dispute(const Host& host, const Vm& vm) const {
+  return observed(host).inherited.contains(vm.spec->vm()) && !observed(vm).is_corroborated;
+}
+
+// Such a host is believed once the other has answered without the guest.
 bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
   VmObserved& seen = observed(vm);
-  if (seen.latest_copy() != nullptr || vm.status->moving) return false;
+  const HostObserved& other = observed(*seen.place.host);
+  const bool answered = is<PoweredOff, DeclaredDead>(other.liveness) ||
+                        (is<Heard>(other.liveness) && other.as_of >= seen.place.learned_at);
+  if (!answered || seen.latest_copy() != nullptr || vm.status->moving) return false;
   seen.place = {&host, observed(host).incarnation, image.generation()};
   seen.whole_generation = 0;
   return true;
@@ -170,7 +178,8 @@ bool Observer::is_party(const Host& host, const Vm& vm) const {
   return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
            return (move->source == &host || move->destination == &host) &&
                   (move->intent->ours() || observed(*move).in_store ||
-                   observed(*move).source.seen || move->id == place.arrived_by);
+                   move->id == place.arrived_by ||
+                   (observed(*move).source.seen && move->spec.generation() >= place.generation));
          });
 }
 
@@ -197,7 +206,8 @@ bool Observer::admit(const Host& host, const Vm& vm) {
 bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role,
                      bool started) {
   if (!is_sound(spec, role, host)) return false;
-  if (const Migration* known = find_migration(host, spec.id())) {
+  const Migration* known = find_migration(host, spec.id());
+  if (known) {
     if (!is_same_move(known->spec, spec)) return refuse(host, spec.vm());
     if (known->status->ended() || known->intent->ours()) return true;
   }
@@ -210,7 +220,9 @@ bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Ro
   const bool is_prepared = role == wire::DESTINATION && !started && spec.generation() == latest &&
                            latest <= seen.whole_generation && spec.source() == seen.place.host->id;
   const bool brought_it = spec.id() == seen.place.arrived_by && spec.generation() + 1 == latest;
-  return is_past || is_prepared || brought_it || admit(host, *vm);
+  if (!is_past && !is_prepared && !brought_it) return admit(host, *vm);
+  // A move that we have never heard of is an earlier leader's, or an invention.
+  return known || is_party(host, *vm) || observed(host).inherited.contains(spec.vm().vm());
 }
 
 bool Observer::refuse(const Host& host, const wire::VmSpec& vm) {
@@ -325,6 +337,7 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
     unproven->overruled.push_back(&other);
   }
   if (!at_source && report.committed()) {
+    guest.is_corroborated |= migration.intent->ours();
     note_started(**migration.vm, arrival_by(migration));
     if (report.state() == wire::FINISHING) {
       guest.whole_generation = std::max(guest.whole_generation, migration.spec.generation() + 1);
@@ -392,6 +405,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   const bool stopped =
       !at_source && (outcome.result() == Outcome::LOST ||
                      (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
+  guest.is_corroborated |= completed && migration.intent->ours();
   if (completed || stopped) note_started(*vm, arrival_by(migration));
   if (completed) guest.whole_generation = std::max(guest.whole_generation, next);
   if (stopped && guest.place.generation == next) confirm(*vm);
