@@ -46,6 +46,8 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [forecast](forecast.md) | running the real protocol for 9 PiB without stepping its frames | `3d6c364` |
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
 | [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |
+| [one-way-reconciler](one-way-reconciler.md) | the leader's rebuild: observed, intent and status; old against new | the mutable inventory, `c98eb10` |
+| [guest-ids](guest-ids.md) | ids for life, which host is believed, and the patch lock | argued |
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |

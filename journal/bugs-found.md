@@ -88,3 +88,8 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A real VM never had huge mappings | a new test | its RAM is aligned (`real_vms: huge_mappings…`) |
 | **A real VM moved to a host where its disk's path named another file,** and ran on that one | an independent check | the destination must see the source's lock on each writable disk (`real_vm_hosts: a_host_that_cannot_run_the_vm…`) |
 | A new agent called a live guest dead if its socket had been removed. Its host became safe to reboot, and its split half was destroyed | an independent check | a process that still has the guest's output file open is the guest (`disobedient_guests: a_guest_whose_socket_is_missing…`) |
+| After a leader's restart, a host's patch command ran twice at once | a check from outside | [a lock that outlives the controller](guest-ids.md) (`controller_failures: a_patch_command_that_outlives…`) |
+| With an old store, a move's record never ended if its destination had since become a source. The rebuild brought this in | simulator seed 144613, at `27d3cda` | a move is in doubt only until its destination answers (`DeadEnds.AnOldRecordOfAMoveEnds…`) |
+| **A lying host had a running guest reported lost,** if the leader had not yet seen that guest | the simulator, in about 1 seed of 40,000 | [only a host's first report can bring a guest that we don't know it to have](guest-ids.md) (`VerdictsOnALie`) |
+| A move that had completed was called aborted, when an old store met a guest that had shut down | simulator seed 102701705, at `d8a21c4` | a shutdown proves that its generation was whole |
+| A cancelled roll showed a host in service while an order to drain it was on its way | simulator seed 102417967 | such a host stays out of service until it is uncordoned or reboots |
