@@ -230,7 +230,9 @@ std::optional<api::Vm> Cell::vm(const VmId& id_or_name) const {
 }
 
 std::optional<api::Migration> Cell::migration(const MigrationId& id) const {
-  return show(parts_->model, find(parts_->model.migrations(), id.value), /*in_full=*/true);
+  const Migration* migration = find(parts_->model.migrations(), id.value);
+  if (migration && !migration->status->is_shown()) return std::nullopt;
+  return show(parts_->model, migration, /*in_full=*/true);
 }
 
 std::optional<api::Job> Cell::job(const JobId& id, const Query& waiting) const {

@@ -52,6 +52,12 @@ bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
          !is_leaving(host, vm);
 }
 
+// A move of ours has started it, so two hosts agree on where it was.
+void corroborate(VmObserved& guest) {
+  guest.is_corroborated = true;
+  guest.whereabouts = Tracked{};
+}
+
 Place arrival_by(const Migration& migration) {
   const wire::MigrationSpec& spec = migration.spec;
   return {migration.destination, spec.destination_incarnation(), spec.generation() + 1, 0,
@@ -337,7 +343,7 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
     unproven->overruled.push_back(&other);
   }
   if (!at_source && report.committed()) {
-    guest.is_corroborated |= migration.intent->ours();
+    if (migration.intent->ours()) corroborate(guest);
     note_started(**migration.vm, arrival_by(migration));
     if (report.state() == wire::FINISHING) {
       guest.whole_generation = std::max(guest.whole_generation, migration.spec.generation() + 1);
@@ -405,7 +411,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   const bool stopped =
       !at_source && (outcome.result() == Outcome::LOST ||
                      (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
-  guest.is_corroborated |= completed && migration.intent->ours();
+  if (completed && migration.intent->ours()) corroborate(guest);
   if (completed || stopped) note_started(*vm, arrival_by(migration));
   if (completed) guest.whole_generation = std::max(guest.whole_generation, next);
   if (stopped && guest.place.generation == next) confirm(*vm);

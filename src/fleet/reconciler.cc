@@ -27,7 +27,7 @@ void recount(std::map<State, uint32_t>& counts, std::optional<State> from,
 }
 
 std::optional<View::State> shown(const MigrationStatus& status) {
-  return status.listed ? std::optional(status.state) : std::nullopt;
+  return status.is_shown() ? std::optional(status.state) : std::nullopt;
 }
 
 void compose(const Model&, const Host& host, records::Record& out) {
@@ -260,9 +260,10 @@ void Reconciler::update(const Migration& migration, MigrationStatus next) {
   const bool has_new_end = (status.ended() || before.ended()) &&
                            (status.state != before.state || status.stall_s != before.stall_s ||
                             status.ranges_missing != before.ranges_missing);
-  if (is_new || has_new_end || !status.listed) totals_.unsaved_migrations.emplace(migration.id);
-  if (has_new_end && status.listed) count_for_job(migration, before);
-  if (status.listed && (status.state != before.state || (is_new && migration.intent->ours()))) {
+  if (!status.unconfirmed && (is_new || has_new_end || !status.listed))
+    totals_.unsaved_migrations.emplace(migration.id);
+  if (has_new_end && status.is_shown()) count_for_job(migration, before);
+  if (status.is_shown() && (status.state != before.state || (is_new && migration.intent->ours()))) {
     announce(migration);
   }
   if (!status.listed || (status.ended() && status.state != View::lost)) {

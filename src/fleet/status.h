@@ -125,6 +125,10 @@ struct MigrationStatus {
   bool needs_room = false;  // on its destination, which does not list it yet
   bool one_sided = false;   // one host's claim, which the other denies: it holds nothing up
 
+  // It is long over, and only one host tells of it. That host gets its verdict, but nobody is told.
+  bool unconfirmed = false;
+
+  bool is_shown() const { return listed && !unconfirmed; }
   bool ended() const { return state >= api::Migration::completed; }
   bool in_flight() const { return listed && !ended(); }
   bool operator==(const MigrationStatus&) const = default;

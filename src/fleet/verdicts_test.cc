@@ -286,6 +286,50 @@ TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::migrating);
 }
 
+class VerdictsOnALie : public Verdicts {
+ protected:
+  // The third host lists the guest as running, at a later generation than the true one.
+  void lie() {
+    Guest& claim = third.images["vm"].guest = source.images.at("vm").guest;
+    claim.set_generation(9);
+  }
+
+  ModelHosts::Host& third = rig.hosts["r0h2"];
+};
+
+TEST_F(VerdictsOnALie, TheRecordedHostOverrulesOneThatReachedANewLeaderFirst) {
+  lie();
+  source.cut = true;
+  rig.elect();
+  rig.run(5s);
+  source.cut = false;
+  rig.run(1s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+  EXPECT_EQ(rig.vm("vm").generation(), 1u);
+}
+
+TEST_F(VerdictsOnALie, WithNoRecordAGuestIsStillNotLostWhenTheLiarDropsIt) {
+  lie();
+  source.cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.run(5s);
+  source.cut = false;
+  rig.run(1s);
+  third.images.clear();
+  EXPECT_FALSE(becomes(api::Vm::lost));
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+}
+
+TEST_F(VerdictsOnALie, AClaimThatWasNotInAHostsFirstReportIsRefused) {
+  source.cut = true;
+  rig.elect();
+  rig.run(5s);
+  lie();
+  rig.run(1s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+}
+
 // The job would take the guest's first real generation for the move that it was to make.
 TEST_F(Verdicts, AGuestOfUnknownGenerationIsNotYetGivenAJob) {
   wire::Report report = rig.hosts.report(rig.hosts["r0h2"]);

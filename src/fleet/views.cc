@@ -138,7 +138,7 @@ bool matches(const Query& query, const Vm& vm) {
 
 bool matches(const Query& query, const Migration& migration) {
   const wire::VmSpec& vm = migration.spec.vm();
-  return admits(query.job, migration.spec.job()) &&
+  return migration.status->is_shown() && admits(query.job, migration.spec.job()) &&
          (admits(query.vm, wire::name_of(vm)) || query.vm == vm.vm()) &&
          (admits(query, *migration.source) || admits(query, *migration.destination)) &&
          admits_state(query, api::Migration::State_Name(migration.status->state));
