@@ -3,13 +3,14 @@
 import functools
 import subprocess
 
-from google.protobuf import descriptor_pb2, message_factory
-
 from lab import system
 
 
 @functools.cache
 def _message_classes():
+    # Imported late, because `./dev dist` has neither this nor the sources, and runs scenarios.
+    from google.protobuf import descriptor_pb2, message_factory
+
     command = ["protoc", "-Isrc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
     files = ["wire/lane.proto", "wire/link.proto", "wire/control.proto", "wire/guest.proto"]
     described = subprocess.check_output(command + files, cwd=system.REPOSITORY)
