@@ -93,3 +93,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A lying host had a running guest reported lost,** if the leader had not yet seen that guest | the simulator, in about 1 seed of 40,000 | [only a host's first report can bring a guest that we don't know it to have](guest-ids.md) (`VerdictsOnALie`) |
 | A move that had completed was called aborted, when an old store met a guest that had shut down | simulator seed 102701705, at `d8a21c4` | a shutdown proves that its generation was whole |
 | A cancelled roll showed a host in service while an order to drain it was on its way | simulator seed 102417967 | such a host stays out of service until it is uncordoned or reboots |
+| **A running guest was reported lost,** with no liar: its source said that a retry had completed while the destination's last report still showed an earlier attempt's image, and its next showed none | simulator seed 102499508, one in three million | an image that has not started is no answer from its host (`DeadEnds.ALateReport…`) |
+| A guest was presumed lost for a moment, between its destination's refusal and its source's next report | simulator seed 100379079 | the source is asked first |

@@ -197,6 +197,25 @@ TEST_F(DeadEnds, AnOldRecordOfAMoveEndsThoughItsDestinationIsNowASource) {
   EXPECT_TRUE(!move || move->state() == api::Migration::completed);
 }
 
+// The destination's reports are late: one shows an earlier attempt's image, and the next none.
+TEST_F(DeadEnds, ALateReportFromBetweenTwoAttemptsLosesNothing) {
+  move_to("r0h1", "job");
+  rig.await("vm", Guest::INCOMING);
+  wire::Report late = rig.hosts.report(destination);
+  rig.await("vm", Guest::SPLIT);
+  rig.cell->handle_report(late, rig.now);
+  wire::Report done = rig.hosts.report(source);
+  wire::Outcome& outcome = *done.add_outcomes();
+  *outcome.mutable_migration() = source.images.at("vm").outbound->spec();
+  done.clear_guests();
+  done.clear_migrations();
+  rig.cell->handle_report(done, rig.now);
+  late.clear_guests();
+  late.clear_migrations();
+  rig.cell->handle_report(late, rig.now);
+  EXPECT_NE(rig.vm("vm").state(), api::Vm::lost);
+}
+
 // Its answer to orders that lacked the guest would be taken for a failure, while it made the guest.
 TEST_F(DeadEnds, AGuestIsNotCreatedOnALaterBootOfItsHost) {
   rig.hosts.power_off(destination);

@@ -139,6 +139,10 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
     moving |= status.in_flight();
     const bool is_denied = status.one_sided && is_elsewhere(migration->destination);
     expected |= status.in_flight() && !status.destination_gone && !is_denied;
+    // A refusal gives the guest back, so the source must have its say.
+    const HostObserved& source = observed(*migration->source);
+    expected |= status.in_flight() && is<Heard>(source.liveness) &&
+                source.as_of < observed(*migration).refused_at;
     lost_a_move |= status.state == View::lost;
   }
   const HostObserved& host = observed(*seen.place.host);

@@ -135,6 +135,7 @@ struct MigrationObserved {
   };
   Side source;
   Side destination;
+  Stamp refused_at = 0;    // when we learned that its destination will never start the guest
   Stamp committed_at = 0;  // when we learned so
   bool in_store = false;
 };

@@ -248,7 +248,11 @@ bool Observer::refuse(const Host& host, const wire::VmSpec& vm) {
 void Observer::note_started(const Vm& vm, Place place) {
   VmObserved& seen = observed(vm);
   if (place.generation > seen.place.generation) {
-    if (!seen.copy_on(place.host, place.generation)) place.learned_at = model_.ask(*place.host);
+    // An image that has not started may be that of an earlier attempt, and about to go.
+    const Copy* copy = seen.copy_on(place.host, place.generation);
+    if (copy == nullptr || !has_started(copy->host->report->guests(copy->index))) {
+      place.learned_at = model_.ask(*place.host);
+    }
     seen.place = std::move(place);
     seen.death.clear();
   } else if (place.generation == seen.place.generation && !place.arrived_by.empty()) {
@@ -396,6 +400,9 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   auto& side = at_source ? observed(migration).source : observed(migration).destination;
   if (std::exchange(side.result, outcome.result()) == outcome.result()) return;
   side.reason = outcome.reason();
+  if (!at_source && outcome.result() == Outcome::ABORTED && migration.status->committed) {
+    observed(migration).refused_at = model_.ask(*migration.source);
+  }
   if (outcome.has_last_report()) note_figures(migration, outcome.last_report());
   if (outcome.result() == Outcome::LOST && !at_source) {
     api::Migration& figures = migration.progress.value_.figures;
