@@ -62,6 +62,8 @@ The remedies that are real are the fallback network and the hybrid mode.
   [pacer's](../docs/congestion.md) own knowledge of overload to get under the test's 60.
 - **That 100 ms without an answer means a dead switch.** With 300 moves starting at once on an overloaded machine, a few took a slow first dial for one, and one was
   aborted for it. A move whose handover is not near now waits 2 s, and none leaves a network that is still delivering bulk. The same run then had no false switch.
+- **That every resume should start gently.** The pacer rations a crowd that resumes, and calls its path overloaded for 5 s. With six moves on one host,
+  a second hang 2.5 s after the first then cost 3.0 s, twice the old silence limit. A channel that only changed its port no longer counts as such a resume.
 - **That only live migrations need the source's new address.** The simulator stranded destinations whose migration the leader had
   already ended (5 seeds of 1,870), and then an orphan (1 of 20,000). Routes now follow from the hosts' reports alone.
 - **That going back could reuse the usual fence.** Its end of stream would race the new hello, and the source would count a pause. On a planned

@@ -29,6 +29,11 @@ void Outbound::check() {
   world_.referee.on_source_step(guest_);
   const SourcePhase phase = guest_.block.outbound.phase;
   const SourcePhase before = std::exchange(last_phase_, phase);
+  if (before == SourcePhase::kOffered && phase == SourcePhase::kCommitted) {
+    const migration::Path path = core_.path();
+    demand(!path.small_segments && (!path.fallback || spec().start_over_fallback()), "best path",
+           "{} was handed over on a worse path", guest_.name());
+  }
   if (phase != SourcePhase::kAborted) return;
   if (before == SourcePhase::kOffered) world_.reach("aborted before the commit");
   if (before == SourcePhase::kCommitted) world_.reach("given back on a refusal after the commit");

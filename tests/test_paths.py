@@ -160,3 +160,29 @@ def test_a_link_that_turns_slow_causes_no_storm_of_redials():
     slow.end()
     for move in moves:
         move.completes()
+
+
+@sandboxed
+def test_a_crowd_whose_streams_hung_is_not_taken_for_an_overload():
+    """An overloaded path is given seconds to answer, so the next hang would cost that long."""
+    bed = Agents(hold=["half"])
+    moves = [bed.move(bed.boot(16, pattern="idle")) for _ in range(6)]
+    bed.reach("half", len(moves))
+    bed.fault("hang", moves[0].path)
+    bed.release()
+    for move in moves:
+        move.completes()
+        assert not move.outcome(bed.b)["last_report"].get("congested")
+
+
+@managed
+def test_a_host_behind_a_black_hole_is_still_heard():
+    """Its reports are larger than the hole lets through."""
+    fleet = Managed()
+    for number in range(12):
+        fleet.create(f"a-guest-with-a-long-name-{number}", fleet.a, mib=4, pattern="idle")
+    fleet.fault("black_hole", fleet.a.name, mtu=600)
+    time.sleep(RESUME_LIMIT_S)
+    for _ in range(20):
+        assert fleet.api.get(f"/v1/hosts/{fleet.a.name}")["reachable"]
+        time.sleep(0.2)

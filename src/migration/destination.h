@@ -102,7 +102,8 @@ class Destination final : public Side {
 
   // destination_channel.cc: dialling and reconciling.
   void keep_channel(Time now);
-  void say_hello(uint32_t lane, bool planned, Time now);
+  // `origin` has what only the caller knows: how the connection came about.
+  void say_hello(uint32_t lane, wire::Hello origin, Time now);
   Result<> on_welcome(const wire::LaneMessage& message, Time now);
   Result<> send_map_part(Time now);
   void agree(uint64_t bytes, bool full_map, Time now);

@@ -80,13 +80,13 @@ void Destination::on_lane_up(LaneId lane, Time now) {
   if (lane.is_probe()) return finder_.on_probe_up(lane, now);
   if (!is_current(lane)) return;
   if (lane.index == kUrgentLane) finder_.on_dial_done();
-  say_hello(lane.index, false, now);
+  say_hello(lane.index, {}, now);
 }
 
-void Destination::say_hello(uint32_t lane, bool planned, Time now) {
+void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   attach_lane(lane, now);
   wire::LaneMessage& message = send(lane, now).message;
-  wire::Hello& hello = *message.mutable_hello();
+  wire::Hello& hello = *message.mutable_hello() = std::move(origin);
   hello.set_version(wire::kProtocolVersion);
   hello.set_migration(spec().id());
   hello.set_vm(spec().vm().vm());
@@ -100,7 +100,6 @@ void Destination::say_hello(uint32_t lane, bool planned, Time now) {
 
   hello.set_fallback(path().fallback);
   hello.set_small_segments(path().small_segments);
-  hello.set_planned(planned);
   *hello.mutable_word() = word();
   hello_stance_ = hello.word().stance();
   *hello.mutable_ledger() = puller_.ledger();

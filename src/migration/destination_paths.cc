@@ -70,6 +70,9 @@ void Destination::give_way(Time now) {
 }
 
 void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
+  wire::Hello origin;
+  origin.set_planned(choice.planned);
+  origin.set_rerouted(choice.path == path() && !is_congested(now));
   finder_.take(choice, now);
   if (choice.path != path()) {
     if (choice.path.fallback != path().fallback) {
@@ -78,7 +81,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
     set_path(choice.path);
   }
   emit(PromoteProbe{choice.probe, {epoch(), kUrgentLane}});
-  say_hello(kUrgentLane, choice.planned, now);
+  say_hello(kUrgentLane, std::move(origin), now);
 }
 
 void Destination::watch_progress(Time now) {

@@ -100,7 +100,8 @@ Result<> Source::welcome(Time now) {
     channel_ = TakingMap{};
   }
   mark_established();
-  if (record_.data_pages > 0) pacer_.expect_resume(now);
+  // After an outage the link may be much slower. After a hung stream it is the link that it was.
+  if (record_.data_pages > 0 && !hello.rerouted()) pacer_.expect_resume(now);
   auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
   answer.set_agreed(agreed);
   answer.set_ration_bytes_per_s(ration(now));

@@ -34,6 +34,7 @@ std::string host_details(const Json& host) {
       {"Cell", text(host, "cell")},
       {"Labels", list_text(host, "labels")},
       {"Address", text(host, "address")},
+      {"Fallback address", text(host, "fallback_address")},
       {"Guests", text(host, "vms")},
       {"Memory", memory_text(host, "used_mib") + " used of " + memory_text(host)},
       {"Migrations",
