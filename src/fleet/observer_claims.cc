@@ -410,7 +410,8 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
     figures.mutable_missing_ranges()->Assign(outcome.missing_ranges().begin(),
                                              outcome.missing_ranges().end());
   }
-  if ((vm = *migration.vm) == nullptr) return;
+  vm = *migration.vm;
+  if (vm == nullptr) return;
 
   VmObserved& guest = observed(*vm);
   const uint64_t next = spec.generation() + 1;

@@ -266,9 +266,9 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   for (const Migration* migration : *vm.migrations) {
     if (migration->status->in_flight() == status.moving) view.set_migration(migration->spec.id());
   }
-  view.set_reason(!status.suspicion.empty()     ? status.suspicion
-                  : !condition.reason().empty() ? condition.reason()
-                                                : status.recorded.reason);
+  view.set_reason(!status.suspicion.empty()         ? status.suspicion
+                  : !status.recorded.reason.empty() ? status.recorded.reason
+                                                    : condition.reason());
   if (!status.verification.id.empty()) {
     view.mutable_verification()->set_result(status.verification.result);
     view.mutable_verification()->set_reason(status.verification.reason);
