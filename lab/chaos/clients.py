@@ -64,6 +64,8 @@ class Clients:
                 self._stopping.wait(_POLL_S)
             self._replacing.add(vm)
             self._observer.forget(vm)
+            if self._deployment.tenants:
+                self._deployment.tenants.forget(vm)
             self._create_like(self._guests[vm], draws)
             self._replacing.remove(vm)
 

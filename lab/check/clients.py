@@ -4,7 +4,6 @@ import collections
 
 from lab.check.figures import spread
 from lab.linux import image
-from lab.linux.tenants import console_of
 
 # A client may feel a move just before its first log line, and until its mappings are back.
 _BEFORE_S, _AFTER_S = 0.1, 1
@@ -16,7 +15,9 @@ def figures(history, recoveries):
     return {
         "client_wait_ms": spread(waits_ms),
         "client_errors": len(list(_errors(history))),
-        "guest_warnings": sum(len(image.kernel_trouble(text)) for _, text in _consoles(history)),
+        "guest_warnings": sum(
+            len(image.kernel_trouble(text)) for text in history.consoles.values()
+        ),
         "clock_error_s": spread(list(_clock_errors_s(history, lines["filled"]))),
     }
 
@@ -24,7 +25,7 @@ def figures(history, recoveries):
 def breaches(history):
     for line in _errors(history):
         yield f"the client of {line['vm']}: {line['error']}"
-    for vm, text in _consoles(history):
+    for vm, text in history.consoles.items():
         for line in image.kernel_bugs(text)[:3]:
             yield f"{vm} logged: {line.strip()}"
 
@@ -58,12 +59,6 @@ def _errors(history):
         if line["event"] == "error":
             if line["vm"] not in history.reported_lost or line["error"].startswith("key "):
                 yield line
-
-
-def _consoles(history):
-    for name, guest in history.plan.guests.items():
-        if guest.is_linux:
-            yield name, console_of(name, history.guests_dir)
 
 
 def _clock_errors_s(history, filled):

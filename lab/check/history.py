@@ -12,6 +12,7 @@ from lab.check.namesakes import Namesakes
 from lab.errors import LabError
 from lab.fleet.events import stamped
 from lab.fleet.migrations import Migrations
+from lab.linux.tenants import console_files
 from lab.plan import Plan
 
 
@@ -28,8 +29,10 @@ class History:
         for line in records.read("images"):
             self.plan.measure(line["vm"], line["data_bytes"])
         self.read = lambda kind: [namesakes.in_line(line) for line in records.read(kind)]
-        self.clients = records.read("clients")
-        self.guests_dir = records.guests_dir
+        self.clients = self.read("clients")
+        self.consoles = collections.defaultdict(str)
+        for vm, made, path in console_files(records.guests_dir):
+            self.consoles[namesakes.at(vm, made)] += path.read_text(errors="replace")
         self.moments = moments
         self.job_start = moments["job_start"]["time"]
         self.end = moments["end"]["time"]

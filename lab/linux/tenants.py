@@ -22,10 +22,19 @@ _ZEROS = bytes(4096)
 _BOOT_PATIENCE_S = 300  # emulated, on a machine that may be crowded
 
 
-def console_of(vm, folder=GUEST_RECORD_DIR):
-    """All that a guest has printed, on every host."""
-    files = sorted(folder.glob(f"{vm}.*.console"), key=lambda path: int(path.name.split(".")[-2]))
-    return "".join(path.read_text(errors="replace") for path in files)
+def console_files(folder):
+    """(the guest's name, when that copy was made, the file) for every console, oldest first."""
+    parts = ((path.name.split("."), path) for path in folder.glob("*.console"))
+    return sorted(
+        ((name[0], int(name[-2]) / 1e9, path) for name, path in parts), key=lambda f: f[1]
+    )
+
+
+def console_of(vm, since=0):
+    """All that a guest has printed, on every host. `since` leaves out earlier guests of its name."""
+    files = console_files(GUEST_RECORD_DIR)
+    own = (path for name, made, path in files if name == vm and made >= since)
+    return "".join(path.read_text(errors="replace") for path in own)
 
 
 def count_data_bytes(pid):
@@ -43,6 +52,7 @@ class Tenants:
         self._network = TenantNetwork(hosts)
         self._addresses = {}
         self._users = {}
+        self._forgotten_at = {}
         self.on_requests = lambda vm, line: None
         for host in hosts.values():
             host.flags |= {"vm-folders": self._image, "vm-bridges": BRIDGE}
@@ -58,7 +68,7 @@ class Tenants:
     def serve(self, guest, given_up=lambda: False):
         """Returns once the guest has booted, a third of it is filled, and its client is at work."""
         name = guest.name
-        booted = lambda: image.READY in console_of(name) or given_up()
+        booted = lambda: image.READY in self._console_of(name) or given_up()
         system.wait_until(booted, f"Linux to boot in {name}", _BOOT_PATIENCE_S, 0.2)
         if given_up():
             return
@@ -70,13 +80,25 @@ class Tenants:
 
     def verify(self, vm, timeout_s):
         """As Host.verify: its client reads every key back, and its kernel has logged no bug."""
-        verdict = self._users[vm].check(timeout_s)
-        if bugs := image.kernel_bugs(console_of(vm)):
+        user = self._users.get(vm)
+        verdict = user.check(timeout_s) if user else {"ok": False, "error": "it has no client"}
+        if bugs := image.kernel_bugs(self._console_of(vm)):
             return {"ok": False, "kernel": bugs[:3]}
         return verdict
 
     def is_filled(self, vm):
         return vm in self._users and self._users[vm].filled.is_set()
+
+    def forget(self, vm):
+        """That guest has been deleted, and its name may be given to another."""
+        self._forgotten_at[vm] = time.time()
+        self._addresses.pop(vm, None)
+        if user := self._users.pop(vm, None):
+            user.process.kill()
+            user.process.wait()
+
+    def _console_of(self, vm):
+        return console_of(vm, since=self._forgotten_at.get(vm, 0))
 
     def _listen(self, vm, user):
         for line in map(json.loads, user.process.stdout):
@@ -87,8 +109,9 @@ class Tenants:
                 user.verdicts.put((line["number"], line["verdict"]))
             elif line["event"] == "requests":
                 self.on_requests(vm, line)
-        error = f"its client exited: {user.process.stderr.read().strip()[-200:]}"
-        self._records.add("clients", vm=vm, event="error", error=error)
+        if self._users.get(vm) is user:
+            error = f"its client exited: {user.process.stderr.read().strip()[-200:]}"
+            self._records.add("clients", vm=vm, event="error", error=error)
 
 
 class _User:
