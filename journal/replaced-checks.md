@@ -273,3 +273,8 @@ Its rig also took a job that was still `cancelling` for ended, and now waits for
 `Jobs.ASignalEndsAPatchAndAFailureEndsTheRoll` demanded that a failed patch ends the job. [It now halts it](rolls-that-stop.md), so the test demands that, with the same reason, that no other host
 goes down in the next 300 s, and, as before, that the next host is back in service once the job has ended. The audit, the scenarios and the benchmarks ask for rolls without a canary or
 halts, as they had, and one test of the patch command asks for no soak.
+
+## Chaos deleted a lost guest by its name
+Its client sent `DELETE /v1/vms/NAME` to a controller that was cut off, gave up, deleted the guest through another, and created a new guest of that
+name. The first request arrived when the cut healed, 7 s late, and deleted the new guest, as it asked. The run called that guest stranded. The
+client now deletes by the guest's id, as `ferry vm delete` does and as the API's description advises. No check was changed.

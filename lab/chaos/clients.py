@@ -60,7 +60,9 @@ class Clients:
         if lost:
             self._stopping.wait(_MOURNING_S)
         for vm in lost:
-            while self._ask("DELETE", f"/v1/vms/{vm}")[0] not in (404, None):
+            # By its id: a request that is held up in a cut may arrive once the name is another's.
+            uid = self._ask("GET", f"/v1/vms/{vm}")[1].get("uid")
+            while uid and self._ask("DELETE", f"/v1/vms/{uid}")[0] not in (404, None):
                 self._stopping.wait(_POLL_S)
             self._replacing.add(vm)
             self._observer.forget(vm)

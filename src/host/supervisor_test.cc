@@ -129,6 +129,15 @@ TEST_F(SupervisorTest, DoesNotCommitOnTheAnswerToAnEarlierStop) {
   EXPECT_EQ(answers.at(0).text, "state");
 }
 
+TEST_F(SupervisorTest, DoesNotBlameAnOrphanForBeingUnableToStop) {
+  inbound.phase = DestinationPhase::kStarted;
+  inbound.orphaned = true;
+  attach(Status::RUNNING);
+  EXPECT_EQ(next(), Command::kStop);
+  wait(Supervisor::kOverdueTicks);
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+}
+
 TEST_F(SupervisorTest, GivesAGiantLongerToBeginTracking) {
   wire::Orders::Migrate order;
   order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);
