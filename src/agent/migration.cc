@@ -64,20 +64,23 @@ bool Migration::step(const std::function<void(Time)>& input) {
     const Time now = net::now();
     input(now);
     for (migration::Effect& effect : side().poll(now)) plan(effect, deeds);
-    set_alarm(now);
+    plan_alarm(now, deeds);
   }
   for (const Deed& deed : deeds) deed();
   return true;
 }
 
-void Migration::set_alarm(Time now) {
+// Nearly every fault moves the deadline, so the timer is set only after its fetch has gone out.
+void Migration::plan_alarm(Time now, std::vector<Deed>& deeds) {
   if (alarm_at_ <= now) alarm_at_ = Time::max();
   const Time deadline = side().deadline();
   if (deadline >= alarm_at_) return;
   alarm_at_ = deadline;
   // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
-  reactor_for(1).after(deadline - now, [weak = weak_from_this()] {
-    if (const auto self = weak.lock()) self->poll();
+  deeds.emplace_back([this, deadline] {
+    reactor_for(1).after(deadline - net::now(), [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->poll();
+    });
   });
 }
 

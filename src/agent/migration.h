@@ -65,7 +65,7 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   void plan_send(migration::Send& send, std::vector<Deed>& deeds);
   void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
   void write_note(const migration::Note& note);
-  void set_alarm(Time now);
+  void plan_alarm(Time now, std::vector<Deed>& deeds);
   void shun_revoked_peer();
 
   const Listener listener_;
