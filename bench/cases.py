@@ -106,6 +106,7 @@ CASES = {
             rounds=10,
         ),
         Case("one-hang", "previous ferry", _OUTAGE),
+        Case("lossy-link", "previous ferry", "stall_s.mean longest_block_s split_s.mean pauses"),
         Case("switch-reboot-fallback", "previous ferry", _OUTAGE),
         Case("storm-300-fallback", "previous ferry", _OUTAGE),
         Case("busy-network", "previous ferry", _BUSY),

@@ -84,6 +84,7 @@ POSTCOPY = [
     Target("main-job-fallback", "stall_s.p99", "mean", 4),
     Target("one-hang", "longest_block_s", "worst", 0.1),
     Target("one-hang", "resume_s.max", "worst", 0.1),
+    Target("lossy-link", "stall_s.mean", "median", 1),
     Target("switch-reboot-fallback", "longest_block_s", "worst", 0.25),
     Target("storm-300-fallback", "longest_block_s", "worst", 2),
     Target("busy-network", "cross_traffic_share", "median", 0.7),
