@@ -102,10 +102,13 @@ class _Qemu:
             system.set_sysctl("net.ipv4.tcp_congestion_control", "reno")  # as in peer.py
             tap = f"stock{number}"
             system.batch("ip", [f"tuntap add {tap} mode tap", f"link set {tap} master {BRIDGE} up"])
+        # Under TCG, QEMU 7.2's pre-copy corrupts a guest whose RAM is a multiple of 256 KiB. Any other
+        # size takes another path through its dirty log (journal/real-vms.md).
+        memory_kib = self._group.memory_mib * 1024 + (0 if self._postcopy else 8)
         socket = STORAGE / f"qmp{number}"
         command = f"""qemu-system-x86_64 -nodefaults -display none -accel tcg
             -machine q35,sata=off,smbus=off,suppress-vmdesc=on -global apic-common.vapic=off
-            -m {self._group.memory_mib} -smp {self._group.vcpus}
+            -m {memory_kib}k -smp {self._group.vcpus}
             -kernel {self._machine["kernel"]} -initrd {self._machine["initrd"]}
             -serial file:{GUEST_RECORD_DIR}/stock.{number}.{number}.console
             -netdev tap,id=net,ifname={tap},script=no -device virtio-net-pci,netdev=net,romfile=

@@ -47,12 +47,17 @@ We expected the exact pages to be enough. We think that they are not because TCG
 touches the pages that the destination needs first. Under KVM it would, and the group's size should be measured again there.
 
 ## What went wrong
-- **QEMU's own pre-copy corrupted a guest.** In the benchmark, with no part of Ferry involved, a guest's kernel panicked within its first few
-  moves. We did not find the cause; we suspect TCG's dirty log. Adoption uses that pre-copy, so under TCG it now stops the VM first. For the same
+- **QEMU's own pre-copy corrupted a guest.** In the benchmark, with no part of Ferry involved, a guest's kernel panicked in both runs, once at
+  the first move. With 8 KiB more RAM, which we believe keeps QEMU off a fast path through TCG's dirty log, ten moves passed, so the benchmark gives it that.
+  Adoption uses that pre-copy, so under TCG it now stops the VM first. For the same
   reason a VM with video memory is stopped before it is saved. Hybrid mode does not use QEMU's log, and its images compare byte for byte.
 - **No real VM had huge mappings.** QEMU aligns a file on a tmpfs only to 4 KiB. A test that looked for them before a move found it.
 - **One reboot was counted two or three times,** because the firmware resets the machine again on its way up.
 - **The clock was never set.** `qemu-guest-agent` refuses unless `/sbin/hwclock` exists.
+
+## A soak
+Two VMs, one on huge pages and one on small, each with the disk load, the memory load and a client, made 290 moves in 150 s, two in three of them
+hybrid. Four in ten met a reset or the crash of an agent at a random moment. No move was aborted, and no check failed.
 
 ## Smaller choices
 - **No direct I/O.** A page that is pinned for DMA counts as written when it is pinned, and not when the data lands, so a scan in between would
