@@ -61,9 +61,11 @@ void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRan
                       PageRanges& zeros) {
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
   const bool again = provisional && fetch.again();
+  // The destination has no older copy of these pages, so none can pass for clean. But the answer
+  // to a repeated fetch is thrown away, and its pages must stay dirty if they have been written.
+  const bool may_clear = again && is_first_of_its_id(fetch.id());
   for (const PageRange& range : asked) {
-    // No older copy of these is left or on its way, so none can come to pass for clean.
-    if (again) memory_.clear_dirty(range);
+    if (may_clear) memory_.clear_dirty(range);
     if (provisional) begin_copy(range);
     for (uint64_t page = range.begin; page < range.end;) {
       uint64_t end = memory_.zeros_end(PageIndex(page));
@@ -82,6 +84,14 @@ void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRan
       page = end;
     }
   }
+}
+
+// False also for an id too old to be remembered, which only costs its pages another copy.
+bool PageServer::is_first_of_its_id(uint64_t fetch) {
+  if (fetched_again_.size() == kMaxUnsettled && fetch < *fetched_again_.begin()) return false;
+  if (!fetched_again_.insert(fetch).second) return false;
+  if (fetched_again_.size() > kMaxUnsettled) fetched_again_.erase(fetched_again_.begin());
+  return true;
 }
 
 // In the first pass a page's dirty bit is cleared once, before its first read. So whichever of its
@@ -109,6 +119,7 @@ bool PageServer::reconcile(const wire::Ledger& ledger) {
     settle(unsettled_.begin()->first);
   }
   unsettled_.clear();
+  fetched_again_.clear();
   if (mirror_.tally() == Tally{ledger.held_count(), ledger.held_digest()}) return true;
   mirror_ = TalliedSet(PageSet(copied_.all().size()));
   return false;

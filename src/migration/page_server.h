@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "migration/page_set.h"
 #include "migration/source_memory.h"
@@ -34,6 +35,7 @@ class PageServer {
  private:
   void list_stale(PageRange range, wire::Pages& answer) const;
   void read(const PageRanges& asked, const wire::Fetch& fetch, PageRanges& data, PageRanges& zeros);
+  bool is_first_of_its_id(uint64_t fetch);
   void begin_copy(PageRange range);
   uint64_t clean_word(uint64_t index) const;
   void settle(uint64_t fetch);
@@ -42,6 +44,8 @@ class PageServer {
   PageSet copied_;
   TalliedSet mirror_;
   std::map<uint64_t, PageRanges> unsettled_;
+  // The newest ids of this channel's fetches that were marked `again`.
+  std::set<uint64_t> fetched_again_;
 };
 
 }  // namespace ferry::migration

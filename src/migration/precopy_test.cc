@@ -58,6 +58,16 @@ TEST_F(Passes, ACopyThatIsLostLeavesNoOlderOneInItsPlace) {
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }
 
+TEST_F(Passes, AFetchThatComesTwiceHidesNoWrite) {
+  end_pass_with(80);
+  skip_to(is_copied_again);
+  const Packet fetch = pair.packets.front();
+  pair.deliver();
+  pair.touch(fetch.message.fetch().ranges(0), 250);
+  pair.receive(fetch.lane, SOURCE, fetch.encode());
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
 TEST(Precopy, BeginsWhileMemoryIsReservedButHandsOverOnlyAfterwards) {
   Pair pair(Pair::order_for(kPages, wire::WARM), 1, /*is_reserved=*/false);
   pair.run(5s);
