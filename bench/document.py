@@ -16,7 +16,7 @@ def write(results):
     sections = {name: _case(results, case) for name, case in CASES.items()} | {
         "postcopy-targets": _targets(results, targets.POSTCOPY),
         "warm-targets": _targets(results, targets.WARM),
-        "floor": _floor(results),
+        "outages": _outages(results),
         "failures": _failures(results),
     }
     fill(PATH, sections)
@@ -40,6 +40,7 @@ def table(heads, rows):
 def _targets(results, chosen):
     def row(target):
         limit, origin = target.limit(results)
+        runs = results.newest(target.case, target.system)
         return [
             target.case,
             f"`{target.figure}`, {target.over_runs}",
@@ -49,9 +50,18 @@ def _targets(results, chosen):
             + number(limit)
             + (f" ({origin})" if origin else ""),
             target.verdict(results),
+            f"{len(runs)} at {runs[0]['commit']}" if runs else "",
         ]
 
-    heads = ["scenario", "figure, over the runs", "reached", "worst run", "limit", "verdict"]
+    heads = [
+        "scenario",
+        "figure, over the runs",
+        "reached",
+        "worst run",
+        "limit",
+        "verdict",
+        "runs",
+    ]
     return table(heads, map(row, chosen))
 
 
@@ -75,18 +85,16 @@ def _case(results, case):
     return table(["median (worst)", *(SYSTEMS[name][0] for name in names)], rows)
 
 
-def _floor(results):
+def _outages(results):
     def row(name):
         stall_s, outage_s = (
             statistics.mean(results.values("main-job", name, figure))
             for figure in ("stall_s.mean", "outage_s.mean")
         )
-        figures = (stall_s, outage_s, stall_s - outage_s, stall_s / targets.main_job_floor_s())
-        return [SYSTEMS[name][0], *map(number, figures)]
+        return [SYSTEMS[name][0], *map(number, (stall_s, outage_s, stall_s - outage_s))]
 
     names = [n for n in CASES["main-job"].systems.split() if results.newest("main-job", n)]
     heads = ["mean over the seeds", "`stall_s.mean`", "split across an outage", "the rest"]
-    heads.append(f"stall over the floor of {number(targets.main_job_floor_s())} s")
     return table(heads, map(row, names))
 
 

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from bench import floor
+from bench import outages
 from lab import system
 from lab.records import Records
 
@@ -65,7 +65,7 @@ def _run(trial, document, mode, environment):
         return _flat(report) | {
             "violations": "; ".join(report["violations"]),
             "wire_gib": report["wire_bytes"] / 2**30,
-            "outage_s.mean": floor.mean_outage_s(Records(kept)),
+            "outage_s.mean": outages.mean_outage_s(Records(kept)),
         }
 
 

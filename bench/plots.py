@@ -5,17 +5,16 @@ import statistics
 import matplotlib
 from matplotlib.figure import Figure
 
-from bench import document, results, targets
+from bench import document, results
 from bench.cases import CASES, SYSTEMS
 
 _COLOURS = {"ferry": "#2a6fb0", "warm": "#e08a2e", "first": "#9dbbd8", "previous": "#6a9bc8"}
 _OTHERS = "#c4c4c4"
-_STALL = ("main-job", "stall_s.mean", "Stall for each guest, s")
 
 # For each file, its panels: (case, figure, title).
 _PLOTS = {
     "main-job": [
-        _STALL,
+        ("main-job", "stall_s.mean", "Stall for each guest, s"),
         ("main-job", "calm_stall_s.mean", "Stall outside faults, s"),
         ("main-job", "split_s.mean", "Split across two hosts, s"),
         ("main-job", "job_s", "The whole job, s"),
@@ -40,8 +39,6 @@ def write(kept):
         plot = Figure(figsize=(10, 2.4 * rows), layout="constrained")
         for axes, panel in zip(plot.subplots(rows, 2).flat, panels):
             _draw(axes, kept, *panel)
-            if panel is _STALL:
-                axes.axvline(targets.main_job_floor_s(), color="black", linestyle=":")
         plot.savefig(results.PATH.with_name(f"{name}.svg"), metadata={"Date": None})
 
 

@@ -3,8 +3,7 @@
 import statistics
 from dataclasses import dataclass
 
-from bench import floor
-from bench.cases import CASES, SYSTEMS
+from bench.cases import SYSTEMS
 from bench.results import HIGHER_IS_BETTER
 
 _OVER_RUNS = {"median": statistics.median, "mean": statistics.mean, "worst": max, "best": min}
@@ -63,10 +62,6 @@ class Target:
             return "not measured"
         met = reached >= limit if self.figure in HIGHER_IS_BETTER else reached <= limit
         return "met" if met else "**missed**"
-
-
-def main_job_floor_s():
-    return floor.least_stall_s(CASES["main-job"].plan)
 
 
 POSTCOPY = [

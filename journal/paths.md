@@ -45,11 +45,11 @@ In the storm, the slowest moves had found their path overloaded, and so waited 2
 With a fallback network, the main job's longest block is the agent's crash of 3 s, which no path can go round.
 
 ## What the main job's stall is made of
-Outages aimed at a split guest put a [floor](../docs/performance.md#the-floor) of 0.667 s under the mean, and probes can't lower it.
+Outages aimed at a split guest account for [about 0.667 s](../docs/performance.md#what-outages-cost) of the mean, and probes can't lower that.
 What they removed is the hangs, about 0.15 s. Each further guest that the switch's reboot catches adds 0.46 s, so a seed's figure
 mostly says how many that was.
 
-Allowing only one split guest behind each switch would hold the figure near the floor. We did not do it. It helps only because the
+Allowing only one split guest behind each switch would hold the figure near 0.667 s. We did not do it. It helps only because the
 scenario waits for a split guest and then strikes. When outages come at random, a guest's expected stall depends on how long it is split
 and on how many switches it then needs, and not on who else is split at the time. A real rack would be emptied several times more slowly for nothing.
 The remedies that are real are the fallback network and the hybrid mode.
