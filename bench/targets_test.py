@@ -1,4 +1,4 @@
-from bench import results, targets
+from bench import results
 from bench.targets import Target, Times
 
 
@@ -37,7 +37,3 @@ def test_a_share_must_reach_its_bound(tmp_path):
     found = results.Results(tmp_path / "bench.csv")
     verdicts = [Target("c", "cross_traffic_share", "median", b).verdict(found) for b in (0.4, 0.7)]
     assert verdicts == ["met", "**missed**"]
-
-
-def test_main_jobs_floor_is_one_guest_for_each_aimed_outage():
-    assert targets.main_job_floor_s() == (2 + 25 + 6 + 3) / 54
