@@ -278,3 +278,27 @@ halts, as they had, and one test of the patch command asks for no soak.
 Its client sent `DELETE /v1/vms/NAME` to a controller that was cut off, gave up, deleted the guest through another, and created a new guest of that
 name. The first request arrived when the cut healed, 7 s late, and deleted the new guest, as it asked. The run called that guest stranded. The
 client now deletes by the guest's id, as `ferry vm delete` does and as the API's description advises. No check was changed.
+## The review of this round's replaced checks
+By someone who wrote none of Ferry or its checks, from the whole difference to `d9a3d6e`.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The agents' audit groups processes by guest, not by name | yes | yes: only tests that reuse a name tell it how |
+| A verdict no longer ends a split guest | yes, it demanded the fault | stricter: the referee has lost its excuse for a false declaration |
+| A move to a revoked key | yes: it never reached the agent's rule | yes, with the same 3 s and assertions |
+| The small fleet waits for balanced leaders | yes, though its cause is only inferred | yes |
+| Waits are counted before huge mappings come back | yes: those waits are real | yes, with the same limits. Nothing limits the waits during the remapping |
+| The pacer's five restored tests | they had been eased | yes: each limit, time and seed is that of the commit before `2dd0f07` |
+| Probes in the wiretap and the simulator | yes | yes: no assertion changed |
+| A hung stream's late frames | yes | stricter: it looks at both ends |
+| The fallback test demands ten more pages; `ends()` waits out `cancelling` | yes | stricter |
+| A crawl's fair share counts cross flows | it had no such case | the same wherever there is no cross traffic |
+| A failed patch halts a roll, and does not fail it | the behaviour changed on purpose | stricter: the next host must stay up. The audit switches the roll's guards off, so it does not check them |
+| The simulator's liar knows fewer ids | yes | **no; mended.** The referee also skipped every event that named a made-up move, even the loss of a real guest. It now skips only made-up guests, and 20,000 seeds pass |
+| `AHugeMappingGetsDirtyOnePageAtATime` was deleted without a note | not shown | its successor, on a real VM, demands that huge mappings are split while writes are tracked. It does not count dirty pages, but no promise rests on that |
+
+The liar also never claimed an image that had not started, or a move that had not committed. Both [hid a loss](bugs-found.md).
+One test had never run, because pytest passed over it with a warning. It passes, and such a warning is now an error.
+
+The reviewer replaced one draft of their own: `a_host_that_claims_to_know_a_later_leader…` waited for the liar to be
+sent orders, but the leader rightly hangs up first. It now waits for the first term to end, with the same assertion.
