@@ -82,7 +82,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A link that dropped large packets froze guests,** stalled their job beside healthy hosts, and nothing needed attention | a check from outside | [padded pings before the handover, small segments after it, and health judged by progress](../docs/paths.md) (`test_paths.py`) |
 | A move never resumed after its source's address had changed | a check from outside; the simulator then found the same for a refusal and an orphan | the leader passes the new address to every side that still dials (`paths: a_move_resumes_after_its_sources_address_has_changed`) |
 | One host's key could end its cell's term again and again, by echoing orders that were never given; over half of all reads failed | an independent check | the limit of once a minute covers that claim too (`lying_hosts: a_host_that_claims_to_know_a_later_leader…`) |
-| A move that one host invented kept another host's evacuation open for ever | an independent check | a move that its other end denies belongs to no job (`lying_hosts: a_move_that_a_host_invents…`) |
+| A move that one host invented kept another host's evacuation open for ever | an independent check | a move that no leader ordered, and that its other end denies, belongs to no job, also after an election (`lying_hosts: a_move_that_a_host_invents…`) |
 | A host that knew a guest's id hid its loss, by claiming to wait for it | an independent check | only a move that the guest's own host has listed can keep it alive (`lying_hosts: a_host_that_claims_to_wait…`) |
 | A real VM whose QEMU hung was reported as running for ever | a check from outside | `ferry-qemu` pings QEMU (`real_vm_hosts: a_qemu_that_hangs…`) |
 | A real VM never had huge mappings | a new test | its RAM is aligned (`real_vms: huge_mappings…`) |

@@ -55,13 +55,18 @@ def test_a_host_that_claims_to_know_a_later_leader_ends_only_one_term(claim):
     assert terms_ended() == 1
 
 
+@pytest.mark.parametrize("new_leader", [False, True])
 @managed
-def test_a_move_that_a_host_invents_keeps_no_job_open():
+def test_a_move_that_a_host_invents_keeps_no_job_open(new_leader):
     fleet = Fleet()
     ghost = fleet.spec | {"vm": "ghost", "name": "ghost"}
     side = fleet.move_to_liar(ghost, committed=True, state="TRANSFERRING")
     image = {"spec": ghost, "generation": 2, "state": "SPLIT"}
     fleet.keep_claiming({"migrations": [side], "guests": [image]})
+    if new_leader:  # who finds the move in the store
+        fleet.fault("crash", "c0").end()
+        heard = fleet.liar.reports_heeded
+        soon(lambda: fleet.liar.reports_heeded >= heard + 5, "the new leader to hear the lie")
     job = fleet.submit(kind="evacuate", hosts=[fleet.a.name])
     soon(lambda: fleet.api.get(f"/v1/jobs/{job}")["state"] == "completed", "the job to end")
     assert fleet.api.get(f"/v1/jobs/{job}")["vms"]["total"] == 1

@@ -37,6 +37,8 @@ class Judge {
   static bool is_in_store(const Entity& entity) {
     return observed(entity).in_store;
   }
+  // By this leader or an earlier one. Any other move may be a host's invention.
+  static bool was_ordered(const Migration& migration);
 
  private:
   template <typename Entity>

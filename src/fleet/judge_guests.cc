@@ -57,6 +57,10 @@ VmStatus::Verification verification_of(const Vm& vm, const std::optional<Outcome
 
 }  // namespace
 
+bool Judge::was_ordered(const Migration& migration) {
+  return migration.intent->ours() || observed(migration).ordered_before;
+}
+
 bool Judge::boot_is_over(const Host& host, uint64_t incarnation) {
   const HostObserved& seen = observed(host);
   return is<PoweredOff, DeclaredDead>(seen.liveness) ||
@@ -240,9 +244,9 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
     status.reason.clear();
     status.ended_at = 0;
     status.needs_room = !seen.destination.seen && !status.destination_gone;
-    status.one_sided = !intent.ours() && !seen.in_store &&
-                       ((status.source_gone && !seen.source.seen) ||
-                        (status.destination_gone && !seen.destination.seen));
+    status.one_sided =
+        !was_ordered(migration) && ((status.source_gone && !seen.source.seen) ||
+                                    (status.destination_gone && !seen.destination.seen));
   } else if (rule.answer == Answer::kDropped) {
     status.listed = false;
   } else {

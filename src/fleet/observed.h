@@ -138,6 +138,7 @@ struct MigrationObserved {
   Stamp refused_at = 0;    // when we learned that its destination will never start the guest
   Stamp committed_at = 0;  // when we learned so
   bool in_store = false;
+  bool ordered_before = false;  // by an earlier leader, as the store says
 };
 
 struct CellObserved {

@@ -61,6 +61,7 @@ void Observer::load(const std::vector<records::Record>& records) {
       figures.clear_ended_at();
     }
     observed(migration).in_store = true;
+    observed(migration).ordered_before = !record.adopted();
   }
 }
 

@@ -57,6 +57,7 @@ void compose(const Model&, const Vm& vm, records::Record& out) {
 void compose(const Model& model, const Migration& migration, records::Record& out) {
   *out.mutable_migration()->mutable_spec() = migration.spec;
   *out.mutable_migration()->mutable_view() = summary_of(model, migration);
+  out.mutable_migration()->set_adopted(!Judge::was_ordered(migration));
 }
 
 void compose(const Model&, const Job& job, records::Record& out) {
