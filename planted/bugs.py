@@ -41,6 +41,11 @@ BUGS = [
         ],
     ),
     Bug(
+        "frame-epoch-ignored",
+        "a frame is believed whatever its own epoch, if its lane is current",
+        [core("side.cc", "if (frame.epoch != lane.epoch) {", "if (frame.epoch != frame.epoch) {")],
+    ),
+    Bug(
         "hasty-fence",
         "the next epoch doesn't wait for installs in progress",
         [

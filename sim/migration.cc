@@ -137,12 +137,25 @@ void Migration::finish(const wire::Outcome& outcome) {
                          [this, outcome] { machine_.agent->host().on_end(outcome); });
 }
 
+void Migration::receive(LaneId lane, Socket& socket, Parcel& parcel) {
+  const auto found = lanes_.find(lane);
+  const bool misstamped = world_.misstamping > 0 && !lane.is_probe() && found != lanes_.end() &&
+                          found->second == &socket && world_.random.percent(5);
+  if (misstamped) parcel.frame.epoch = Epoch(lane.epoch.value + world_.random.one_of({-1, 1}));
+  on_parcel(lane, socket, parcel);
+  if (!misstamped) return;
+  world_.reach("frame with the wrong epoch");
+  demand(!side().is_current(lane), "promise 3: current epoch",
+         "{} took a frame of epoch {} on a lane of epoch {}", machine_.name,
+         parcel.frame.epoch.value, lane.epoch.value);
+}
+
 void Migration::listen(LaneId lane, Socket& socket) {
   if (lane.index == migration::kUrgentLane) {
     socket.on_bytes = [this, lane] { step([&](Time now) { side().on_bytes(lane, now); }); };
   }
   socket.on_packet = [this, lane, &socket](Packet& packet) {
-    if (auto* parcel = std::get_if<Parcel>(&packet)) return on_parcel(lane, socket, *parcel);
+    if (auto* parcel = std::get_if<Parcel>(&packet)) return receive(lane, socket, *parcel);
     const auto found = lanes_.find(lane);
     if (found == lanes_.end() || found->second != &socket) return;
     step([&](Time now) { side().on_lane_failed(lane, "the stream ended", now); });

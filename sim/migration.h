@@ -40,6 +40,7 @@ class Migration : public host::Migration {
 
  private:
   void perform(migration::Effect& effect);
+  void receive(migration::LaneId lane, Socket& socket, Parcel& parcel);
   void ask_guest(migration::AskGuest& request);
   void transmit(migration::Send& send);
   void finish(const wire::Outcome& outcome);

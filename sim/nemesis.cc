@@ -32,6 +32,7 @@ Nemesis::Nemesis(World& world)
       {"exhaust memory", &Nemesis::exhaust_memory},
       {"fill disk", &Nemesis::fill_disk},
       {"kill guest", &Nemesis::kill_guest},
+      {"misstamp", &Nemesis::misstamp},
       {"disobey", &Nemesis::disobey},
       {"upset guest", &Nemesis::upset_guest},
       {"lose prepared", &Nemesis::lose_prepared},
@@ -239,6 +240,12 @@ void Nemesis::fill_disk(Machine& host, Machine& /*other*/) {
 
 void Nemesis::kill_guest(Machine& host, Machine& /*other*/) {
   if (!host.guests.empty()) host.kill_guest(*world_.random.pick(host.guests).second);
+}
+
+void Nemesis::misstamp(Machine& /*host*/, Machine& /*other*/) {
+  world_.referee.on_garbled();
+  ++world_.misstamping;
+  undo_after(a_while(), [this] { --world_.misstamping; });
 }
 
 void Nemesis::disobey(Machine& /*host*/, Machine& /*other*/) {

@@ -60,6 +60,7 @@ class Nemesis {
   void exhaust_memory(Machine& host, Machine& other);
   void fill_disk(Machine& host, Machine& other);
   void kill_guest(Machine& host, Machine& other);
+  void misstamp(Machine& host, Machine& other);
   void disobey(Machine& host, Machine& other);
   void upset_guest(Machine& host, Machine& other);
   void lose_prepared(Machine& host, Machine& other);

@@ -40,6 +40,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "stale pages at the destination",
     "stale hello",
     "bad frame",
+    "frame with the wrong epoch",
     "duplicate page dropped",
     "install overlapped a fence",
     "install failed",

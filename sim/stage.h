@@ -60,6 +60,7 @@ struct Stage {
   const bool tracing;
   Scheduler scheduler;
   PathCounts paths{};
+  uint32_t misstamping = 0;   // while it is not zero, some frames arrive with the wrong epoch
   uint32_t disobedience = 0;  // while it is not zero, guests refuse half of their commands
 };
 

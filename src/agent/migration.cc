@@ -212,10 +212,6 @@ void Migration::listen(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   id.index == migration::kUrgentLane ? lane->mark_urgent() : lane->mark_bulk();
   const auto self = shared_from_this();
   const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
-    if (frame.epoch != id.epoch) {
-      self->step([&](Time now) { self->side().on_bad_frame(id, "another epoch's frame", now); });
-      return;
-    }
     self->on_frame(id, connection, frame);
     if (id.index == migration::kUrgentLane &&
         (frame.message.has_fetch() || frame.message.has_pages())) {

@@ -218,10 +218,10 @@ wire::GuestCondition Supervisor::condition() const {
   const uint32_t extra = unanswered_ == Command::kTrack ? extra_ticks_to_track() : 0;
   if (status_.run() == Status::SHUT_DOWN) {
     set(Condition::SHUT_DOWN, "the guest shut itself down");
-  } else if (status_.hung()) {
-    set(Condition::UNRESPONSIVE, "the guest's hypervisor has stopped answering");
   } else if (inbound_.orphaned) {
     // Its vCPUs may be blocked on pages that will never come, and then it can't answer its Stop.
+  } else if (status_.hung()) {
+    set(Condition::UNRESPONSIVE, "the guest's hypervisor has stopped answering");
   } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks + extra) {
     set(Condition::UNRESPONSIVE,
         link_error_.empty() ? "the guest does not answer its agent" : link_error_);

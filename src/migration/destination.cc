@@ -87,7 +87,7 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
     finder_.on_probe_frame(lane, frame.message, now);
     return std::nullopt;
   }
-  if (!admit_frame(lane, now)) return std::nullopt;
+  if (!admit_frame(lane, frame, now)) return std::nullopt;
   if (!frame.message.has_farewell()) on_source_answered();
   // A heartbeat answers nothing: it comes even if all that we send is lost.
   if (!frame.message.has_heartbeat()) {

@@ -109,7 +109,11 @@ Time Side::deadline() const {
   return first;
 }
 
-bool Side::admit_frame(LaneId lane, Time now) {
+bool Side::admit_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (frame.epoch != lane.epoch) {
+    on_bad_frame(lane, "another epoch's frame", now);
+    return false;
+  }
   if (!is_current(lane)) {
     count_stale_frame(lane.epoch);
     return false;

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "migration/effects.h"
 #include "migration/record.h"
+#include "wire/frame.h"
 
 namespace ferry::migration {
 
@@ -65,8 +66,9 @@ class Side {
   // The channel has been fenced.
   virtual void on_channel_closed(Time now) = 0;
 
-  // The fence, for promise 3: true only for a lane of the open channel. Others are counted.
-  bool admit_frame(LaneId lane, Time now);
+  // Promise 3: true only if the frame has the current epoch, and came on a lane of that epoch. A
+  // frame on an older lane is counted. One whose epoch is not its lane's closes the channel.
+  bool admit_frame(LaneId lane, const wire::Frame& frame, Time now);
 
   // Records the epoch, which must be higher than any before, and starts a channel with no lanes.
   void open_channel(Epoch epoch);

@@ -111,7 +111,7 @@ Result<> Source::welcome(Time now) {
 
 void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
                       const std::optional<LaneSample>& sample) {
-  if (!admit_frame(lane, now)) return;
+  if (!admit_frame(lane, frame, now)) return;
   if (sample && pacing_) pacer_.on_sample(lane.index, *sample, now);
   if (frame.message.has_heartbeat()) return;
   if (frame.message.has_ping()) {

@@ -197,7 +197,7 @@ void Pair::receive(LaneId lane, wire::Role to, std::string_view bytes) {
     frame && frame->message.has_hello() ? greet(lane, *frame) : void(closed_.insert(lane));
   } else if (side == nullptr) {
     return;
-  } else if (!frame || frame->epoch != lane.epoch) {
+  } else if (!frame) {
     side->on_bad_frame(lane, "a bad frame", now);
   } else if (to == SOURCE) {
     source->on_frame(lane, *frame, now);
