@@ -19,9 +19,13 @@ The first row is d9a3d6e's behaviour; the others also have the batching below.
 | never polls, and shares the bulk thread's core, with a short slice | 0.369 | 545 | 4.0 |
 | polls while a vCPU waits, and while faults are under 1.5 ms apart | 0.213 | 275 | 4.9 |
 
-We chose the last, with 2.5 ms, since stall is the leading number. Only the source can't know that a fault is coming, and
-its wake-up is the dear one; polling through a gap buys one fault the same time whatever the gap, so short gaps are the
-bargain. So a third of the CPU with the same stall was not to be had: `--cpu-budget` lets an operator choose the other end.
+Only the source can't know that a fault is coming, and its wake-up is the dear one. Polling through a gap buys one fault the
+same time whatever the gap, so short gaps are the bargain, and we first chose the last row, with 2.5 ms (d8a21c4). But the main job's guests fault
+less often. In one run of each, it cut CPU from 7.8 to 5.9 s a GiB, and raised calm stall from 0.193 to 0.248 s.
+
+Stall is the leading number, so the default is 10 ms again on links of 4 Gbit/s and more, and shorter in proportion on slower ones, where
+polling costs the most for each GiB. `--poll-gap-us` and `--cpu-budget` let an operator choose otherwise.
+**A third of the CPU with the same stall was not to be had:** even with no polling the figure is 4.
 
 **Wrong guesses.** That short naps would keep a core as quick to wake as polling does, for a twentieth of the cost: in this
 nested VM each timer is itself dear, and faults got slower. That a core which is awake anyway, the vCPU's or the bulk thread's,

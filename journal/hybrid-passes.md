@@ -16,6 +16,21 @@ which would now pass for clean.
 The source decides. It goes on while a pass leaves at most 80% of what it copied, within half of the guest's data in all. It never
 throttles the guest. The old rule for giving up early stays, but not in a pass's last quarter: busy pages go last, so the end always looks bad.
 
+One run of each at d8a21c4, on 32 quiet cores, in hybrid mode:
+
+| | stall, s | split, s | lost work, s | wire over data | time over bound |
+| --- | --- | --- | --- | --- | --- |
+| 1 GiB that writes at a quarter of the link's speed: one pass (d9a3d6e) | 0.121 | 0.33 | not counted | 1.18 | 1.30 |
+| the same, with passes | 0.010 | 0.016 | 0.20 | 1.24 | 1.36 |
+| the main job, mean | 0.007 | 0.012 | 0.054 | | |
+| 32 GiB on 25 Gbit/s | 0.38 | 0.39 | 1.8 | 1.25 | 1.61 |
+| the same, on memory never touched before | 0.49 | 0.54 | 2.1 | 1.28 | 2.11 |
+
+The big guest misses its targets of 0.1 s and 1.4, and we have not yet found out why its passes stop so early. **Lost work is several times the
+stall that remains.** It comes in faults of about a microsecond, and not in one wait, but a guest that runs flat out pays all of it.
+
+**Wrong guess:** that a fetch arrives once. The simulator repeats packets, and the repeat cleared a bit for an answer that was thrown away.
+
 ## Dirty pages from the kernel
 The model now uses the same write-protection and scan as a real VM, so `lost_work_s` is in the report. The source asks for each
 scan. A guest that scanned on its own timer would either leave two intervals' writes for post-copy, or protect its busy pages again so
@@ -34,4 +49,5 @@ hides the wait for every move but a host's first.
 If the accessed bits are coarse or absent and show no pattern, the source watches the guest's writes for 1.5 s before a post-copy, or for
 up to 9 s if the move is waiting for its turn anyway. That helps little unless the guest mostly writes: the main job's commonest guest, a quarter of whose
 accesses write, took 755 faults with a bit for each page, 2,190 with none, and 1,910 with the watch (one run each, on a busy machine).
+On a quiet machine it stalled for 0.14 s with `page`, 0.29 with `huge` and 0.32 with `none`, and the watch added 1.5 s to its move.
 For such a VM the real remedy is hybrid mode.

@@ -8,18 +8,19 @@
 namespace ferry::agent {
 namespace {
 
-// Polling through a gap saves one fault about 50 us at each end, and costs the gap.
-constexpr Duration kLongestGapPolled = 2500us;
+constexpr Duration kLongestPoll = 10ms;
 constexpr Duration kJudgingInterval = 10ms;
 constexpr Duration kShortRoundTrip = 700us;
 constexpr Duration kQuickAnswer = 300us;
 
 }  // namespace
 
-FaultPoller::FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores)
+FaultPoller::FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores,
+                         Duration longest_gap)
     : urgent_(urgent),
       cpu_(cpu),
       cores_(cores),
+      longest_gap_(longest_gap),
       load_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
 void FaultPoller::on_blocked() {
@@ -45,9 +46,11 @@ void FaultPoller::on_served(net::Lane& lane) {
         lane.usual_round_trip() < kShortRoundTrip && cpu_.has_spare() && has_spare_cores();
   }
   // Both are capped, so that one long silence is soon forgotten.
-  const Duration gap = std::min(now - std::exchange(served_at_, now), 8 * kLongestGapPolled);
-  usual_gap_ = std::min(usual_gap_, 2 * kLongestGapPolled) * 7 / 8 + gap / 8;
-  if (worthwhile_ && usual_gap_ < kLongestGapPolled) next_expected_by_ = now + 4 * usual_gap_;
+  const Duration gap = std::min(now - std::exchange(served_at_, now), 2 * kLongestPoll);
+  usual_gap_ = std::min(usual_gap_, kLongestPoll) * 7 / 8 + gap / 8;
+  if (worthwhile_ && usual_gap_ < longest_gap_) {
+    next_expected_by_ = now + std::min(4 * usual_gap_, kLongestPoll);
+  }
   if (outstanding_ > 0 && --outstanding_ == 0) answer_expected_by_ = now;
   urgent_.poll_until(std::max(answer_expected_by_, next_expected_by_));
 }

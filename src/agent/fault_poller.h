@@ -12,7 +12,8 @@ namespace ferry::agent {
 // anyway, or on a host with no core to spare. On the urgent thread only.
 class FaultPoller {
  public:
-  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores);
+  // It polls between faults that usually come less than `longest_gap` apart.
+  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores, Duration longest_gap);
 
   // A destination has read a fault.
   void on_blocked();
@@ -27,6 +28,7 @@ class FaultPoller {
   net::Reactor& urgent_;
   const CpuBudget& cpu_;
   const int cores_;
+  const Duration longest_gap_;
   const Fd load_;
   Time judged_at_;
   bool worthwhile_ = false;

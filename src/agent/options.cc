@@ -82,6 +82,8 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
   app.add_option("--cpu-budget", options.cpu_budget,
                  "The cores that moves may use; faults go first")
       ->check(CLI::Range(0.2, 1024.0));
+  app.add_option("--poll-gap-us", options.poll_gap_us, "Poll between faults that are this close")
+      ->check(CLI::Range(0, 10'000));
   app.add_option("--patch-level-file", options.patch_level_file, "Holds the host's patch level");
   app.add_option("--metrics-listen", options.metrics_listen, "IP:PORT for metrics and health")
       ->check(address);

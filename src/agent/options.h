@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -35,6 +36,7 @@ struct Options {
   migration::Priorities priorities = migration::Priorities::kDetect;
   std::filesystem::path patch_level_file;
   double cpu_budget = 0;
+  std::optional<uint32_t> poll_gap_us;
   std::string metrics_listen;
   bool fast_cipher = true;
   std::filesystem::path hold_socket;

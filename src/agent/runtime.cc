@@ -20,6 +20,16 @@ int usable_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+// Polling through a gap saves one fault about 50 us at each end, and costs the gap. A slow link
+// keeps a guest split for longer, so there each GiB would cost more of it.
+Duration longest_gap_polled(const Options& options) {
+  constexpr Duration kOnAFastLink = 10ms;
+  constexpr uint32_t kFastLinkMbit = 4000;
+  if (options.poll_gap_us) return *options.poll_gap_us * 1us;
+  if (options.link_mbit == 0) return kOnAFastLink;
+  return kOnAFastLink * std::min(options.link_mbit, kFastLinkMbit) / kFastLinkMbit;
+}
+
 }  // namespace
 
 Runtime::Runtime(Options given, const net::Credentials& credentials)
@@ -28,7 +38,7 @@ Runtime::Runtime(Options given, const net::Credentials& credentials)
       name(credentials.identity().name),
       budget(options.priorities),
       cpu(options.cpu_budget > 0 ? options.cpu_budget : std::max(usable_cores() / 2, 2)),
-      poller(urgent, cpu, usable_cores()) {
+      poller(urgent, cpu, usable_cores(), longest_gap_polled(options)) {
   const int half_the_cores = std::max(usable_cores() / 2, 1);
   for (int i = 0; i < std::min(half_the_cores, kMostBulkThreads); ++i) {
     bulk.emplace_back("bulk" + std::to_string(i), [this] { cpu.charge_and_wait(); });
