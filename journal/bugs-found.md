@@ -96,3 +96,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A running guest was reported lost,** with no liar: its source said that a retry had completed while the destination's last report still showed an earlier attempt's image, and its next showed none | simulator seed 102499508, one in three million | an image that has not started is no answer from its host (`DeadEnds.ALateReport…`) |
 | A guest was presumed lost for a moment, between its destination's refusal and its source's next report | simulator seed 100379079 | the source is asked first |
 | **A guest ran on a stale page** after hybrid mode's later passes, if a fetch reached the source twice: the second cleared a dirty bit, and its answer was thrown away. TLS lets no frame be replayed, but the protocol must not lean on that | the simulator, 1 in 30,000 | only the first fetch of an id clears bits (`Passes.AFetchThatComesTwice…`) |
+| Firmware that hung guests passed its canary, and reached every host | an independent check | a stopped or unresponsive guest fails the canary (`rolls: firmware_that_hangs_guests…`) |

@@ -1,7 +1,9 @@
 """Rolls that stop themselves, the operator's controls and guests' rules, on real processes."""
 
 import json
+import os
 import shlex
+import signal
 import subprocess
 import tempfile
 import time
@@ -109,6 +111,20 @@ def test_firmware_that_kills_guests_costs_only_the_canarys_and_halts_every_cell(
     fleet.must(f"job resume {fleet.job_id}")
     fleet.ends()
     assert sorted(fleet.patched()) == sorted(fleet.hosts)
+
+
+@sandboxed
+def test_firmware_that_hangs_guests_does_not_pass_its_canary():
+    fleet = Fleet()
+    fleet.submit(ROLL | {"soak_s": 20})
+    fleet.await_job(lambda job: job["canary"]["state"] == "soaking")
+    (canary,) = fleet.patched()
+    running = {vm["id"] for vm in fleet.api.items("/v1/vms", f"&state=running&host={canary}")}
+    os.kill(
+        next(pid for vm, _, pid in fleet.hosts[canary].guests() if vm in running), signal.SIGSTOP
+    )
+    job = fleet.await_job(lambda job: job["halted"] or "ended_at" in job)
+    assert "unresponsive" in job["reason"] and fleet.patched() == [canary]
 
 
 @sandboxed

@@ -69,6 +69,17 @@ void fail_overdue_hosts(Model& model, const Job& job) {
   }
 }
 
+// Bad firmware may hang a guest and never kill it.
+void fail_canaries_with_hung_guests(Model& model, const Job& job) {
+  if (job.record->view().canary().state() == api::Canary::passed) return;
+  for (const Host* host : job.status->hosts) {
+    if (host->intent->record.canary() && host->phase() == Phase::DONE &&
+        host->status->has_disobedient_guest) {
+      fail_host(model, *host, "a guest is stopped or unresponsive on it after its patch");
+    }
+  }
+}
+
 void halt_if_harmed(Model& model, const Job& job) {
   if (job.state() > api::Job::paused || job.record->view().halted()) return;
   const auto& lost = job.record->lost_guests();
@@ -226,6 +237,7 @@ void guard(Model& model, const Job& job) {
     note_losses(model, job);
   }
   fail_overdue_hosts(model, job);
+  fail_canaries_with_hung_guests(model, job);
   halt_if_harmed(model, job);
   work_out_allowance(model, job);
   note_progress(model, job);
