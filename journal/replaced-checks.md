@@ -296,6 +296,9 @@ By someone who wrote none of Ferry or its checks, from the whole difference to `
 | A failed patch halts a roll, and does not fail it | the behaviour changed on purpose | stricter: the next host must stay up. The audit switches the roll's guards off, so it does not check them |
 | The simulator's liar knows fewer ids | yes | **no; mended.** The referee also skipped every event that named a made-up move, even the loss of a real guest. It now skips only made-up guests, and 20,000 seeds pass |
 | `AHugeMappingGetsDirtyOnePageAtATime` was deleted without a note | not shown | its successor, on a real VM, demands that huge mappings are split while writes are tracked. It does not count dirty pages, but no promise rests on that |
+| The chaos client deletes a guest by its id | partly: the API did what it was asked | every check is the same, but **the workload is easier**. A `DELETE` by name that is delayed in the network can still delete a later guest of that name. The CLI is safe, and the API's description warns of it |
+| A benchmark's test went with the function that it tested | it had nothing left to test | no check on Ferry changed |
+| A draft step of `a_refusal_in_one_cell` expected the wrong host to be the canary | yes, by rolls.md | yes: the step was new |
 
 The liar also never claimed an image that had not started, or a move that had not committed. Both [hid a loss](bugs-found.md).
 One test had never run, because pytest passed over it with a warning. It passes, and such a warning is now an error.
