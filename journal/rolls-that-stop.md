@@ -18,4 +18,4 @@ The options below were argued, not built.
 
 **What the tests found.** A host that had failed was cordoned, and an empty cordoned host says that it is safe to reboot. The lab's operator, which patches on that word,
 gave it the bad firmware again. Such a host no longer says so. And an abort with no reason was at first counted as a completion. In one seed of 40,000, a store that went back left a host down that was not the canary, and
-the canary waited for ever for its place; such a host now counts as a canary too.
+the canary waited for ever for its place; such a host now counts as a canary too. And with more canaries than hosts that may be down, the second waited for ever for guests (2 seeds of 10,000).

@@ -220,8 +220,10 @@ def test_a_refusal_in_one_cell_keeps_a_job_out_of_the_other(api):
     host = f"/v1/hosts/{waiting[0]['id']}"
     api.insist("POST", f"{host}/skip")
     api.insist("POST", f"{host}/retry")
-    wait_until(lambda: api.get(host)["state"] == "patching", "it awaits its patch again")
-    api.insist("POST", f"{host}/patched")
+    # The other host may have become the canary meanwhile.
+    (canary,) = wait_until(lambda: api.items("/v1/hosts", "state=patching"), "a canary again")
+    assert api.get(path)["canary"]["hosts"] == [canary["id"]]
+    api.insist("POST", f"/v1/hosts/{canary['id']}/patched")
     assert api.insist("POST", f"{path}/change", {"soak_s": 5})["request"]["soak_s"] == 5
     api.insist("POST", f"{path}/cancel")
     api.wait_for_job(roll, "cancelled")

@@ -32,23 +32,38 @@ double usual_patch_s(const Model& model, const Job& job) {
   return to_seconds(longest);
 }
 
-// The moves go at the pace that they have kept so far, and the last host's patch comes after the
-// last move. A ceiling on hosts down may make the patches the slower part.
+// The moves go at the pace that they have kept so far, but no faster than the fullest host can send
+// over its link. The last host's patch comes after the last move. A ceiling on hosts down may make
+// the patches the slower part.
 double time_left_of_roll_s(const Model& model, const Job& job, const api::Job& view) {
   const double patch_s = usual_patch_s(model, job);
   double patches_left_s = 0;
   double last_patch_s = 0;
+  double most_bytes_on_a_host = 0;
   for (const Host* host : job.status->hosts) {
     if (host->phase() > Phase::PATCHING) continue;
     const Time since = std::max(host->intent->phase_since, model.reign.start);
     const double spent_s = host->phase() == Phase::PATCHING ? to_seconds(model.awake() - since) : 0;
+    double bytes = to_bytes(host->status->waiting_pages);
+    for (const Migration* move : *host->migrations) {
+      if (move->source != host) continue;
+      const api::Migration& figures = move->progress->figures;
+      const double total = figures.bytes_total();
+      bytes += total > 0 ? total - figures.bytes_done() : to_bytes(move->spec.vm().pages());
+    }
+    most_bytes_on_a_host = std::max(most_bytes_on_a_host, bytes);
     patches_left_s += std::max(0.0, patch_s - spent_s);
     last_patch_s = std::max(last_patch_s, patch_s - spent_s);
   }
   const double bytes_left = view.bytes_total() - view.bytes_done();
   if (bytes_left > 0 && view.bytes_done() == 0) return 0;  // there is no pace to go by
   const double working_s = job.record->working_s() + to_seconds(job.watch.unrecorded_work);
-  const double moves_s = bytes_left > 0 ? bytes_left / view.bytes_done() * working_s : 0;
+  const double flow = model.peaks->flow;
+  const double moves_s =
+      std::max(bytes_left > 0 ? bytes_left / view.bytes_done() * working_s : 0,
+               flow > 0 && !job.request().fill() && job.request().bandwidth_mbit() == 0
+                   ? most_bytes_on_a_host / flow
+                   : 0);
   const uint32_t at_once = job.record->max_hosts_down();
   return std::max(moves_s + last_patch_s, at_once > 0 ? patches_left_s / at_once : 0) +
          view.canary().soak_left_s();

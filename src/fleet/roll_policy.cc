@@ -69,8 +69,9 @@ Canary::State Canaries::step(const Request& request, const RollCounts& counts, T
     soaking_since_.reset();
     return Canary::patching;
   }
-  const bool more_may_come =
-      counts.feeders_sending > 0 || (counts.feeders < counts.canaries && counts.waiting_loaded > 0);
+  const bool more_may_come = counts.feeders_sending > 0 ||
+                             (counts.feeders < std::min(counts.canaries, counts.most_feeders) &&
+                              counts.waiting_loaded > 0);
   if (request.soak_s() > 0 && counts.canaries_loaded < counts.canaries && more_may_come) {
     soaking_since_.reset();
     return Canary::loading;

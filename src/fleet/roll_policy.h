@@ -45,6 +45,7 @@ struct RollCounts {
   // Other hosts that were begun to give the canaries guests, and those that still have some.
   uint32_t feeders = 0;
   uint32_t feeders_sending = 0;
+  uint32_t most_feeders = UINT32_MAX;  // they stay emptied, and the job's ceiling counts them
 };
 
 // What the roll may do now.

@@ -68,6 +68,13 @@ TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(Rolls, MoreCanariesThanHostsMayBeDownDoNotWaitForEverForGuests) {
+  Rig rig(1, 5, 4096);
+  for (const char* host : {"r0h2", "r0h3", "r0h4"}) rig.create(host, host, 512);
+  rig.submit(kRoll + "canary_hosts: 2 soak_s: 5 max_hosts_down: 1");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST(Rolls, AnotherCellsHaltIsHeededOnce) {
   Rig rig(1, 4, 2048);
   populate(rig, 2);
