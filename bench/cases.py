@@ -110,6 +110,8 @@ CASES = {
         Case("switch-reboot-fallback", "previous ferry", _OUTAGE),
         Case("storm-300-fallback", "previous ferry", _OUTAGE),
         Case("busy-network", "previous ferry", _BUSY),
+        Case("busy-short-bursts", "previous ferry", _BUSY),
+        Case("busy-long-bursts", "previous ferry", _BUSY),
         Case("busy-network-priority", "previous ferry", _BUSY),
         Case(
             "one-guest-10g",

@@ -79,11 +79,14 @@ POSTCOPY = [
     Target("main-job-fallback", "stall_s.p99", "mean", 4),
     Target("one-hang", "longest_block_s", "worst", 0.1),
     Target("one-hang", "resume_s.max", "worst", 0.1),
-    Target("lossy-link", "stall_s.mean", "median", 1),
     Target("switch-reboot-fallback", "longest_block_s", "worst", 0.25),
     Target("storm-300-fallback", "longest_block_s", "worst", 2),
-    Target("busy-network", "cross_traffic_share", "median", 0.7),
-    Target("busy-network", "cross_flow_mbit", "median", 2000 / 3),
+    *(
+        Target(busy, figure, "median", limit)
+        for busy in ("busy-network", "busy-short-bursts", "busy-long-bursts")
+        for figure, limit in (("cross_traffic_share", 0.7), ("cross_flow_mbit", 2000 / 3))
+    ),
+    Target("lossy-link", "stall_s.mean", "median", 1),
     Target("busy-network-priority", "fault_wait_us.p99", "median", 1500),
     Target(_TEN_G, "split_s.mean", "median", Times(1.15, "iperf3")),
     Target(_TEN_G, "fault_wait_us.p99", "median", Times(0.25, f"qemu-tls {_PLAIN_QEMU}")),

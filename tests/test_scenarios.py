@@ -24,6 +24,7 @@ BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 
 # These are skipped aloud. `./dev bench` runs them, and checks every promise as it does.
 LEFT_OUT = {
     "storm-300-fallback": "would add as much time as storm-300 takes",
+    **dict.fromkeys(("busy-short-bursts", "busy-long-bursts"), "is a benchmark like busy-network"),
     "big-guest": "is a benchmark that needs 64 GiB",
     **dict.fromkeys(
         ("accessed-bits-page", "accessed-bits-huge", "accessed-bits-none", "one-guest-500m"),

@@ -6,6 +6,7 @@
 #include "forecast/figures.h"
 #include "forecast/image.h"
 #include "forecast/path.h"
+#include "forecast/ramp.h"
 #include "migration/destination.h"
 #include "migration/source.h"
 
@@ -38,7 +39,9 @@ class Move {
   // It prepares at once, but moves nothing until this.
   void release();
   void cut(Time now, Duration length);
-  void set_speed(double bytes_per_s, Time now) { path_.set_speed(bytes_per_s / page_bytes_, now); }
+  void set_speed(double bytes_per_s, Time now) {
+    path_.set_speed(bytes_per_s / page_bytes_, ramp_time(bytes_per_s), now);
+  }
 
   // Does all that is due, and says when more will be.
   Time advance(Time now);

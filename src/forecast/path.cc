@@ -6,8 +6,8 @@ namespace ferry::forecast {
 namespace {
 
 constexpr Duration kOneWayDelay = 50us;
-// What a stream loses while its pacer finds the link's rate, or its warm copies are reviewed.
-constexpr Duration kRampTime = 30ms;
+// After pre-copy the pacer knows the link, but the stale copies must first be found.
+constexpr Duration kDirtySyncTime = 30ms;
 
 }  // namespace
 
@@ -17,7 +17,10 @@ void Path::send(wire::Role from, migration::Send sent, Time now) {
     messages_.push_back({now + kOneWayDelay, {from, std::move(sent)}});
     return;
   }
-  if (!std::exchange(sweeping_, true)) position_at_ = std::max(now, heals_at_) + kRampTime;
+  if (!std::exchange(sweeping_, true)) {
+    position_at_ =
+        std::max(now, heals_at_) + (std::exchange(after_precopy_, false) ? kDirtySyncTime : ramp_);
+  }
   const uint64_t end = migration::decode_ranges(answer.zeros(), pages_).value().back().end;
   bulk_.push_back({end, std::move(sent)});
 }
@@ -62,7 +65,10 @@ void Path::cut(Time now, Time until) {
   position_at_ = std::max(position_at_, heals_at_);
 }
 
-void Path::set_speed(double pages_per_s, Time now) {
+void Path::set_speed(double pages_per_s, Duration ramp, Time now) {
+  // A sweep that had no speed yet has not paid for finding it.
+  if (sweeping_ && pages_per_s_ == 0) position_at_ = std::max(position_at_, now + ramp);
+  ramp_ = ramp;
   note_position(now);
   pages_per_s_ = pages_per_s;
 }
@@ -74,6 +80,7 @@ double Path::swept_to(Time now) const {
 
 void Path::begin_sweep(double page) {
   position_ = page;
+  after_precopy_ = true;
   sweeping_ = false;
 }
 

@@ -32,7 +32,8 @@ class Path {
   // Whether it takes a share of the links. If so, it must be given a speed.
   bool is_flowing(Time now) const { return sweeping_ && now >= heals_at_; }
   bool carries_bulk() const { return !bulk_.empty(); }
-  void set_speed(double pages_per_s, Time now);
+  // `ramp` is what each sweep loses while the pacer finds that speed.
+  void set_speed(double pages_per_s, Duration ramp, Time now);
   // The pages that bulk has carried in this sweep, and those before its start.
   double swept_to(Time now) const;
   void begin_sweep(double page);
@@ -57,6 +58,8 @@ class Path {
   Time heals_at_;
   bool sweeping_ = false;
   double pages_per_s_ = 0;
+  Duration ramp_{};
+  bool after_precopy_ = false;
   double position_ = 0;
   Time position_at_;  // it is still until then
 };
