@@ -26,6 +26,8 @@ for tool in "${TOOLS[@]}"; do
 done
 # Python finds its library at ../lib from its own program.
 copy_without_caches /usr/lib "$OUT/lib" --exclude=test python3.11
+# Without its compiled part, protobuf falls back on plain Python.
+copy_without_caches /usr/lib/python3/dist-packages "$OUT/lib/python3.11" --exclude='*.so' google
 copy_without_caches "$ROOT" "$OUT" lab scenarios docs README.md LICENSE
 
 libraries "$OUT"/bin/* "$OUT"/lib/python3.11/lib-dynload/*.so | xargs cp -t "$OUT/lib"
