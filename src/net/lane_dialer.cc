@@ -68,8 +68,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     keep_sockets(0);
     request_.on_connected();
     connected_at_ = now();
-    turn_ = turns_.begin_handshake(reactor_);
     lane_ = std::make_shared<Lane>(std::move(winner), credentials_, TlsStream::End::kClient);
+    // This lets waiting dials go, and ours may be one of them: it must find that it has a lane.
+    turn_ = turns_.begin_handshake(reactor_);
     const auto self = shared_from_this();
     lane_->attach(
         reactor_,
