@@ -19,3 +19,17 @@ The options below were argued, not built.
 **What the tests found.** A host that had failed was cordoned, and an empty cordoned host says that it is safe to reboot. The lab's operator, which patches on that word,
 gave it the bad firmware again. Such a host no longer says so. And an abort with no reason was at first counted as a completion. In one seed of 40,000, a store that went back left a host down that was not the canary, and
 the canary waited for ever for its place; such a host now counts as a canary too. And with more canaries than hosts that may be down, the second waited for ever for guests (2 seeds of 10,000).
+
+## Time left
+The aim was an error within 20% from a quarter of the way through the main job without its faults. It is narrowly missed. Each row is one run on a busy machine; "an eighth" has an eighth of
+the memory and of the links' speed.
+
+| estimate | run | error from a quarter of the time on |
+| --- | --- | --- |
+| the pace so far, plus the last patch | full size, 61 s | +52% at first, within 20% from a third of the way, then down to -32% near the end |
+| the same | an eighth, 56 s | +10% to -29% |
+| and no less than the fullest host needs (kept) | an eighth, 54 s | +21% at first, then +14% to -12% |
+| that, without the wait for the first patches in the pace | an eighth, 57 s | +10% to -26% |
+
+The end is slow because few hosts are left to send, which the fullest host's backlog shows. The early error is the first wave's wait for its patches, which does not recur. Leaving that
+out made the estimate too hopeful in the middle, and we would rather it were too gloomy early. The kept estimate has not been run at full size, where its early error should be the first row's.

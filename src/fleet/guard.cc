@@ -190,15 +190,13 @@ void note_progress(const Model& model, const Job& job) {
   }
 }
 
-// Time spent paused, or waiting for the canary or the first patches, says nothing of the pace to
-// come. The store hears now and then.
+// Time on trial or paused says nothing of the pace of the moves. The store hears now and then.
 void note_work(Model& model, const Job& job) {
   constexpr Duration kRecordEvery = 30s;
   Job::Watch& watch = job.watch;
   const Time since = std::exchange(watch.worked_at, model.awake()).value_or(model.awake());
-  const bool will_not_recur = model.totals->in_flight.empty() &&
-                              (watch.allowance.only_canaries_go_down || job.record->patches() == 0);
-  if (!job.is(api::JobRequest::rolling) || !job.may_start_moves() || will_not_recur) return;
+  const bool on_trial = watch.allowance.only_canaries_go_down && model.totals->in_flight.empty();
+  if (!job.is(api::JobRequest::rolling) || !job.may_start_moves() || on_trial) return;
   watch.unrecorded_work += model.awake() - since;
   if (watch.unrecorded_work < kRecordEvery) return;
   model.edit(job).set_working_s(job.record->working_s() +
