@@ -97,3 +97,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A guest was presumed lost for a moment, between its destination's refusal and its source's next report | simulator seed 100379079 | the source is asked first |
 | **A guest ran on a stale page** after hybrid mode's later passes, if a fetch reached the source twice: the second cleared a dirty bit, and its answer was thrown away. TLS lets no frame be replayed, but the protocol must not lean on that | the simulator, 1 in 30,000 | only the first fetch of an id clears bits (`Passes.AFetchThatComesTwice…`) |
 | Firmware that hung guests passed its canary, and reached every host | an independent check | a stopped or unresponsive guest fails the canary (`rolls: firmware_that_hangs_guests…`) |
+| One host's key could fill the store with invented guests | an independent check | a leader takes at most 4,096 unknown guests from one host (`lying_hosts: a_host_cannot_invent_guests…`) |

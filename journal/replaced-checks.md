@@ -303,7 +303,8 @@ By someone who wrote none of Ferry or its checks, from the whole difference to `
 The liar also never claimed an image that had not started, or a move that had not committed. Both [hid a loss](bugs-found.md).
 One test had never run, because pytest passed over it with a warning. It passes, and such a warning is now an error.
 
-The reviewer replaced one draft of their own: `a_host_that_claims_to_know_a_later_leader…` waited for the liar to be
+The reviewer replaced two drafts of their own. `a_host_cannot_invent_guests…` added the status's total to its parts, and now reads the total.
+`a_host_that_claims_to_know_a_later_leader…` waited for the liar to be
 sent orders, but the leader rightly hangs up first. It now waits for the first term to end, with the same assertion.
 A step added to `api: a_refusal_in_one_cell…` skipped the canary, retried it, and demanded that it be patched next. But the roll rightly takes another canary as soon as the first is skipped.
 The step now demands that exactly one host goes down, and that it is the job's canary.

@@ -72,6 +72,17 @@ def test_a_move_that_a_host_invents_keeps_no_job_open(new_leader):
     assert fleet.api.get(f"/v1/jobs/{job}")["vms"]["total"] == 1
 
 
+@managed
+def test_a_host_cannot_invent_guests_without_end():
+    fleet = Fleet()
+    specs = [{"vm": f"ghost{number}", "pages": 1, "vcpus": 1} for number in range(5000)]
+    fleet.keep_claiming(
+        {"guests": [{"spec": s, "generation": 1, "state": "RUNNING"} for s in specs]}
+    )
+    assert fleet.api.get("/v1/status")["vms"]["total"] == 1 + 4096
+    assert "false_report" in fleet.concerns()
+
+
 @pytest.mark.parametrize("with_move", [False, True])
 @managed
 def test_a_host_that_claims_to_wait_for_a_guest_does_not_hide_its_loss(with_move):

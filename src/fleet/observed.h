@@ -78,6 +78,7 @@ struct HostObserved {
   std::vector<const Vm*> images;    // for each guest of its report; null if that was refused
   std::set<std::string> inherited;  // the guests that it had when we could not see it
   std::set<std::string> refused;    // the guests that it has claimed without being party to them
+  size_t introduced = 0;            // guests that this leader first heard of from it
 };
 
 // Where a guest's latest known generation started.

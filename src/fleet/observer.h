@@ -58,6 +58,7 @@ class Observer {
   bool is_party(const Host& host, const Vm& vm) const;
   bool admit(const Host& host, const Vm& vm);
   bool admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role, bool started);
+  bool admit_unknown(const Host& host, const wire::VmSpec& vm);
   bool refuse(const Host& host, const wire::VmSpec& vm);
   void note_started(const Vm& vm, Place place);
   void confirm(const Vm& vm);

@@ -7,7 +7,8 @@ namespace {
 using Guest = wire::GuestReport;
 using wire::Outcome;
 
-constexpr size_t kRefusalsAnnounced = 100;  // for each host, in one term
+constexpr size_t kRefusalsAnnounced = 100;   // for each host, in one term
+constexpr size_t kMostUnknownGuests = 4096;  // likewise
 constexpr Duration kSampleTime = 200ms;
 
 bool is_sound(const wire::VmSpec& spec) {
@@ -138,6 +139,7 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     if (images[index] != nullptr || !is_sound(image.spec())) continue;
     const Vm* vm = find(model_.vms(), image.spec().vm());
     if (vm == nullptr) {
+      if (!admit_unknown(host, image.spec())) continue;
       const uint64_t generation = has_started(image) ? image.generation() : 0;
       vm = &add_vm(image.spec(), {&host, observed(host).incarnation, generation,
                                   generation == 0 ? model_.ask(host) : 0});
@@ -218,7 +220,7 @@ bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Ro
     if (known->status->ended() || known->intent->ours()) return true;
   }
   const Vm* vm = find(model_.vms(), spec.vm().vm());
-  if (vm == nullptr) return true;
+  if (vm == nullptr) return admit_unknown(host, spec.vm());
   const VmObserved& seen = observed(*vm);
   const uint64_t latest = seen.place.generation;
   const bool is_past = spec.generation() < latest && (!started || spec.generation() + 1 < latest);
@@ -229,6 +231,14 @@ bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Ro
   if (!is_past && !is_prepared && !brought_it) return admit(host, *vm);
   // A move that we have never heard of is an earlier leader's, or an invention.
   return known || is_party(host, *vm) || observed(host).inherited.contains(spec.vm().vm());
+}
+
+// Nobody can deny a guest that only this host tells of, so a limit keeps it from filling the store.
+bool Observer::admit_unknown(const Host& host, const wire::VmSpec& vm) {
+  size_t& introduced = observed(host).introduced;
+  if (std::max(introduced, host.vms->size()) >= kMostUnknownGuests) return refuse(host, vm);
+  ++introduced;
+  return true;
 }
 
 bool Observer::refuse(const Host& host, const wire::VmSpec& vm) {
