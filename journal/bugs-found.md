@@ -98,3 +98,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A guest ran on a stale page** after hybrid mode's later passes, if a fetch reached the source twice: the second cleared a dirty bit, and its answer was thrown away. TLS lets no frame be replayed, but the protocol must not lean on that | the simulator, 1 in 30,000 | only the first fetch of an id clears bits (`Passes.AFetchThatComesTwice…`) |
 | Firmware that hung guests passed its canary, and reached every host | an independent check | a stopped or unresponsive guest fails the canary (`rolls: firmware_that_hangs_guests…`) |
 | One host's key could fill the store with invented guests | an independent check | a leader takes at most 4,096 unknown guests from one host (`lying_hosts: a_host_cannot_invent_guests…`) |
+| After an agent's restart, a source whose record had already ended stayed listed as a paused move for good. Two changes had each removed one of the two calls that happened to poll it | `endings: a_source_never_takes_back_a_guest…`, within this round | a source is polled as it begins |

@@ -18,6 +18,7 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
 
 void Outbound::begin() {
   runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
+  poll();  // a record that an earlier agent left may already call for an end
   runtime_.chores.post([self = self()] { self->survey(); });
 }
 
