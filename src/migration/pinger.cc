@@ -14,6 +14,8 @@ constexpr int kOtherRoundTrips = 8;
 // When small pongs come and pages don't, a padded pong shows whether size is the reason. It costs
 // as much as two pages, so a crowd on a thin link must not ask for it often.
 constexpr Duration kBulkWaitBeforePadding = 1s;
+// On an overloaded path most answers are late, and every ping makes the others later.
+constexpr Duration kLeastCongestedWait = 500ms;
 
 uint64_t stamp(Time time) { return time.time_since_epoch().count(); }
 
@@ -60,7 +62,7 @@ void Pinger::on_pong(const wire::LaneMessage::Pong& pong, Time now) {
 Time Pinger::ping_at(const std::optional<Time>& since, Duration first_wait) const {
   if (!since) return Time::max();
   const Time last = std::max(*since, pinged_at_);
-  return last + std::max(first_wait, (last - *since) / 2);
+  return last + std::max({first_wait, (last - *since) / 2, congested_ ? kLeastCongestedWait : 0ns});
 }
 
 Time Pinger::deadline() const {
@@ -84,7 +86,7 @@ std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unansw
   wire::LaneMessage::Ping ping;
   ping.set_sent_at_ns(stamp(now));
   if (awaited == Awaited::kBulk && padded_at_ < *any_awaited_since_ &&
-      now - *any_awaited_since_ >= kBulkWaitBeforePadding) {
+      now - *any_awaited_since_ >= kBulkWaitBeforePadding * (congested_ ? 3 : 1)) {
     padded_at_ = now;
     ping.set_pad_answer(true);
   }

@@ -27,6 +27,7 @@ class Pinger {
   void restart();
   // Has the next ping and its pong padded, to prove that the largest packets pass both ways.
   void demand_proof();
+  void set_congested(bool congested) { congested_ = congested; }
   bool proved() const { return !proof_wanted_ && !proof_asked_at_; }
 
   // Something other than a heartbeat or a pong has arrived, in whole or in part.
@@ -47,6 +48,7 @@ class Pinger {
   std::optional<Time> any_awaited_since_;
   Time pinged_at_;
   Time padded_at_;
+  bool congested_ = false;
   bool proof_wanted_ = false;
   std::optional<Time> proof_asked_at_;
 };
