@@ -19,3 +19,53 @@ The small storm has 80 migrations on 8 hosts, and 12 Mbit/s. Single runs, on a b
 - *The destination waits, not the source,* so the time from a fetch to its answer still measures the network.
 - *Equal spacing synchronised a host's migrations.* They lost a quarter of their packets at a ninth of their share, until it was jittered.
 - *Growing by a share in each period was unfair,* as the faster host has more periods. It now gains the same each second.
+- *Pings made it worse.* Each late answer drew a dozen pings, and then a probe. With 600 migrations that gave 909 pauses, and a resume of 9.7 s.
+  Under congestion a ping now waits 0.5 s.
+- *The limit.* At 3 Mbit/s for 80 migrations, which is about a page a second for each and a queue of three packets, the slowest guest was
+  still blocked after 15 s. At 6.5 Mbit/s it was 6.7 s.
+
+## The candidates
+Single runs on a quiet 32-core machine, up to four labs side by side, with a draft between `9a7e2c5` and `5658e13`. The two plain ones are
+[a patch](../experiments/congestion/plain-tcp.patch) that turns pacing off (`P_PLAIN=1 P_CC=cubic`), on two lanes. A second run is in brackets.
+The bursty cases are busy-network with four guests of 256 MiB; a share is Ferry's rate over the other flow's.
+
+| | `d9a3d6e` | plain CUBIC | plain BBR | chosen |
+| --- | --- | --- | --- | --- |
+| one 512 MiB guest on 2 Gbit/s: stall, s | 0.23 (0.22) | 1.28 | 1.08 | 0.26 (0.24) |
+| three at a time on one uplink: stall, s | 0.30 (0.44) | 1.25 | | 0.32 (0.49) |
+| one-guest-10g: stall, s | 0.96 (0.88) | | | 0.89 (0.87) |
+| one-guest-uncapped: split, s | 0.36 (0.36) | | | 0.39 (0.37) |
+| 5% loss: stall, s | 5.5, on a busy machine | 3.7 | 0.58 | 0.52 (0.64) |
+| bursts of 0.7 s: share, and the other flow's Mbit/s | 0.04 | 1.9, 598 | 4.6, 311 | 0.71, 1,048 (0.60, 1,102) |
+| the same with priorities: stall, s; fault p99, µs | | 0.45; 3,504 | | 0.60; 1,870 (0.70; 1,935) |
+| bursts of 10 ms: share | | 3.2 | | 0.16 |
+
+Plain TCP fills the queue when it is alone, which is the common case, and takes more than its share when it is not. With priorities it
+finishes sooner than the chosen one, but leaves the other flow under a third of the link. `--priority-marks honoured` is the nearest to it:
+a loss-based window, shared by the host, that never drains. The old pacer stalls a lone guest about a tenth less; some of that may be
+changes to polling, which these runs also had.
+
+At `5658e13`, on a busy machine, busy-network gave a share of 0.96, and left the other flow 947 Mbit/s.
+
+## What went wrong on the way
+- *CUBIC under the pacer* gave a share of 0.46, BBR 0.39 and Reno 0.89 (busy machine). A paced lane's window is small when a burst begins, and CUBIC
+  leaves slow start at the first queue. Even Reno's share depends on its history, so a lone migration competes on two lanes.
+- *Three of our own hosts took one another for strangers,* and stalled four times as long. They overestimated their shares from the best round of a
+  drain, and skipped each other's drains. The estimate is now the mean, and drains follow the wall clock.
+- *Bursts of 10 ms are not solved.* Counting frequent drains as evidence gave a share of 0.67, and counting any growth of the queue gave 0.39 to 0.54.
+  Both made a lone slow flow, or a crowd on a jittery path, compete with itself, and failed the unit tests. The other flow arrives at the link's full
+  rate, so the queue grows only as fast as we send, just as our own would.
+- *A congested spell left a move crawling* for 10 to 20 s after the heal, for four reasons. A lane's old backlog was paced at the new, lowest rate. A lone guest's
+  ration sank to a page every 4 s. A receiver that waited for whole frames acknowledged late, which looked like a queue of 5 ms. And a drain that could not
+  slow down any further never ended.
+
+## Real machines
+Two VMs of 8 cores, with a round trip of about 1 ms through tunnels that use their cores; four guests of 1 GiB at once, at `5658e13`.
+
+| | Gbit/s | of plain TCP |
+| --- | --- | --- |
+| 16 plain TCP streams, two runs | 2.16, 2.29 | |
+| Ferry, two runs | 1.34, 1.48 | 60%, 67% |
+| Ferry with pacing off | 1.63 | 73% |
+
+The target of 90% is missed, and pacing is the smaller part of the gap. The rest was not isolated; Ferry's times also include the later guests' staggered starts.
