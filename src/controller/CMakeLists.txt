@@ -7,7 +7,7 @@ ferry_protos(ferry_controller_messages controller.proto)
 target_link_libraries(ferry_controller_messages PUBLIC ferry_fleet_messages)
 
 ferry_library(ferry_requests api/json.cc api/requests.cc
-  LINKS ferry_base ferry_fleet_messages Boost::json)
+  LINKS ferry_fleet Boost::json)
 
 # Lowest layer first.
 ferry_library(ferry_controller
