@@ -47,7 +47,8 @@ class Client:
         sent, status, answer = time.time(), None, {}
         try:
             connection.sock.settimeout(_ANSWER_S)
-            connection.request(method, path, text, headers)
+            target = f"/v1/vms/{notes['uid']}" if "uid" in notes else path
+            connection.request(method, target, text, headers)
             response = connection.getresponse()
             answer = json.loads(response.read())
             status = response.status
@@ -68,6 +69,10 @@ class Client:
             if status not in (None, 503) or time.monotonic() > deadline:
                 return status, answer
             time.sleep(0.2)
+
+    def delete(self, vm):
+        """Deletes a guest as it was listed. That is sent by its uid, and recorded under its name."""
+        return self.call("DELETE", f"/v1/vms/{vm['id']}", uid=vm["uid"])
 
     def items(self, path):
         status, answer = self.call("GET", path)

@@ -164,4 +164,4 @@ class UnlistedRun(Run):
             for vm in vms:
                 if vm["state"] == "presumed_lost" and "without a hosts file" in vm["reason"]:
                     self._fleet.records.add("given_up", vm=vm["id"])
-                    client.call("DELETE", f"/v1/vms/{vm['id']}")
+                    client.delete(vm)

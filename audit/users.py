@@ -72,14 +72,14 @@ class Users:
         for vm in vms:
             if vm["state"] in ("lost", "failed"):
                 if time.time() - self._lost_since.setdefault(vm["id"], time.time()) > 12:
-                    client.call("DELETE", f"/v1/vms/{vm['id']}")
+                    client.delete(vm)
         if len(vms) < POPULATION:
             self.create(client)
-        vm = client.random.choice(vms)["id"]
+        vm = client.random.choice(vms)
         if client.random.random() < 0.1:
-            client.call("DELETE", f"/v1/vms/{vm}")
+            client.delete(vm)
         else:
-            client.call("POST", f"/v1/vms/{vm}/verify")
+            client.call("POST", f"/v1/vms/{vm['id']}/verify")
 
     def migrate(self, client):
         if move := self._draw_move(client):

@@ -115,7 +115,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Destroy a guest, or what is kept of a lost one, or give up one that no host has. Poll it until it answers 404.
-      description: Give its `uid`. A request by name that is delayed or repeated may reach a later guest of that name.
+      description: The path must give its `uid`. A name is refused with 422, because a delayed request could reach a later guest of that name.
       responses:
         "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}

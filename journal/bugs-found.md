@@ -99,3 +99,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | Firmware that hung guests passed its canary, and reached every host | an independent check | a stopped or unresponsive guest fails the canary (`rolls: firmware_that_hangs_guests…`) |
 | One host's key could fill the store with invented guests | an independent check | a leader takes at most 4,096 unknown guests from one host (`lying_hosts: a_host_cannot_invent_guests…`) |
 | After an agent's restart, a source whose record had already ended stayed listed as a paused move for good. Two changes had each removed one of the two calls that happened to poll it | `endings: a_source_never_takes_back_a_guest…`, within this round | a source is polled as it begins |
+| **A `DELETE` by name that was held up in a cut destroyed a later guest of that name** | chaos, with real VMs | a deletion must give the guest's id (`identity: a_late_deletion_by_name_destroys_nothing`) |

@@ -277,7 +277,9 @@ halts, as they had, and one test of the patch command asks for no soak.
 ## Chaos deleted a lost guest by its name
 Its client sent `DELETE /v1/vms/NAME` to a controller that was cut off, gave up, deleted the guest through another, and created a new guest of that
 name. The first request arrived when the cut healed, 7 s late, and deleted the new guest, as it asked. The run called that guest stranded. The
-client now deletes by the guest's id, as `ferry vm delete` does and as the API's description advises. No check was changed.
+client now deletes by the guest's id, as `ferry vm delete` does. The review below rightly said that this only avoided the fault. So the API now refuses a
+`DELETE` by name (`identity: a_late_deletion_by_name_destroys_nothing`), and every test that deleted by name gives the id. No check was changed.
+
 ## The review of this round's replaced checks
 By someone who wrote none of Ferry or its checks, from the whole difference to `d9a3d6e`.
 

@@ -164,7 +164,7 @@ def test_one_name_is_one_guest_however_requests_race(plane, api):
         assert len(found) <= 1
         if found:
             wait_until(lambda: api.get(f"/v1/vms/{name}")["state"] == "running", "it runs")
-            api.insist("DELETE", f"/v1/vms/{name}")
+            api.insist("DELETE", "/v1/vms/" + api.get(f"/v1/vms/{name}")["uid"])
             wait_until(lambda: api.call("GET", f"/v1/vms/{name}")[0] == 404, "it is gone")
 
 

@@ -64,7 +64,7 @@ class Fleet(Agents, Deployment):
         until(lambda: not self.api.items("/v1/jobs", "&state=running"), "the job to end")
 
     def replace_web(self, host):
-        self.api.insist("DELETE", "/v1/vms/web", None)
+        self.api.delete_vm("web")
         until(lambda: self.api.items("/v1/vms") == [], "the deletion")
         self.second_web_at = time.time()
         return self.create("web", host, NEW_MIB)
@@ -122,7 +122,7 @@ def test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name():
     cut.end()
     fleet.await_host(fleet.a, "dead")
     fleet.await_running("web", fleet.b)
-    fleet.api.insist("DELETE", "/v1/vms/web", None)
+    fleet.api.delete_vm("web")
     until(lambda: fleet.api.items("/v1/vms") == [], "the deletion")
 
     fleet.fault("power_off", fleet.controller.name, disk="empty").end()

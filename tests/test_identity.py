@@ -48,7 +48,7 @@ def test_two_guests_of_one_name_are_two_guests():
     cut = fleet.fault("cut", fleet.a.name)
     fleet.await_state(f"/v1/hosts/{fleet.a.name}", "unreachable")
     fleet.api.insist("POST", f"/v1/hosts/{fleet.a.name}/declare-dead", {})
-    fleet.api.insist("DELETE", "/v1/vms/web", None)
+    fleet.api.delete_vm("web")
     until(lambda: fleet.api.items("/v1/vms") == [], "the deletion")
     new = fleet.create("web", fleet.b)
     fleet.heal(cut)
@@ -125,3 +125,16 @@ def test_a_host_that_knows_a_guests_id_is_still_not_believed_about_it():
     fleet.release()
     fleet.await_state("/v1/vms/db", "running")
     fleet.verify(uid)
+
+
+@sandboxed
+def test_a_late_deletion_by_name_destroys_nothing():
+    fleet = Fleet()
+    old = fleet.create("web", fleet.a)
+    fleet.api.delete_vm("web")
+    until(lambda: fleet.api.items("/v1/vms") == [], "the deletion")
+    new = fleet.create("web", fleet.a)
+    assert fleet.api.call("DELETE", f"/v1/vms/{old}")[0] == 404
+    status, answer = fleet.api.call("DELETE", "/v1/vms/web")
+    assert status == 422 and new in answer["error"]
+    fleet.verify(new)

@@ -56,7 +56,9 @@ class Operator:
 
     def delete(self, vm):
         def gone():
-            self.client.call("DELETE", f"/v1/vms/{vm}")
+            status, listed = self.client.call("GET", f"/v1/vms/{vm}")
+            if status == 200:
+                self.client.delete(listed)
             return self.state(f"vms/{vm}") == "absent"
 
         self.expect(f"{vm} to be deleted", gone)

@@ -63,6 +63,11 @@ class Api:
             after = f"&after={page['next']}"
         return None
 
+    def delete_vm(self, name):
+        """A deletion must give the guest's uid."""
+        vm = self.insist("GET", f"/v1/vms/{name}", None)
+        return self.insist("DELETE", f"/v1/vms/{vm.get('uid', name)}", None)  # 0.1 has no uids
+
     def insist(self, method, path, body, timeout_s=60):
         """Repeats a request until it is answered, and demands success."""
         deadline = time.monotonic() + timeout_s
