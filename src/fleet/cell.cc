@@ -200,6 +200,10 @@ Effects Cell::poll(Time now) {
   for (const Write& write : effects.writes) parts_->writing.push_back(write.key);
   if (!effects.writes.empty()) ++model.batch;
   let_go(model.outbox, effects.writes.empty() ? effects : parts_->held);
+  // A host may have lost its turn while the request to patch it waited for the store.
+  std::erase_if(effects.patches, [&](const Patch& patch) {
+    return find(model.hosts(), patch.host.value)->intent->patch != HostIntent::Patch::kAsked;
+  });
   return effects;
 }
 
