@@ -55,6 +55,18 @@ touches the pages that the destination needs first. Under KVM it would, and the 
 - **One reboot was counted two or three times,** because the firmware resets the machine again on its way up.
 - **The clock was never set.** `qemu-guest-agent` refuses unless `/sbin/hwclock` exists.
 
+## Against QEMU's own migration
+One run of ten moves for each, at `b550509`, the four side by side on an otherwise idle machine of 32 cores. Medians, with the worst move:
+
+| ms | Ferry, post-copy | Ferry, hybrid | QEMU's post-copy | QEMU's pre-copy |
+| --- | --- | --- | --- | --- |
+| the client's longest wait | 217 (246) | 81 (120) | 598 (661) | 459 (640) |
+| blackout, from `STOP` to `RESUME` | 20.5 (22.1) | 17.2 (22.2) | 58 (94) | 11.8 (18.8) |
+
+So post-copy makes the client wait 0.36 of what QEMU's does, against a target of a third. Hybrid mode beats QEMU's pre-copy, and misses 30 ms: a new
+QEMU under TCG needs longer than that to translate the code that answers. Both miss the blackout's 8 ms. QEMU's own account of its post-copy's
+downtime, 2 to 3 ms, leaves out the loading. Two more runs hung before they booted anything, on a lock of the image's cache that a fork had inherited.
+
 ## A soak
 Two VMs, one on huge pages and one on small, each with the disk load, the memory load and a client, made 290 moves in 150 s, two in three of them
 hybrid. Four in ten met a reset or the crash of an agent at a random moment. No move was aborted, and no check failed.

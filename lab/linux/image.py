@@ -56,9 +56,13 @@ def build():
     _CACHE.mkdir(parents=True, exist_ok=True)
     with open(_CACHE / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not folder.exists():
-            with tempfile.TemporaryDirectory(dir=_CACHE) as scratch:
-                _assemble(_unpacked_packages(), Path(scratch)).rename(folder)
+        try:
+            if not folder.exists():
+                with tempfile.TemporaryDirectory(dir=_CACHE) as scratch:
+                    _assemble(_unpacked_packages(), Path(scratch)).rename(folder)
+        finally:
+            # Closing is not enough: another thread may have forked, and its child shares the lock.
+            fcntl.flock(lock, fcntl.LOCK_UN)
     return folder
 
 
