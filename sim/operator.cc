@@ -146,6 +146,7 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
     if (request.kind() == request.rolling && random.percent(30)) request.set_hosts(0, "all");
     request.set_max_in_flight(random.below(3));
     request.set_fill(random.percent(50));
+    request.set_over_fallback(random.percent(20));
   }
   if (request.kind() == request.rolling) {
     request.set_max_hosts_down(random.below(3));
