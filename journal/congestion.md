@@ -52,9 +52,12 @@ At `5658e13`, on a busy machine, busy-network gave a share of 0.96, and left the
   leaves slow start at the first queue. Even Reno's share depends on its history, so a lone migration competes on two lanes.
 - *Three of our own hosts took one another for strangers,* and stalled four times as long. They overestimated their shares from the best round of a
   drain, and skipped each other's drains. The estimate is now the mean, and drains follow the wall clock.
-- *Bursts of 10 ms are not solved.* Counting frequent drains as evidence gave a share of 0.67, and counting any growth of the queue gave 0.39 to 0.54.
+- *Bursts of 10 ms are only partly solved.* Counting frequent drains as evidence gave a share of 0.67, and counting any growth of the queue gave 0.39 to 0.54.
   Both made a lone slow flow, or a crowd on a jittery path, compete with itself, and failed the unit tests. The other flow arrives at the link's full
-  rate, so the queue grows only as fast as we send, just as our own would.
+  rate, so the queue grows only as fast as we send, just as our own would. Two narrower signs are used now: the link carried our whole rate during
+  the drain, or the queue went although we had hardly yielded. They gave 0.71, 0.77 and 0.55 (busy machine).
+- *A rule against false contests starved a real one.* A failed drain was excused while the queue was under twice the target. But the target grows as the
+  rate falls, so beside 100 ms bursts a migration sank to 2% of the link for 8 s. The bound now depends on the path alone.
 - *A congested spell left a move crawling* for 10 to 20 s after the heal, for four reasons. A lane's old backlog was paced at the new, lowest rate. A lone guest's
   ration sank to a page every 4 s. A receiver that waited for whole frames acknowledged late, which looked like a queue of 5 ms. And a drain that could not
   slow down any further never ended.

@@ -137,11 +137,12 @@ void Pacer::judge_losses(const Round& round, Time now) {
 // A long path jitters even when it is empty, and its faults are slow anyway. A slow flow can't help
 // a queue of a few of its own pages, and by tolerating more than a fast one it wins its share back.
 Duration Pacer::target() const {
-  const Duration jitter = std::min(path_.least_round_trip * 3 / 2, kMostAllowance);
-  const double own_bytes = std::max(kQueuedBytes, kFirstRate / 2 * to_seconds(jitter));
+  const double own_bytes = std::max(kQueuedBytes, kFirstRate / 2 * to_seconds(jitter()));
   const Duration own = from_seconds(own_bytes / (rate_ * crowd_.sending));
-  return std::max(kLeastTarget, jitter + std::min(own, std::max(kMostAllowance, 4 * jitter)));
+  return std::max(kLeastTarget, jitter() + std::min(own, std::max(kMostAllowance, 4 * jitter())));
 }
+
+Duration Pacer::jitter() const { return std::min(path_.least_round_trip * 3 / 2, kMostAllowance); }
 
 Duration Pacer::queue(const Round& round) const {
   return round.is_fading ? 0ns : round.quickest - path_.least_round_trip;
@@ -149,6 +150,9 @@ Duration Pacer::queue(const Round& round) const {
 
 // A busy host raises the average round trip. Only a real queue delays the quickest packet too.
 bool Pacer::has_queue(const Round& round) const { return queue(round) > target() + kNoise; }
+
+// A long path's jitter brings queues that come and go by themselves.
+bool Pacer::is_short_path() const { return path_.least_round_trip < kNoise; }
 
 bool Pacer::has_priorities() const {
   const Priorities setting = share_.priorities();
@@ -227,7 +231,7 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   const Duration shrunk = std::exchange(drain.queue, queue(round)) - queue(round);
   drain.lasted = true;
   const Time sent_at = now - round.length - round.quickest;  // the round's first packets
-  drain.grew |= sent_at >= drain.cut_at && queue(round) > 2 * target() &&
+  drain.grew |= sent_at >= drain.cut_at && queue(round) > 4 * jitter() &&
                 -shrunk > std::max(kNoise, target()) / 8;
   if (shrunk > std::min(queue(round), round.length) / 8) {
     drain.futile_rounds = 0;
@@ -238,8 +242,9 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
     if (delivered_ < pace_ / 2) capacity_ = delivered_;
     pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
   } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds == 2) {
-    // Slower migrations tolerate a longer queue than we do, and are no strangers for that.
-    if (queue(round) < 2 * target() + kNoise) return end_drain(drain, link, now);
+    // On a long path slower migrations tolerate a longer queue than we do, and are no strangers for
+    // that.
+    if (queue(round) < 4 * jitter()) return end_drain(drain, link, now);
     suspect(window_ ? kMostSuspicion : 6 * kSuspicion, now);
     return begin_competing(round, now);
   }
@@ -247,11 +252,13 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
 }
 
 Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
-  // A short burst ends before a drain can fail. But its queue grows while we yield, which one of
-  // our own does only after a large step.
+  // A short burst ends before a drain can fail, but it leaves two signs: a queue that grew while we
+  // yielded, or a link that carried nearly our whole rate meanwhile. A large step of ours leaves
+  // them too, so they don't count after one.
+  const bool carried_our_rate = drain.lasted && link > 0.9 * rate_ && is_short_path();
   if (is_contested(now)) {
     suspect(-4 * kSuspicion, now);
-  } else if (drain.grew && drain.step_before < kRecoveryStep) {
+  } else if (drain.step_before < kRecoveryStep && (drain.grew || carried_our_rate)) {
     suspect(kSuspicion / crowd_.on_path, now);
   }
   if (drain.was_hiccup) {
@@ -284,13 +291,21 @@ Pacer::Compete Pacer::begin_competing(const Round& round, Time now) {
   // Draining costs us our share, so it is done more seldom once it has failed again.
   const bool is_sure =
       path_.suspected_until > now + kMostSuspicion / 2 || round.length > kDrainInterval / 8;
-  return {.since = now, .drain_at = share_.next_beat(kDrainInterval * (is_sure ? 4 : 1), now)};
+  return {.since = now,
+          .drain_at = share_.next_beat(kDrainInterval * (is_sure ? 4 : 1), now),
+          .delivered_before = delivered_};
 }
 
 Pacer::State Pacer::next(Compete compete, const Round& round, Time now) {
   judge_priorities(round, compete, now);
+  compete.delivered_bytes += static_cast<double>(round.delivered_bytes);
   if (!has_priorities()) {
-    if (queue(round) <= target()) return Steady{kRecoveryStep};
+    if (queue(round) <= target()) {
+      // A queue that went although we had hardly yielded was a burst.
+      const double sent = compete.delivered_bytes / to_seconds(now - compete.since);
+      if (sent > kBackOff * compete.delivered_before && is_short_path()) suspect(kSuspicion, now);
+      return Steady{kRecoveryStep};
+    }
     if (now >= compete.drain_at) return begin_drain(round, now);
   }
   window_->on_round(round, crowd_.sending, window_->rate(round) < 2 * delivered_, now);

@@ -70,6 +70,8 @@ class Pacer {
   struct Compete {
     Time since;
     Time drain_at;
+    double delivered_before;
+    double delivered_bytes = 0;
   };
   using State = std::variant<Startup, Steady, Drain, Compete>;
 
@@ -89,8 +91,10 @@ class Pacer {
   void grow(double step, const Round& round);
   void judge_losses(const Round& round, Time now);
   void judge_priorities(const Round& round, const Compete& compete, Time now);
+  bool is_short_path() const;
   bool has_priorities() const;
   Duration target() const;
+  Duration jitter() const;
   Duration queue(const Round& round) const;
   bool has_queue(const Round& round) const;
 
