@@ -20,6 +20,11 @@ The options below were argued, not built.
 gave it the bad firmware again. Such a host no longer says so. And an abort with no reason was at first counted as a completion. In one seed of 40,000, a store that went back left a host down that was not the canary, and
 the canary waited for ever for its place; such a host now counts as a canary too. And with more canaries than hosts that may be down, the second waited for ever for guests (2 seeds of 10,000).
 
+**A patch order could outlive its reason.** Two seeds of three million patched a host before the canary had passed. A trace of the host's phases showed why. The order was made while the
+host was the canary, and was held back until the store had confirmed a write. Meanwhile the host reported guests again, and left the wave. The controller would have dropped that order, as
+it confirms each patch just before running it. But its confirmation did not look at the job, so a patch that was waiting for the store or for the host's lock was still run after the job had
+halted. The state machine now confirms each order as it releases it, the confirmation needs a running job, and the simulator checks both.
+
 ## Time left
 The aim was an error within 20% from a quarter of the way through the main job without its faults. It is narrowly missed. Each row is one run on a busy machine; "an eighth" has an eighth of
 the memory and of the links' speed.

@@ -31,6 +31,8 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
   }
   for (const fleet::Patch& patch : effects.patches) {
     const std::optional<api::Job> job = leader.job(patch.job, {.limit = 0});
+    demand(patch.step != fleet::Patch::Step::kPatch || (job && job->state() == api::Job::running),
+           "halts", "{} is patched though {} is not running", patch.host.value, patch.job.value);
     if (amnesia_ || !job || !job->has_canary() || job->canary().state() == api::Canary::passed) {
       continue;
     }

@@ -154,7 +154,8 @@ bool Cell::confirm_patch(const Patch& patch, Time now) {
   parts_->model.advance_to(now);
   const Host* host = parts_->being_patched(patch);
   if (host == nullptr || host->intent->patch != HostIntent::Patch::kAsked) return false;
-  if (host->status->safe_to_reboot) return true;
+  if (patch.step == Patch::Step::kCheckHealth) return true;
+  if (host->status->safe_to_reboot && host->status->job->may_start_moves()) return true;
   parts_->model.edit(*host).patch = HostIntent::Patch::kNotAsked;
   parts_->settle();
   return false;
@@ -200,10 +201,8 @@ Effects Cell::poll(Time now) {
   for (const Write& write : effects.writes) parts_->writing.push_back(write.key);
   if (!effects.writes.empty()) ++model.batch;
   let_go(model.outbox, effects.writes.empty() ? effects : parts_->held);
-  // A host may have lost its turn while the request to patch it waited for the store.
-  std::erase_if(effects.patches, [&](const Patch& patch) {
-    return find(model.hosts(), patch.host.value)->intent->patch != HostIntent::Patch::kAsked;
-  });
+  // While an order waited for the store, its host may have left the wave, or its job have halted.
+  std::erase_if(effects.patches, [&](const Patch& patch) { return !confirm_patch(patch, now); });
   return effects;
 }
 

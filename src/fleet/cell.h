@@ -36,7 +36,8 @@ class Cell {
   void handle_command(CommandId id, const api::Command& command, Time now);
   void handle_written();
   void handle_probe(const Probe& probe, Power power, Time now);
-  // Whether a patch that had to wait may still be run. If not, it is asked for again when it may.
+  // Whether a patch that had to wait may still be run: its host is still safe to reboot, and its
+  // job still running. If not, it is asked for again when it may.
   bool confirm_patch(const Patch& patch, Time now);
   // How the patch or health command ended; `failure` is empty if it succeeded.
   void handle_patched(const Patch& patch, const std::string& failure, Time now);

@@ -75,6 +75,24 @@ TEST(Rolls, MoreCanariesThanHostsMayBeDownDoNotWaitForEverForGuests) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+// The patch command may wait long for the host's lock, and is confirmed only then.
+TEST(Rolls, APatchThatHasYetToStartIsCalledOffWhenItsJobHalts) {
+  Rig rig(1, 1, 2048);
+  rig.reboots_safe_hosts = false;
+  rig.submit(kRoll);
+  rig.run(5s);
+  const Patch patch{HostId("r0h0"), Incarnation(rig.hosts["r0h0"].self.incarnation()),
+                    JobId("job")};
+  EXPECT_TRUE(rig.cell->confirm_patch(patch, rig.now));
+  rig.command("halt_job { job: 'job' id: 'h1' reason: 'elsewhere' }");
+  EXPECT_FALSE(rig.cell->confirm_patch(patch, rig.now));
+  rig.reboots_safe_hosts = true;
+  rig.run(30s);
+  EXPECT_EQ(patched_hosts(rig), 0U);
+  rig.command("resume_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST(Rolls, AnotherCellsHaltIsHeededOnce) {
   Rig rig(1, 4, 2048);
   populate(rig, 2);
