@@ -88,7 +88,7 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
     return std::nullopt;
   }
   if (!admit_frame(lane, frame, now)) return std::nullopt;
-  if (!frame.message.has_farewell()) on_source_answered();
+  if (!frame.message.has_farewell()) on_source_answered(now);
   // A heartbeat answers nothing: it comes even if all that we send is lost.
   if (!frame.message.has_heartbeat()) {
     finder_.on_heard(lane.index, now);
@@ -180,7 +180,10 @@ void Destination::refuse(std::string_view reason) {
 
 void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
   if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
-  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) source_called_dead_ = verdict.reason();
+  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) {
+    if (!source_called_dead_) called_dead_at_ = advanced_at_;
+    source_called_dead_ = verdict.reason();
+  }
   if (verdict.kind() == wire::Orders::Verdict::SUPERSEDED && record_.orphaned &&
       phase() == Phase::kRefused) {
     record_.phase = Phase::kAborted;
@@ -213,8 +216,10 @@ void Destination::announce_orphan(Time now) {
                     : describe({}, wire::Outcome::ABORTED, reason, now)});
 }
 
-void Destination::on_source_answered() {
-  source_called_dead_.reset();
+void Destination::on_source_answered(Time now) {
+  // A frame that was already on its way does not show that the source outlived the verdict.
+  if (record_.orphaned || now - called_dead_at_ > settings().silence_limit)
+    source_called_dead_.reset();
   if (!record_.orphaned) return;
   record_.orphaned = false;
   if (phase() == Phase::kStarted) emit(AskGuest{GuestRequest::kStart});

@@ -95,7 +95,7 @@ class Destination final : public Side {
   void on_load_answer(const GuestAnswer& answer);
   void heed_source_dead(Time now);
   void announce_orphan(Time now);
-  void on_source_answered();
+  void on_source_answered(Time now);
   void conclude(Time now);
   wire::Outcome missing_pages() const;
   wire::Word word() const;
@@ -142,6 +142,7 @@ class Destination final : public Side {
   bool resuming_;
   std::optional<std::string> source_gone_;         // it said so itself, for this reason
   std::optional<std::string> source_called_dead_;  // by a controller, since it last spoke
+  Time called_dead_at_;
   bool guest_started_ = false;  // until then the source is not told that it may free its image
   bool guest_died_ = false;
   std::minstd_rand jitter_;
