@@ -13,8 +13,8 @@ from pathlib import Path
 
 from bench import document, ferry, plots, results
 from bench.cases import CASES, SYSTEMS, Trial
-from lab import system
-from lab.plan import placement
+from tests.lab import system
+from tests.lab.plan import placement
 
 
 def _parse():

@@ -4,10 +4,10 @@ import json
 import resource
 import subprocess
 
-from lab import sandbox, system
-from lab.check.figures import spread
-from lab.network.wiring import Network
-from lab.plan.topology import Topology
+from tests.lab import sandbox, system
+from tests.lab.check.figures import spread
+from tests.lab.network.wiring import Network
+from tests.lab.plan.topology import Topology
 
 _FIRST_PORT = 7600
 _GIB = 2**30

@@ -5,8 +5,8 @@ from functools import cached_property
 from pathlib import Path
 
 from bench import bare, ferry, peer, real_vm
-from lab import system
-from lab.plan import Plan
+from tests.lab import system
+from tests.lab.plan import Plan
 
 # For each system: how the tables name it, and what runs one trial and returns its figures.
 SYSTEMS = {

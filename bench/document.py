@@ -6,7 +6,7 @@ import statistics
 from bench import targets
 from bench.cases import CASES, SYSTEMS
 from bench.results import HIGHER_IS_BETTER, worst
-from lab import system
+from tests.lab import system
 
 PATH = system.REPOSITORY / "docs/performance.md"
 _SECTION = re.compile(r"^<!-- (\S+) -->\n.*?^<!-- -->$", re.M | re.S)

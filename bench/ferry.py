@@ -10,8 +10,8 @@ import tempfile
 from pathlib import Path
 
 from bench import outages
-from lab import system
-from lab.records import Records
+from tests.lab import system
+from tests.lab.records import Records
 
 # The first working version, and the last one that was tested only on quiet links.
 OLDER_VERSIONS = {"first": "9ddc473", "previous": "d9a3d6e"}
@@ -52,7 +52,7 @@ def _run(trial, document, mode, environment):
         report_path, kept = Path(folder, "report.json"), Path(folder, "records")
         scenario = Path(folder, "scenario.json")
         scenario.write_text(json.dumps(document))
-        command = [sys.executable, "-m", "lab", "run", scenario, f"--seed={trial.seed}"]
+        command = [sys.executable, "-m", "tests.lab", "run", scenario, f"--seed={trial.seed}"]
         command += [f"--mode={mode}", f"--report={report_path}", f"--keep={kept}"]
         done = subprocess.run(command, env=environment, capture_output=True, text=True)
         if done.returncode != 0 and kept.exists():

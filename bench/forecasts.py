@@ -1,4 +1,4 @@
-"""Runs `ferry plan` for the tables of docs/planning.md (`lab`) and docs/scale.md (`weekend`).
+"""Runs `ferry plan` for the tables of docs/guides/planning.md (`lab`) and docs/scale.md (`weekend`).
 
 The weekend's slow row (`exact`) takes about ten minutes and 40 GiB.
 """
@@ -12,8 +12,8 @@ import time
 
 from bench import document, results
 from bench.document import number
-from lab import system
-from lab.plan import Plan
+from tests.lab import system
+from tests.lab.plan import Plan
 
 DOCS = system.REPOSITORY / "docs"
 SILENCE_LIMIT_S = 1.5

@@ -4,8 +4,8 @@ A busy guest reaches a missing page within milliseconds, so it stands still for 
 split and its two agents can't reach each other. A hang doesn't count: a new connection works.
 """
 
-from lab.check.history import History
-from lab.check.recovery import overlap_s
+from tests.lab.check.history import History
+from tests.lab.check.recovery import overlap_s
 
 _OUTAGES = ("cut", "flap", "switch_reboot", "crash", "pause")
 

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 
-from lab import system
+from tests.lab import system
 
 _SCRIPT = system.REPOSITORY / "bench/qemu/qemu_postcopy.py"
 _RENO = "--sysctl=net.ipv4.tcp_congestion_control=reno"  # BBR makes its TLS five times slower

@@ -8,13 +8,13 @@ import os
 import statistics
 import time
 
-from lab import sandbox, system
-from lab.fleet.host import GUEST_RECORD_DIR
-from lab.linux import image
-from lab.linux.network import BRIDGE
-from tests.rigs.agents import until
-from tests.rigs.meddling import Monitor
-from tests.rigs.real_vms import STORAGE, LinuxAgents, LinuxVm
+from tests.lab import sandbox, system
+from tests.lab.fleet.host import GUEST_RECORD_DIR
+from tests.lab.linux import image
+from tests.lab.linux.network import BRIDGE
+from tests.integration.rigs.agents import until
+from tests.integration.rigs.meddling import Monitor
+from tests.integration.rigs.real_vms import STORAGE, LinuxAgents, LinuxVm
 
 MOVES = 10
 _REST_S = 1.5  # after each move; a wait that begins in this time still counts as the move's

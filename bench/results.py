@@ -3,7 +3,7 @@
 import csv
 import io
 
-from lab import system
+from tests.lab import system
 
 PATH = system.REPOSITORY / "docs/reports/bench.csv"
 FIGURES = (

@@ -9,6 +9,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | | |
 | --- | --- |
 | [prior-art](prior-art.md) | how QEMU and others migrate and recover, with sources |
+| [first-design](first-design.md) | the plan that we began from |
 | [first-probes](first-probes.md) | what the kernel, the ciphers, TCP and etcd can do |
 
 ## Moving a guest
@@ -30,17 +31,17 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
-| [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [a patch](../experiments/page-path/polling.patch) |
+| [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [a patch](experiments/page-path/polling.patch) |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [real-vms](real-vms.md) | a parent process drives stock QEMU; where its blackout and its client's wait go | `3909075`, `c2cdc0c` |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 
-[a patch]: ../experiments/page-path/README.md
+[a patch]: experiments/page-path/README.md
 
 ## Running a fleet
 | | what was decided | the losers |
 | --- | --- | --- |
-| [planner](planner.md) | how many moves to start, and where to send them | [edits](../experiments/planner-policies/compare.py) to `a5f45b0` |
+| [planner](planner.md) | how many moves to start, and where to send them | [edits](experiments/planner-policies/compare.py) to `a5f45b0` |
 | [real-vms-in-the-fleet](real-vms-in-the-fleet.md) | kinds of host in the planner, the console's path, and judging a guest by its client | argued |
 | [rolls-that-stop](rolls-that-stop.md) | a canary that carries guests, halts that reach every cell, and rules in a file | argued |
 | [forecast](forecast.md) | running the real protocol for 9 PiB without stepping its frames | `3d6c364` |

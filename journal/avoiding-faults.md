@@ -2,7 +2,7 @@
 
 **The problem.** Outside outages, stall is faults times their wait. A zipf guest of 1 GiB took 2,293
 faults in its 2.3 s on a 4 Gbit/s link. Medians of three runs, from
-[the prototype](../experiments/page-path/README.md).
+[the prototype](experiments/page-path/README.md).
 
 | | faults | stall, s |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Bugs found
 
 One row for each: what was wrong, how it was found, and the fix. Each has a regression test. Tests
-are named as in [promises.md](../docs/promises.md). "Read" means that someone who had not written
+are named as in [promises.md](../docs/internals/promises.md). "Read" means that someone who had not written
 the code suspected it from reading; the test then failed on the unfixed programs.
 
 The first run of every cut and kill, at every phase and in both modes, found nothing: 120 of 120
@@ -21,8 +21,8 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An agent refused false controllers, but did not count them | `fleet_attacks: a_host_that_poses_as_a_controller_gives_no_orders` | they are `refused_connections` |
 | ThreadSanitizer took the `clone` that starts a guest for a fork, and reported races that were not there | `sanitizers` | the same call under a name that it doesn't intercept; it then reported nothing |
 | A second control block redialled for ever | [the Spin model](spin-model.md); `second_block` | the source says farewell to it |
-| A guest that was handed over while a verifier held it recorded no stop, so its record said that it ran on two hosts. It had not | [chaos](../docs/chaos.md), in its first minute | the agent's stop is recorded too (`Guest.RecordsAStopThatComesWhileAVerifierHoldsIt`) |
-| A guest that had escaped its seccomp filter could hand a new agent a control block of its own making. One at the last epoch stopped the agent on a check, and one with a reason that is not UTF-8 made the host's reports unreadable. Reading on showed that 0 vCPUs divided by zero, and that the migration's id, which names a file, could be any path | the [`control_block` fuzzer](../fuzz/README.md), at its third input | a record is checked like an order (`ControlBlockTest.IsRefused…`, `TheEnd.AReasonInAFoundRecord…`) |
+| A guest that was handed over while a verifier held it recorded no stop, so its record said that it ran on two hosts. It had not | [chaos](../tests/lab/chaos/README.md), in its first minute | the agent's stop is recorded too (`Guest.RecordsAStopThatComesWhileAVerifierHoldsIt`) |
+| A guest that had escaped its seccomp filter could hand a new agent a control block of its own making. One at the last epoch stopped the agent on a check, and one with a reason that is not UTF-8 made the host's reports unreadable. Reading on showed that 0 vCPUs divided by zero, and that the migration's id, which names a file, could be any path | the [`control_block` fuzzer](../tests/fuzz/README.md), at its third input | a record is checked like an order (`ControlBlockTest.IsRefused…`, `TheEnd.AReasonInAFoundRecord…`) |
 | A blocked vCPU added no stall until it ran again, so a pause looked free | the dashboard's stall curve stayed flat through a cut | reports count the waits in progress |
 | A job lost the stall of moves whose source reported the end first | the same curve fell from 30 s to 10 s at a change of leader | a late figure is added to the job |
 | The lab found "no leader" after half a minute of quiet | the browser's test | it no longer reuses connections that a controller has closed as idle |
@@ -39,9 +39,9 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A warm copy that an agent died while overwriting was passed by the review. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
 | A plain cut needed the full map, if a review had named warm copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
 | A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's own version of this is tested |
-| **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../docs/chaos.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
-| A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`fuzz/found/outcomes/absurd-size`) |
-| **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
+| **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../tests/lab/chaos/README.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
+| A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`tests/fuzz/found/outcomes/absurd-size`) |
+| **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../tests/audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
 | The runbook called a declared loss final, though a guest whose host comes back is reported running again | the audit's reading of the documents | the runbook says so |
 | After a store went back to before a guest had booted, that guest, lost since, was called `failed`, and a job on the host that kept its image never ended | the simulator, 1 seed in 6,000; `DeadEnds.AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost` | an image shows that it ran |
 | Jobs of one millisecond were listed by id, and not oldest first | the audit's `pages_are_in_order`, which is its test | the cursor has the whole time |
@@ -68,8 +68,8 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A lost guest was reported with 0 pages missing and no list, if its destination's agent came back with an empty disk before a leader had heard | the scenario `deaths-in-recovery`, 1 run in 4 | the list is kept in the run folder too, and a number that nobody gave is left out (`endings: the_list_of_missing_pages…`) |
 | A parked move was called aborted, and after a rollback the next leader let it go | the simulator, 1 in 700,000 | a leader lets go only what it parked itself (`DeadEnds.AParkedMove…`) |
 | **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose referee [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`OldDeclaration.LosesNothingIfItWasWithdrawn`) |
-| During an outage the API, the CLI and the dashboard showed a silent destination's last figures as current: 68 s into a pause, "stall 238 ms, 0 blocked vCPUs" | an operator's trial; `tests/test_old_figures.py` | the figures carry their age, and the stall becomes a range |
-| **A split guest stayed frozen after a cut** if a certificate had expired or a clock had stepped | from outside; `tests/test_certificates.py` | [the migration remembers a date](certificate-dates.md) |
+| During an outage the API, the CLI and the dashboard showed a silent destination's last figures as current: 68 s into a pause, "stall 238 ms, 0 blocked vCPUs" | an operator's trial; `tests/integration/test_old_figures.py` | the figures carry their age, and the stall becomes a range |
+| **A split guest stayed frozen after a cut** if a certificate had expired or a clock had stepped | from outside; `tests/integration/test_certificates.py` | [the migration remembers a date](certificate-dates.md) |
 | A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |
 | **Every incoming guest froze** while the log's reader stalled; and a hung disk kept a move from resuming | a check from outside; then reading all that the page threads call | [threads for the log, the disk and accepting](slow-host.md) (`test_slow_host.py`) |
 | A tmpfs that was full for a moment left a guest unmovable, or **killed it** when it touched a hole | a check from outside; then its test | holes are never read, and a dense image has none (`test_slow_host.py`) |
@@ -79,7 +79,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A state that would not load lost the guest**, though its source was intact | moving between two QEMUs with different devices | the start is recorded only after the load (`disobedient_guests: a_state_that_does_not_load…`) |
 | **A guest stayed stopped for ever, reported `running`**, when its `Resume` was lost in an agent's restart | a check from outside | the agent compares and corrects every second (`disobedient_guests: a_stop_that_lands_after…`) |
 | A broken socket to a guest was never replaced: its move hung, or it never started | a check from outside | the same (`disobedient_guests: the_destinations_socket_breaks…` and two more) |
-| **A link that dropped large packets froze guests,** stalled their job beside healthy hosts, and nothing needed attention | a check from outside | [padded pings before the handover, small segments after it, and health judged by progress](../docs/paths.md) (`test_paths.py`) |
+| **A link that dropped large packets froze guests,** stalled their job beside healthy hosts, and nothing needed attention | a check from outside | [padded pings before the handover, small segments after it, and health judged by progress](../docs/internals/paths.md) (`test_paths.py`) |
 | A move never resumed after its source's address had changed | a check from outside; the simulator then found the same for a refusal and an orphan | the leader passes the new address to every side that still dials (`paths: a_move_resumes_after_its_sources_address_has_changed`) |
 | One host's key could end its cell's term again and again, by echoing orders that were never given; over half of all reads failed | an independent check | the limit of once a minute covers that claim too (`lying_hosts: a_host_that_claims_to_know_a_later_leader…`) |
 | A move that one host invented kept another host's evacuation open for ever | an independent check | a move that no leader ordered, and that its other end denies, belongs to no job, also after an election (`lying_hosts: a_move_that_a_host_invents…`) |

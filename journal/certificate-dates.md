@@ -18,5 +18,5 @@ These were argued, not built: the choice turns on what each accepts, not on a me
 that knew the migration's id could then have moved it past the real peer's expiry, and frozen the guest. The
 date moves only after the name and the ticket have been checked.
 
-The tests are in `tests/test_certificates.py`: either side's certificate expires and both agents then crash, and
+The tests are in `tests/integration/test_certificates.py`: either side's certificate expires and both agents then crash, and
 either side's clock steps two days back or 1,000 forward.

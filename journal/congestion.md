@@ -3,7 +3,7 @@
 **The problem.** The [third pacer](seeing-queues.md) had 39 constants and no named states, and it had been tried only on empty
 links. Beside one bursty TCP flow a migration got 2 to 4% of that flow's rate. Under 5% loss a 128 MiB guest stalled for 7.5 s. When
 a switch came back with a thin uplink, 300 migrations paused 4,459 times, and the slowest resumed after 25 s.
-[congestion.md](../docs/congestion.md) describes what replaced it.
+[congestion.md](../docs/internals/congestion.md) describes what replaced it.
 
 ## The storm
 The small storm has 80 migrations on 8 hosts, and 12 Mbit/s. Single runs, on a busy machine:
@@ -26,7 +26,7 @@ The small storm has 80 migrations on 8 hosts, and 12 Mbit/s. Single runs, on a b
 
 ## The candidates
 Single runs on a quiet 32-core machine, up to four labs side by side, with a draft between `9a7e2c5` and `5658e13`. The two plain ones are
-[a patch](../experiments/congestion/plain-tcp.patch) that turns pacing off (`P_PLAIN=1 P_CC=cubic`), on two lanes. A second run is in brackets.
+[a patch](experiments/congestion/plain-tcp.patch) that turns pacing off (`P_PLAIN=1 P_CC=cubic`), on two lanes. A second run is in brackets.
 The bursty cases are busy-network with four guests of 256 MiB; a share is Ferry's rate over the other flow's.
 
 | | `d9a3d6e` | plain CUBIC | plain BBR | chosen |

@@ -44,7 +44,7 @@ loads of 20 to 120, so only figures from one row of runs should be compared.
 **A handshake cost ten times its arithmetic.** We suspected OpenSSL 3.0's decoding of certificates, and
 that was 7% of the instructions. 85% was P-384, which this machine's `openssl.cnf` lists first and a
 stock Debian does not. With that gone, decoding did matter, because it takes locks that all threads
-share. From [handshakes.cc](../experiments/handshakes.cc):
+share. From [handshakes.cc](experiments/handshakes.cc):
 
 | | the server's CPU, ms | handshakes a second, both ends |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ polling costs the most for each GiB. `--poll-gap-us` and `--cpu-budget` let an o
 **Wrong guesses.** That short naps would keep a core as quick to wake as polling does, for a twentieth of the cost: in this
 nested VM each timer is itself dear, and faults got slower. That a core which is awake anyway, the vCPU's or the bulk thread's,
 would be a free place to wait: moving there, or waiting behind bulk, cost more than the wake-up. The losers are
-[a patch](../experiments/page-path/polling.patch), switched by environment variables.
+[a patch](experiments/page-path/polling.patch), switched by environment variables.
 
 ## Bulk
 - A bulk lane's reader sets `SO_RCVLOWAT` to the rest of the frame, so it wakes twice a frame and not for each packet.

@@ -7,7 +7,7 @@ for 1 GiB (a single run on a busy machine), and a third of its time was in OpenS
 speed of `UFFDIO_COPY`. Keeping both would mean proving two gates, so small pages use minor faults too.
 The price is the kernel's refusal to overwrite, which the gate's claims replace.
 
-Medians of three runs, uncapped, from [the prototype](../experiments/page-path/README.md):
+Medians of three runs, uncapped, from [the prototype](experiments/page-path/README.md):
 
 | | split, s | CPU s/GiB, both sides |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ at all, so there a time remained, until [they became configuration](what-lost-me
 Storing tickets would let a new leader finish a half-ordered migration. They are not stored: a late
 order could then prepare a second destination for a guest that had already started on the first.
 
-**Tests.** `src/fleet/cell_test.cc` runs jobs on model hosts through cuts, deaths, new leaders, old
+**Tests.** `src/core/fleet/cell_test.cc` runs jobs on model hosts through cuts, deaths, new leaders, old
 stores and forgotten outcomes; 1,500 seeds passed when it was written. A scripted test found one fault:
 the API said `running` before that was recorded, so after a crash the next leader could call a guest
 that had run "never created". The view now waits for the record.

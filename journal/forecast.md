@@ -16,7 +16,7 @@ All on [weekend.json](../deploy/inventories/weekend.json), on a busy machine:
 
 Every frame was never an option: there would be 40 billion. In all three rows with cores an image travels as
 16 ranges, which the protocol already allows for zeros, and the links charge for them as for data. So nothing
-in `src/migration` changed or knows that it is simulated.
+in `src/core/migration` changed or knows that it is simulated.
 
 **Why the cores, if the fluid gets the same means?** It does so only when told the answers. Now a change to
 the silence limit, the redial or the handover shows in the forecast by itself, a short cut is ridden out
@@ -31,7 +31,7 @@ the shortcuts.
 reports, and it does not let time be skipped: a gap of over a second tells it that it was frozen.
 
 **Stall.** On the main job's fleet with no faults, the fluid forecast 0.68 s a guest, where the lab measures
-0.20; it is now 0.19, by a fit. The formula and its tests are in [planning.md](../docs/planning.md).
+0.20; it is now 0.19, by a fit. The formula and its tests are in [planning.md](../docs/guides/planning.md).
 
 **Wrong guesses.**
 - We expected pages to be the cost, and heartbeats to be cheap enough to keep. With large pages, heartbeats

@@ -10,7 +10,7 @@ The simulator missed all four, because its guests obeyed too.
 | --- | --- |
 | mend each case: resend `Resume` after a restart, reconnect in three places, add a timeout | each is another special case, and none notices a guest that stops by itself |
 | the guest pushes every change of state | a lost message is the same fault again, and a handover has twice the messages |
-| **a [Supervisor](../src/host/supervisor.h) derives what should be from the control block, asks once a second, and corrects** | chosen |
+| **a [Supervisor](../src/core/host/supervisor.h) derives what should be from the control block, asks once a second, and corrects** | chosen |
 
 The goal is not stored anywhere, so there is nothing to recover. The first draft did store it, set by each migration's effects. That is
 wrong for a guest that has arrived and is already leaving again: after a restart, its old destination says "run" and its new source says

@@ -6,7 +6,7 @@ over an idle link it is about 140. Nobody may type in the capacity, and migratio
 can't talk to each other.
 
 Figures are medians of three runs on a quiet machine unless marked *busy*, which are single runs at a
-load of 10 to 100. [The prototype](../experiments/page-path/README.md) has the variants.
+load of 10 to 100. [The prototype](experiments/page-path/README.md) has the variants.
 
 **1. A window that follows delay** (commit 9ddc473, the first version). The destination shrank its
 window when the source's TCP round trip rose. It filled the link, but an answer left as one burst of up

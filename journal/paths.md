@@ -11,7 +11,7 @@ Four faults looked separate, and the first version sat all of them out.
 | the source's address changes | a check from outside | no resume at all |
 
 The first three have one shape: another connection would work, and the channel can't tell. So there is one
-mechanism, which [paths.md](../docs/paths.md) describes. The fourth needed only a message from the leader.
+mechanism, which [paths.md](../docs/internals/paths.md) describes. The fourth needed only a message from the leader.
 
 ## The options
 Only the chosen design was built. The others were weighed on paper, or were earlier forms of it.
@@ -59,7 +59,7 @@ The remedies that are real are the fallback network and the hybrid mode.
   ever sent and the move redialled for ever. Only an answer counts now.
 - **That doubling the patience would be enough on a slow link.** 20 moves on a link that fell to 10 Mbit/s sent 103 probes in 10 s, and one
   blamed the packets' size, since small packets do get through a full queue more often. A limit of two lost probes gave 69. It took the
-  [pacer's](../docs/congestion.md) own knowledge of overload to get under the test's 60.
+  [pacer's](../docs/internals/congestion.md) own knowledge of overload to get under the test's 60.
 - **That 100 ms without an answer means a dead switch.** With 300 moves starting at once on an overloaded machine, a few took a slow first dial for one, and one was
   aborted for it. A move whose handover is not near now waits 2 s, and none leaves a network that is still delivering bulk. The same run then had no false switch.
 - **That every resume should start gently.** The pacer rations a crowd that resumes, and calls its path overloaded for 5 s. With six moves on one host,

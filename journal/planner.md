@@ -3,7 +3,7 @@
 **The problem.** A guest stalls, and can be frozen by a fault, for as long as it is split across two
 hosts. The job must also be quick, and move few guests twice. These pull against each other.
 
-**How it was measured.** `experiments/planner-policies/compare.py` builds the planner of commit a5f45b0
+**How it was measured.** `journal/experiments/planner-policies/compare.py` builds the planner of commit a5f45b0
 once for each policy, with the edits that it lists, and rolls three uneven fleets in the [fluid model](forecast.md)
 of that time (300, 60 and 5 runs each). That commit's model took a guest to be blocked for 10% of
 its split. Moves, stall and split are for each guest; "frozen" is guests for each switch reboot.

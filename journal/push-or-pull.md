@@ -14,7 +14,7 @@ treats faults as interruptions; Cloud Hypervisor and CRIU pull.
 **The numbers.** We built only pull; QEMU is our measured push. On a 10 Gbit/s link under TLS it
 takes 3.4 s for 1 GiB, with a fault p99 of 3.3 to 4.3 ms. The nearest that we came to push is our own
 path in address order, with pacing all but off, so that the link always has a few milliseconds queued.
-One zipf guest, 4 Gbit/s, median of three ([the prototype](../experiments/page-path/README.md)):
+One zipf guest, 4 Gbit/s, median of three ([the prototype](experiments/page-path/README.md)):
 
 | | split, s | stall, s | fault p99, µs |
 | --- | --- | --- | --- |

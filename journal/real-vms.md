@@ -2,7 +2,7 @@
 
 **The problem.** Every guest that Ferry had moved was one that we wrote. A throwaway probe showed that Debian's QEMU 7.2 can be moved
 by unchanged agents, if its RAM is the agent's image and something inside its process makes a userfaultfd. This is how that became
-[a part of the product](../docs/hypervisor.md). Everything here ran under TCG. Unless it says otherwise, a figure is from a machine at
+[a part of the product](../docs/guides/hypervisor.md). Everything here ran under TCG. Unless it says otherwise, a figure is from a machine at
 a load of 30 to 60 on 32 cores, with a 512 MiB guest on 2 Gbit/s.
 
 ## How much lives inside QEMU

@@ -11,7 +11,7 @@ arrived, over one uplink, while its vCPUs are blocked. QEMU sends the whole bitm
 - *The whole bitmap* (commit c9689be, undone by a9da1a9): at each resume the destination streams the
   raw bitmap, and nothing is served until the source has it.
 
-**In the simulator** (`ferry-storm --uplink-mbit N`, from `sim/storm`): the real cores of 300 guests
+**In the simulator** (`ferry-storm --uplink-mbit N`, from `tests/sim/storm`): the real cores of 300 guests
 of 512 GiB, each half moved and with 20,000 scattered pages besides, four vCPUs blocked, one evenly
 shared uplink, a cut of 15 s. Seconds from the heal until the last guest's vCPUs all run again:
 

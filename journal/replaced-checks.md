@@ -1,7 +1,7 @@
 # Replaced checks
 
 A fault test that is itself wrong may be replaced only by one as strict, and someone who did not make
-the change must review it. These are the reviews, by the author of [the audit](../audit/README.md).
+the change must review it. These are the reviews, by the author of [the audit](../tests/audit/README.md).
 
 | what changed | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
@@ -63,7 +63,7 @@ hidden a breach in them.
 | The simulator: start, finish and complete in one step | yes | yes: all the demands of a start are made of it |
 | The simulator: a second control block may abort | yes | **no; mended.** It excused every destination, even the very block that had started |
 | The simulator: the last job is submitted again | yes: it had not been confirmed | yes: it must still end, and empty its host. That confirmed jobs are kept is the audit's to check |
-| The simulator: a move passes for its retry after a rollback | the API's answer is wrong there, so this is a [limit](../sim/README.md) and not a wrong check | **wider than that limit; mended.** It also excused moves planned after the rollback |
+| The simulator: a move passes for its retry after a rollback | the API's answer is wrong there, so this is a [limit](../tests/sim/README.md) and not a wrong check | **wider than that limit; mended.** It also excused moves planned after the rollback |
 | The lab looks into hosts that an evacuation calls safe (`bf42182`) | it had a gap | stricter, and chaos still has it |
 | Chaos's workload (`0d13e4e`) | yes: one cell emptied | faults and limits are the same, and it verifies nearly twice the moves a minute. Two changes had not been declared: six hosts are never killed, not four; and at most half of a cell is evacuated at once |
 | `paused-300` caps each move at 100 Mbit/s (`9e23bde`) | yes: it broke no promise, but 17 moves had ended before the cut, so it never paused 300 | yes for what it is for: the same expectation, seed and cut, and 304 paused, not 287. The traffic is lighter, so it says nothing of an uncapped storm; the first try does, with 287 resumes within 0.83 s. Its time limit had gone from 400 to 900 s before either run, and both needed that |
@@ -80,7 +80,7 @@ the lab *begins* to restore the power, by when the boot that gave it is certainl
 was judged again, not run again.
 
 ## With the drills
-**A crawl no longer passes for a resume** ([crawl.py](../lab/check/crawl.py)). It only adds a demand. The
+**A crawl no longer passes for a resume** ([crawl.py](../tests/lab/check/crawl.py)). It only adds a demand. The
 simpler rule, some share of the link in every second, is unsound: agents log progress in 64ths of a guest,
 hold points stop bulk on purpose, and pages that a warm move copies again are not counted. So it takes the
 most that can have arrived, and misses a crawl that is shorter than 10 s or than one such step.
@@ -164,7 +164,7 @@ the promises**, in three ways. A copy of the referee without them ran seeds 30,0
 In that seed a live host is declared dead, returns, is uncordoned and takes a new guest. While that guest is moving away, the
 store goes back to the time of the declaration. The host is silent when the next leader starts, so the leader believes the
 withdrawn declaration, and the guest is lost and its destination's image destroyed, though both halves were alive.
-`28294ec` fixes it: a declaration that only the store remembers [proves nothing](../docs/fleet.md#evidence) to a new leader.
+`28294ec` fixes it: a declaration that only the store remembers [proves nothing](../docs/internals/fleet.md#evidence) to a new leader.
 Its author ran the same 220,000 seeds on it with the stricter referee, and none failed.
 
 ## The checks that changed with that fix

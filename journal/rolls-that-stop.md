@@ -1,7 +1,7 @@
 # A roll that stops itself
 
 **The problem.** In an operator's trial, five of a roll's first six guests were killed on patched hosts, and the roll kept sending more under a green
-"Will it finish? Yes". A host that never came back stalled a job with "Nothing needs attention". [rolls.md](../docs/rolls.md) says what was built.
+"Will it finish? Yes". A host that never came back stalled a job with "Nothing needs attention". [rolls.md](../docs/guides/rolls.md) says what was built.
 The options below were argued, not built.
 
 - **Halt or fail?** A failed patch used to end the job. It now pauses, since a new job would forget which host failed and start its canary again.

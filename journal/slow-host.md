@@ -14,7 +14,7 @@ until its agent restarted. We then went through all that a page or a resume can 
 | the survey of an image | reading a hole allocates it; on a full tmpfs that is a bus error, and the image counted as damaged for good | holes are never read; damage is repaired at the next offer if the file is whole |
 | the guest itself, which died | touching a hole of its own on a full tmpfs | a dense image is given all of its memory at the start |
 
-Each row but the fifth has a test in [test_slow_host.py](../tests/test_slow_host.py) that fails on d9a3d6e.
+Each row but the fifth has a test in [test_slow_host.py](../tests/integration/test_slow_host.py) that fails on d9a3d6e.
 The disk is hung with a FUSE mount whose server never answers.
 
 **Not chosen.** A non-blocking write from the page thread would lose no line at a kill, but a regular

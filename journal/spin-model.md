@@ -18,6 +18,6 @@ were stopped unfinished after seven minutes.
 **The hole that it found.** The destination's control block dies, and a late order prepares a
 second. The source rightly refused its hello, but said nothing more, and a destination ends only on
 a farewell or the source's death. So the second block held its room and redialled for ever. No
-promise of safety broke. `tests/test_second_block.py` showed the same on real agents, against a
+promise of safety broke. `tests/integration/test_second_block.py` showed the same on real agents, against a
 committed source and against one that keeps its image. Both now say farewell to any receiver but
 their own.

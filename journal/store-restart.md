@@ -6,7 +6,7 @@ never heard of the write. Nothing on a disk says that it is old.
 
 **While the others have a majority,** the member is removed, added as a learner with an empty disk,
 and promoted. It does so even when its disk was kept, since it can't know. In one run of
-`tests/test_store.py`, with a small store under write load, three rejoins took 0.3, 1.4 and 1.7 s from
+`tests/integration/test_store.py`, with a small store under write load, three rejoins took 0.3, 1.4 and 1.7 s from
 the start of the process to voting. The price is that for that moment there are two voters, not three.
 
 **Without a majority** there is nobody to learn from. The options, of which only the last was built:
@@ -21,7 +21,7 @@ the start of the process to voting. The price is that for that moment there are 
 
 **What it costs.** If two of three members stop and only one returns, plain etcd carries on, and we
 wait for the third or for `ferry-store recover`. Migrations don't need the store, so we chose to wait.
-We also depend on a dozen fields of etcd 3.4's file format (`src/store_member/member_status.proto`).
+We also depend on a dozen fields of etcd 3.4's file format (`src/programs/store_member/member_status.proto`).
 
 **What it can't do.** If every disk that held a write is old or gone, the write is gone, and members
 that all have old disks start without noticing. The controllers then relearn the fleet from the hosts.

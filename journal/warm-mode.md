@@ -21,7 +21,7 @@ at random, copying gains less as the clean share grows. Stopping when the gain f
 times post-copy's time at w = r, by arithmetic; never stopping costs 1.37. So the pass ends after three
 samples in a row in which the guest undid more than half of what was copied.
 
-Medians of three runs, from [the prototype](../experiments/page-path/README.md):
+Medians of three runs, from [the prototype](experiments/page-path/README.md):
 
 | | whole move, s | split, s | stall, s |
 | --- | --- | --- | --- |

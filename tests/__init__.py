@@ -1,1 +1,1 @@
-"""The programs, tested as running processes."""
+"""Every way of checking Ferry. README.md says which finds what."""

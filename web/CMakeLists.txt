@@ -3,7 +3,7 @@
 find_program(NPM npm REQUIRED)
 set(installed ${CMAKE_CURRENT_SOURCE_DIR}/node_modules/.package-lock.json)
 set(built ${CMAKE_CURRENT_BINARY_DIR}/dist)
-set(embed ${PROJECT_SOURCE_DIR}/cmake/embed_dashboard.cmake)
+set(embed ${PROJECT_SOURCE_DIR}/tools/embed_dashboard.cmake)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/* public/*)
 
 add_custom_command(

@@ -6,8 +6,8 @@
 #include <random>
 #include <string>
 
-#include "host/host.h"
-#include "net/controller_link.h"
+#include "core/host/host.h"
+#include "io/net/controller_link.h"
 
 namespace ferry::bench {
 

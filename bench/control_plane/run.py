@@ -17,8 +17,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
-from tests.rigs.control_plane import ControlPlane
-from tests.rigs.programs import wait_until
+from tests.integration.rigs.control_plane import ControlPlane
+from tests.integration.rigs.programs import wait_until
 
 GUESTS_FOR_EACH_HOST = 40_000 / 6_000
 HOSTS_IN_RACK = 20  # as in main.cc

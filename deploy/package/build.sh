@@ -49,18 +49,18 @@ put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
 put deploy/grafana/ferry.json usr/share/ferry/grafana.json
-put_in $DOC docs/{cli,agent,controller,deployment,runbook,security}.md docs/openapi.yaml
+put_in $DOC docs/security.md docs/reference/{cli,agent,controller}.md docs/guides/{deployment,runbook}.md docs/reference/openapi.yaml
 put deploy/package/copyright $DOC/copyright
 
-{ cat docs/cli.md && printf '\n## Reference\n' && command_reference; } |
+{ cat docs/reference/cli.md && printf '\n## Reference\n' && command_reference; } |
   manual ferry 1 "move running VMs, and empty hosts for patching"
-manual ferry-agent 8 "move a host's guests" <docs/agent.md
-manual ferry-controller 8 "plan migrations, and serve the API" <docs/controller.md
-manual ferry-guest 8 "the model VM, and its verifier" <docs/guest.md
+manual ferry-agent 8 "move a host's guests" <docs/reference/agent.md
+manual ferry-controller 8 "plan migrations, and serve the API" <docs/reference/controller.md
+manual ferry-guest 8 "the model VM, and its verifier" <docs/reference/guest.md
 ln -s ferry-guest.8.gz "$TREE/usr/share/man/man8/ferry-verify.8.gz"
-manual ferry-qemu 8 "run real VMs under QEMU" <docs/hypervisor.md
-manual ferry-store 8 "run and repair a member of the store" <docs/store.md
-manual ferry-runbook 7 "what to do when something breaks" <docs/runbook.md
+manual ferry-qemu 8 "run real VMs under QEMU" <docs/guides/hypervisor.md
+manual ferry-store 8 "run and repair a member of the store" <docs/reference/store.md
+manual ferry-runbook 7 "what to do when something breaks" <docs/guides/runbook.md
 
 # dpkg-shlibdeps wants to stand in a source package.
 touch "$WORK/debian/control"

@@ -1,5 +1,5 @@
 # Only a cell's leader reports the cell, so rules aggregate by cell to outlast a change of leader.
-# Each `runbook` names a section of docs/runbook.md.
+# Each `runbook` names a section of docs/guides/runbook.md.
 groups:
   - name: ferry-guests
     rules:

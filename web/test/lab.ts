@@ -4,8 +4,8 @@ import { promisify } from "node:util";
 
 export const ROOT = resolve(__dirname, "../..");
 
-/** Runs a command of docs/lab.md on this test's own lab, and returns what it printed. */
+/** Runs a command of tests/lab/README.md on this test's own lab, and returns what it printed. */
 export async function lab(...words: string[]) {
-  const command = ["-m", "lab", ...words, "--name", `browser${process.pid}`];
+  const command = ["-m", "tests.lab", ...words, "--name", `browser${process.pid}`];
   return (await promisify(execFile)("/usr/bin/python3", command, { cwd: ROOT })).stdout;
 }

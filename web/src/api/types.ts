@@ -1,4 +1,4 @@
-// The schemas of docs/openapi.yaml, as far as the dashboard reads them.
+// The schemas of docs/reference/openapi.yaml, as far as the dashboard reads them.
 
 export interface Page<Item> {
   items: Item[];

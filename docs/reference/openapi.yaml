@@ -1,0 +1,669 @@
+openapi: 3.0.3
+info:
+  title: Ferry
+  version: "1"
+  description: |
+    Any controller answers for the whole fleet. A 4xx changes nothing. A 503 means that a cell has
+    no leader or that the store is out of reach: the request may or may not have taken effect, and
+    is safe to repeat, here or at another controller (give a job an Idempotency-Key). The one
+    exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled.
+    Times are Unix seconds. A field that does not apply is left out.
+security:
+  - token: []
+
+paths:
+  /v1/status:
+    get:
+      summary: The fleet at a glance. Answers even while cells have no leader, and then omits their counts.
+      responses:
+        "200": {description: The fleet, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/hosts:
+    get:
+      summary: Hosts, by name
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: rack, in: query, schema: {type: string}}
+        - {name: selector, in: query, description: "By labels, as in `tier=db,!gpu`", schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One host
+      responses: &host
+        "200": {description: The host, content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{id}/cordon:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Give the host no new guests until it is uncordoned, even after a reboot
+      requestBody: {content: {application/json: {schema: {type: object, properties: {reason: {type: string, maxLength: 200}}}}}}
+      responses: *host
+  /v1/hosts/{id}/retry:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Have its rolling job patch it again after a failure, responses: *host}
+  /v1/hosts/{id}/skip:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Have its rolling job go on without it, responses: *host}
+  /v1/hosts/{id}/uncordon:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: "Put the host back in service, also after a drain or a declared death", responses: *host}
+  /v1/hosts/{id}/patched:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Tell a rolling job that this host's patch is done, responses: *host}
+  /v1/hosts/{id}/declare-dead:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Swear that the host's memory is gone. Guests that depend on it become lost.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                incarnation: {type: string, description: The boot that is dead; by default the last one seen}
+      responses: *host
+
+  /v1/vms:
+    get:
+      summary: Guests, by name. Guests that share a name share a page, even past the limit.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: host, in: query, schema: {type: string}}
+        - {name: selector, in: query, description: "By labels, as in `tier=db,!gpu`", schema: {type: string}}
+        - {name: vm, in: query, description: A name or a uid, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Vm"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a guest. Poll it until it is running. The same request again is harmless.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/VmRequest"}}}
+      responses:
+        "201": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One guest. Wherever a guest is named, its uid will do, and a name that several guests have gets 409.
+      responses:
+        "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Destroy a guest, or what is kept of a lost one, or give up one that no host has. Poll it until it answers 404.
+      description: The path must give its `uid`. A name is refused with 422, because a delayed request could reach a later guest of that name.
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/console:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The last 64 KiB of a real VM's serial output, fetched from its host. It needs an admin's token.
+      responses:
+        "200":
+          description: Every byte but printable ASCII, tabs and line ends is replaced by `?`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uid, generation, text, end]
+                properties:
+                  uid: {type: string}
+                  generation: {type: integer}
+                  text: {type: string}
+                  end: {type: integer, description: "The offset of the text's end. It starts afresh when the guest moves"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/verify:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Have the guest's host replay it. Poll the guest until its `verification` is not pending.
+      responses:
+        "202": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/migrations:
+    get:
+      summary: Migrations in flight and those that ended lately, by id
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - $ref: "#/components/parameters/state"
+        - {name: active, in: query, description: Only those that have not ended, schema: {type: boolean}}
+        - {name: job, in: query, schema: {type: string}}
+        - {name: vm, in: query, schema: {type: string}}
+        - {name: host, in: query, description: Either end, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Migration"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/migrations/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One migration, with its page map, missing ranges and timeline
+      responses:
+        "200": {description: The migration, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/migrations/{id}/abort:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Give a move up. It is a 409 once the guest is handed over, and a handover may still win the race
+      responses:
+        "202": {description: Asked for, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs:
+    get:
+      summary: Jobs, oldest first
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/state"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Start a job, or with `dry_run` only show its plan
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The same key and body give the same job again; another body gives 409.
+          schema: {type: string, maxLength: 128}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobRequest"}}}
+      responses:
+        "200": {description: A dry run's plan, content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+        "201": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: One job, with the guests that wait, by name, and the reason for each
+      parameters:
+        - {name: limit, in: query, description: "How many of those to list; by default all", schema: {type: integer, minimum: 1, maximum: 10000}}
+        - $ref: "#/components/parameters/after"
+      responses: &job
+        "200": {description: The job, content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/history:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: The job's course, as far as this controller has seen it since it started
+      responses:
+        "200":
+          description: Up to 600 samples, oldest first; a second apart, or more for a long job
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Sample"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/pause:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Start no more moves, responses: *job}
+  /v1/jobs/{id}/resume:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: Undo a pause, responses: *job}
+  /v1/jobs/{id}/change:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Change a job's limits while it runs. A 0 lifts one. A new bandwidth applies to moves in flight too
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max_in_flight: {type: integer}
+                max_per_host: {type: integer}
+                max_per_rack: {type: integer}
+                max_hosts_down: {type: integer}
+                bandwidth_mbit: {type: integer}
+                soak_s: {type: integer}
+                not_before: {type: number}
+                not_after: {type: number}
+      responses: *job
+  /v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post: {summary: "Abort moves before handover, let the others finish, and end", responses: *job}
+
+  /v1/events:
+    get:
+      summary: What happened, in one order that all controllers share. `kind=audit` is the audit trail.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - {name: after, in: query, description: "An event's id, or `start`; by default the newest `limit` events", schema: {type: string}}
+        - {name: follow, in: query, description: "Stream one event a line, and an empty line each second", schema: {type: boolean}}
+        - {name: kind, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/state"
+        - {name: job, in: query, schema: {type: string}}
+        - {name: migration, in: query, schema: {type: string}}
+        - {name: vm, in: query, schema: {type: string}}
+        - {name: host, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Events, oldest first
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Event"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get: {summary: The process answers, security: [], responses: {"200": {description: Alive}}}
+  /readyz:
+    get:
+      summary: The store answers, and every cell has a leader
+      security: []
+      responses: {"200": {description: Ready}, "503": {description: "Not ready, and why"}}
+  /metrics:
+    get: {summary: "This controller, and the cells that it leads, for Prometheus", responses: {"200": {description: Metrics}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "A viewer may GET and ask for dry runs. Only an admin may delete a guest or declare a host dead."}
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
+    after: {name: after, in: query, description: The last page's `next`, schema: {type: string}}
+    partial: {name: partial, in: query, description: Leave out cells with no leader instead of answering 503, schema: {type: boolean}}
+    cell: {name: cell, in: query, schema: {type: string}}
+    state: {name: state, in: query, description: One state or several joined by commas, schema: {type: string}}
+  responses:
+    Error:
+      description: "400 malformed, 401 no token, 403 too low a role, 404, 405, 409 not in this state, 413, 422 can't be done, 503"
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+
+  schemas:
+    Page:
+      type: object
+      required: [items]
+      properties:
+        next: {type: string, description: Present if there is more; pass it as `after`}
+        unavailable_cells: {type: array, items: {type: string}}
+    Counts: {type: object, description: "`total`, and a count for each state that occurs", additionalProperties: {type: integer}}
+    Status:
+      type: object
+      required: [controller, role, time, store_reachable, cells, hosts, vms, migrations]
+      properties:
+        controller: {type: string, description: The one that answered}
+        role: {type: string, enum: [viewer, operator, admin], description: What the caller's token may do}
+        time: {type: number}
+        store_reachable: {type: boolean}
+        controllers: {type: array, items: {type: string}, description: Those alive}
+        cells:
+          type: array
+          items:
+            type: object
+            required: [id, available]
+            properties:
+              id: {type: string}
+              available: {type: boolean}
+              leader: {type: string}
+              term: {type: integer}
+              hosts: {type: integer}
+        hosts: {$ref: "#/components/schemas/Counts"}
+        vms: {$ref: "#/components/schemas/Counts"}
+        migrations: {$ref: "#/components/schemas/Counts"}
+        concerns:
+          type: array
+          description: What needs attention besides the states counted above, the urgent first
+          items:
+            type: object
+            required: [kind, title, advice, urgent, count, subjects, subjects_are]
+            properties:
+              kind: {type: string}
+              title: {type: string, description: Also the name of its section in the runbook}
+              advice: {type: string}
+              urgent: {type: boolean}
+              count: {type: integer}
+              subjects: {type: array, items: {type: string}, description: The first 20}
+              subjects_are: {type: string, enum: [hosts, vms, migrations, jobs]}
+              detail: {type: string, description: About the first subject}
+
+    Host:
+      type: object
+      required: [id, rack, cell, state, reachable, safe_to_reboot, memory_mib, used_mib, vms]
+      properties:
+        id: {type: string}
+        rack: {type: string}
+        cell: {type: string}
+        state: {type: string, enum: [in_service, cordoned, draining, safe_to_reboot, patching, unreachable, dead, quarantined]}
+        reachable: {type: boolean}
+        safe_to_reboot: {type: boolean, description: "The latched verdict of its own agent, on this `incarnation`"}
+        patched: {type: boolean, description: A rolling job has finished with it}
+        hypervisor: {type: string, description: "What runs real VMs here, or why nothing can. Absent if they are not turned on"}
+        patch_level: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
+        incarnation: {type: string}
+        address: {type: string}
+        fallback_address: {type: string, description: Its address on the fallback network}
+        over_fallback: {type: boolean, description: It reaches the controllers only that way}
+        memory_mib: {type: integer}
+        used_mib: {type: integer}
+        vms: {type: integer}
+        migrations_in: {type: integer}
+        migrations_out: {type: integer}
+        reason: {type: string, description: Why it is in this state}
+
+    VmRequest:
+      type: object
+      required: [id, memory_mib]
+      properties:
+        id: {type: string}
+        memory_mib: {type: integer, minimum: 1}
+        vcpus: {type: integer, default: 1}
+        host: {type: string, description: By default one with room}
+        cell: {type: string}
+        huge_pages: {type: boolean, default: true}
+        priority: {type: integer, default: 0}
+        anti_affinity: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
+        host_selector: {type: string, description: The hosts that it may be on}
+        workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
+        machine: {$ref: "#/components/schemas/Machine"}
+    Machine:
+      type: object
+      description: >-
+        The hardware of a real VM; a guest without one is a model. hypervisor.md explains each key. What is left
+        out of `type`, `cpu`, `accelerator`, `min_qemu_version`, `mac` and `pci_slot` is filled in at its creation.
+      properties:
+        type: {type: string}
+        cpu: {type: string}
+        accelerator: {type: string, enum: [any_accelerator, kvm, tcg]}
+        min_qemu_version: {type: string}
+        kernel: {type: string}
+        initrd: {type: string}
+        command_line: {type: string}
+        guest_agent: {type: boolean}
+        vga_pci_slot: {type: integer}
+        stock_board: {type: boolean}
+        disks:
+          type: array
+          items:
+            type: object
+            required: [path]
+            properties:
+              path: {type: string}
+              format: {type: string, enum: [raw, qcow2]}
+              read_only: {type: boolean}
+              pci_slot: {type: integer}
+        nics:
+          type: array
+          items:
+            type: object
+            required: [bridge]
+            properties:
+              bridge: {type: string}
+              mac: {type: string}
+              pci_slot: {type: integer}
+              boot_rom: {type: boolean}
+    Vm:
+      type: object
+      required: [id, uid, cell, state, memory_mib, vcpus]
+      properties:
+        id: {type: string, description: "Its name, which is only a label"}
+        uid: {type: string, description: "Unique, and the same for all of its life"}
+        name_conflict: {type: boolean, description: Another guest of its cell has the same name}
+        cell: {type: string}
+        host: {type: string, description: "Where it runs, or last ran"}
+        state:
+          type: string
+          enum: [creating, running, migrating, stopped, unresponsive, shut_down, unknown, presumed_lost, lost, deleting, failed]
+          description: >-
+            `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
+            `shut_down` powered itself off; its memory is freed, and it can only be deleted.
+            `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
+            that the power probe called off, proves to be alive: if the guest can then still run, the
+            loss is retracted with an event, and its migration is reopened.
+        generation: {type: integer}
+        memory_mib: {type: integer}
+        vcpus: {type: integer}
+        priority: {type: integer}
+        anti_affinity: {type: string}
+        labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
+        host_selector: {type: string, description: The hosts that it may be on}
+        policy: {type: string, description: The rule that applies to it}
+        budgets: {type: array, items: {type: string}}
+        machine: {$ref: "#/components/schemas/Machine"}
+        reboots: {type: integer, description: How often a real VM has rebooted itself}
+        migration: {type: string, description: "The one that moves it, or lost it"}
+        reason: {type: string}
+        verification:
+          type: object
+          required: [result]
+          properties:
+            result: {type: string, enum: [pending, verified, corrupt, unverified]}
+            reason: {type: string}
+
+    Migration:
+      type: object
+      required: [id, cell, vm, source, destination, state]
+      properties:
+        id: {type: string}
+        cell: {type: string}
+        job: {type: string}
+        vm: {type: string}
+        vm_uid: {type: string}
+        memory_mib: {type: integer}
+        source: {type: string}
+        source_rack: {type: string}
+        destination: {type: string}
+        destination_rack: {type: string}
+        mode: {type: string, enum: [postcopy, warm]}
+        state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost]}
+        presumed_lost: {type: boolean}
+        reason: {type: string}
+        started_at: {type: number}
+        ended_at: {type: number}
+        epoch: {type: integer}
+        pauses: {type: integer}
+        paused_for_s: {type: number}
+        network: {type: string, enum: [main, fallback], description: The one that it is on now}
+        small_segments: {type: boolean, description: Large packets vanish on its path}
+        stuck_for_s: {type: number, description: 0 unless it has made no progress for 3 s}
+        likely_cause: {type: string, description: Why it is stuck}
+        figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are"}
+        blocked_vcpus: {type: integer, description: Absent while the figures are old}
+        stall_s: {type: number, description: As last measured}
+        stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked"}
+        stale_frames: {type: integer}
+        bandwidth_mbit: {type: integer, description: The cap in force; 0 is none}
+        bytes_total: {type: integer, description: An estimate of the non-zero bytes}
+        bytes_done: {type: integer}
+        pages_missing: {type: integer, description: "Absent if it is lost, and its destination could not tell"}
+        page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}
+        missing_ranges: {type: array, items: {type: integer}, description: "If lost: first page, count, first page, count, ..."}
+        timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
+
+    JobRequest:
+      type: object
+      required: [kind]
+      properties:
+        kind: {type: string, enum: [migrate, evacuate, rolling]}
+        vm: {type: string, description: For migrate}
+        destination: {type: string, description: For migrate; by default the planner's choice}
+        hosts: {type: array, items: {type: string}, description: "For evacuate and rolling: hosts, racks, or `all`"}
+        mode: {type: string, enum: [postcopy, warm], description: "By default, the controllers' --default-mode"}
+        max_in_flight: {type: integer, minimum: 1}
+        max_per_host: {type: integer, minimum: 1}
+        max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
+        patch_level: {type: string, description: "For rolling: a host counts as patched once it reports this"}
+        max_hosts_down: {type: integer, minimum: 1}
+        bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
+        over_fallback: {type: boolean, description: Its moves may start over the fallback network}
+        fill: {type: boolean, description: Start as many as the ceilings allow}
+        dry_run: {type: boolean}
+        selector: {type: string, description: Only those of `hosts` whose labels match}
+        destination_selector: {type: string}
+        urgent: {type: boolean, description: "For evacuate: go first, and take the hosts from any rolling job"}
+        must_fit: {type: boolean, default: true, description: "Refuse with 422, unless every guest has a place"}
+        not_before: {type: number}
+        not_after: {type: number, description: It halts then}
+        canary_hosts: {type: integer, default: 1, description: "For rolling, as are those below. docs/guides/rolls.md explains them"}
+        soak_s: {type: integer, default: 600}
+        patch_deadline_s: {type: integer, default: 3600}
+        max_lost_guests: {type: integer, default: 0}
+        max_failed_patches: {type: integer, default: 0}
+        max_failed_moves: {type: integer, default: 20}
+        max_host_failures: {type: integer, default: 3, description: An evacuation may have it too}
+    Waiting:
+      type: array
+      items:
+        type: object
+        required: [vm, reason]
+        properties:
+          vm: {type: string}
+          host: {type: string}
+          reason: {type: string}
+          fits_nowhere: {type: boolean, description: "It waits for room, and not merely for its turn"}
+    Plan:
+      type: object
+      required: [fits, moves, unplaced]
+      properties:
+        fits: {type: boolean}
+        bytes_total: {type: integer}
+        forecasts:
+          type: array
+          description: >
+            One for each mode, if nothing breaks. The guests' own rates are not known, so they are taken to be the
+            typical ones of planning.md, and a link of unknown speed to carry 10 Gbit/s.
+          items:
+            type: object
+            properties:
+              mode: {type: string, enum: [postcopy, warm]}
+              bytes_sent: {type: integer}
+              mean_move_s: {type: number}
+              mean_split_s: {type: number}
+              mean_stall_s: {type: number}
+        moves:
+          type: array
+          items:
+            type: object
+            required: [vm, source, destination]
+            properties:
+              vm: {type: string}
+              source: {type: string}
+              destination: {type: string}
+              mbit: {type: integer, description: "The most that its hosts' links and the job's cap allow"}
+              memory_mib: {type: integer}
+        unplaced: {$ref: "#/components/schemas/Waiting"}
+    Job:
+      type: object
+      required: [id, kind, state, request, created_at]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [migrate, evacuate, rolling]}
+        state:
+          type: string
+          enum: [running, paused, cancelling, cancelled, completed, failed]
+          description: The last three are final. A completed job may have lost guests; see `vms.lost`.
+        reason: {type: string}
+        request: {$ref: "#/components/schemas/JobRequest"}
+        first_request: {$ref: "#/components/schemas/JobRequest"}
+        halted: {type: boolean, description: "It paused itself, for `reason`"}
+        resume_after: {type: string, description: What must be dealt with before it can be resumed}
+        stuck: {type: boolean, description: It has made no progress for five minutes}
+        canary:
+          type: object
+          properties:
+            state: {type: string, enum: [patching, loading, soaking, passed, waiting]}
+            hosts: {type: array, items: {type: string}}
+            soak_left_s: {type: number}
+        failures:
+          type: array
+          items: {type: object, properties: {host: {type: string}, reason: {type: string}, skipped: {type: boolean}}}
+        created_by: {type: string}
+        created_at: {type: number}
+        ended_at: {type: number}
+        cells: {type: array, items: {type: string}}
+        vms:
+          type: object
+          properties:
+            total: {type: integer}
+            waiting: {type: integer}
+            moving: {type: integer}
+            paused: {type: integer, description: Of those moving}
+            moved: {type: integer}
+            lost: {type: integer}
+        hosts:
+          type: object
+          properties: {total: {type: integer}, done: {type: integer}}
+        bytes_total: {type: integer}
+        bytes_done: {type: integer}
+        bytes_per_s: {type: number}
+        time_left_s: {type: number}
+        stall_s: {type: number, description: Summed over its migrations so far}
+        stall_at_most_s: {type: number, description: Likewise}
+        waiting: {$ref: "#/components/schemas/Waiting"}
+        next: {type: string, description: Present if more guests wait; pass it as `after`}
+    Sample:
+      type: object
+      required: [time, bytes_done, stall_s, paused]
+      properties:
+        time: {type: number}
+        bytes_done: {type: number}
+        stall_s: {type: number}
+        paused: {type: integer, description: The most migrations seen paused since the sample before}
+
+    Event:
+      type: object
+      required: [id, time, kind, message]
+      properties:
+        id: {type: string}
+        time: {type: number}
+        kind: {type: string, enum: [leader, host, vm, migration, job, audit]}
+        state: {type: string, description: The state that its subject entered}
+        message: {type: string}
+        cell: {type: string}
+        host: {type: string}
+        vm_uid: {type: string}
+        vm: {type: string}
+        job: {type: string}
+        migration: {type: string}
+        epoch: {type: integer}
+        stale_frames: {type: integer, description: Those that the migration had rejected by then}
+        controller: {type: string}
+        term: {type: integer}
+        user: {type: string, description: "For audit: the token's name"}

@@ -1,0 +1,13 @@
+# Variants of the page path
+
+`switches.patch` applies to commit 3c6d564. It is the prototype behind
+[pacing](../../pacing.md), [avoiding faults](../../avoiding-faults.md) and
+[the data path](../../data-path.md), with every variant that was tried, the losers too, behind
+an environment variable. It adds `exp.py`, which moves guests between two racks and prints the
+median of `R` runs of each variant:
+
+    git checkout 3c6d564 && git apply /path/to/switches.patch && ./dev build
+    R=3 /usr/bin/python3 exp.py "w=z" "" "NOHEAT=1" "DSPIN=3000 SSPIN=3000"
+
+`polling.patch` applies to b35f1a7. It has the ways of waiting that [cpu.md](../../cpu.md) compares, chosen by `X_SPIN` and `X_NAP`
+(in µs), `X_OUT`, `X_VCPU`, `X_PIN` and `X_SLICE`.

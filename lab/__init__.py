@@ -1,1 +1,0 @@
-"""Real processes, real faults, and the checker that judges them. See docs/lab.md."""

@@ -1,1 +1,0 @@
-"""Random overlapping faults, under evacuations that never end (docs/chaos.md)."""

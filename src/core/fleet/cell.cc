@@ -1,0 +1,259 @@
+#include "core/fleet/cell.h"
+
+#include "base/check.h"
+#include "core/fleet/commands.h"
+#include "core/fleet/dispatch.h"
+#include "core/fleet/invariants.h"
+#include "core/fleet/jobs.h"
+#include "core/fleet/observer.h"
+#include "core/fleet/orders.h"
+#include "core/fleet/reconciler.h"
+#include "core/fleet/views.h"
+
+namespace ferry::fleet {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+// With nothing changed the planner still runs, this many times less often, to see flows ending.
+constexpr int kIdlePlanFactor = 3;
+// Planning a wave costs time in proportion to the hosts and guests, so a large cell does it less
+// often, and in between only starts moves.
+constexpr int64_t kSizeForEachInterval = 200;
+constexpr int kPlansForEachWave = 4;
+
+template <typename Item>
+void append(std::vector<Item>& to, std::vector<Item>& from) {
+  std::ranges::move(from, std::back_inserter(to));
+  from.clear();
+}
+
+void let_go(Effects& held, Effects& effects) {
+  append(effects.orders, held.orders);
+  append(effects.replies, held.replies);
+  append(effects.patches, held.patches);
+  append(effects.approvals, held.approvals);
+  append(effects.events, held.events);
+}
+
+template <typename Item, typename... Options>
+auto show(const Model& model, const Item* item, Options... options) {
+  return item ? std::optional(view_of(model, *item, options...)) : std::nullopt;
+}
+
+}  // namespace
+
+struct Cell::Parts {
+  Model model;
+  Observer observer{model};
+  Reconciler reconciler{model};
+  std::vector<std::string> writing;  // the keys of the writes that are out
+  Effects held;                      // until those have been applied
+  Time ticked_at;
+  Time planned_at;
+  Time waved_at;
+
+  // Every input ends here, so the status is always that of the latest.
+  void settle() {
+    reconciler.run();
+    for (const Host* host : std::exchange(model.newcomers, {})) join_covering_job(model, *host);
+    reconciler.run();
+    if (model.settings.check_invariants) check_invariants(model);
+  }
+
+  Duration wave_interval() const {
+    const auto size = static_cast<int64_t>(model.hosts().size() + model.vms().size());
+    return model.settings.plan_interval * (1 + size / kSizeForEachInterval);
+  }
+
+  void run_timers() {
+    const Time now = model.now();
+    if (!model.cell->ready || now - ticked_at >= kTickInterval) {
+      ticked_at = now;
+      observer.tick();
+      reconciler.forget_old_records();
+      abort_stuck_migrations(model);
+      route_migrations(model);
+      settle();
+    }
+    if (!model.cell->ready) return;
+    const Duration interval = wave_interval();
+    if (now - waved_at >= interval * (model.plan_due ? 1 : kIdlePlanFactor)) {
+      planned_at = waved_at = now;
+      model.plan_due = false;
+      dispatch(model, Scope::kWaves);
+    } else if (model.plan_due &&
+               now - planned_at >= std::max(interval / kPlansForEachWave, kTickInterval)) {
+      planned_at = now;
+      dispatch(model, Scope::kMoves);
+    }
+  }
+
+  // The host, if that job still waits for it to be patched.
+  const Host* being_patched(const Patch& patch) const {
+    const Host* host = find(model.hosts(), patch.host.value);
+    const auto phase = patch.step == Patch::Step::kPatch ? Phase::PATCHING : Phase::CHECKING;
+    const bool waits = host && host->status->job && host->status->job->id == patch.job.value &&
+                       host->phase() == phase && !host->status->rebooted_for_patch;
+    return waits ? host : nullptr;
+  }
+};
+
+Cell::Cell(Reign reign, Settings settings, const std::vector<records::Record>& records)
+    : parts_(new Parts{Model(std::move(reign), settings)}) {
+  parts_->observer.load(records);
+  parts_->reconciler.load(records);
+}
+
+Cell::~Cell() = default;
+
+void Cell::handle_connected(const HostId& id, Time now) {
+  parts_->model.advance_to(now);
+  if (const Host* host = find(parts_->model.hosts(), id.value)) parts_->observer.connected(*host);
+  parts_->settle();
+}
+
+void Cell::handle_disconnected(const HostId& id, Time now) {
+  parts_->model.advance_to(now);
+  if (const Host* host = find(parts_->model.hosts(), id.value))
+    parts_->observer.disconnected(*host);
+  parts_->settle();
+}
+
+bool Cell::is_superseded_in(const wire::Report& report) const {
+  return parts_->observer.is_superseded_in(report);
+}
+
+wire::Report Cell::handle_report(wire::Report report, Time now) {
+  parts_->model.advance_to(now);
+  parts_->observer.report(report);
+  parts_->settle();
+  return report;
+}
+
+void Cell::handle_command(CommandId id, const api::Command& command, Time now) {
+  parts_->model.advance_to(now);
+  api::Reply reply = carry_out(parts_->model, command);
+  parts_->model.outbox.replies.emplace_back(id, std::move(reply));
+  parts_->settle();
+}
+
+void Cell::handle_written() {
+  FERRY_CHECK(!parts_->writing.empty());
+  parts_->model.recorded_batch = parts_->model.batch - 1;
+  parts_->reconciler.note_written(std::exchange(parts_->writing, {}));
+  parts_->settle();
+}
+
+void Cell::handle_probe(const Probe& probe, Power power, Time now) {
+  parts_->model.advance_to(now);
+  parts_->observer.probed(probe, power);
+  parts_->settle();
+}
+
+bool Cell::confirm_patch(const Patch& patch, Time now) {
+  parts_->model.advance_to(now);
+  const Host* host = parts_->being_patched(patch);
+  if (host == nullptr || host->intent->patch != HostIntent::Patch::kAsked) return false;
+  if (patch.step == Patch::Step::kCheckHealth) return true;
+  if (host->status->safe_to_reboot && host->status->job->may_start_moves()) return true;
+  parts_->model.edit(*host).patch = HostIntent::Patch::kNotAsked;
+  parts_->settle();
+  return false;
+}
+
+void Cell::handle_patched(const Patch& patch, const std::string& failure, Time now) {
+  parts_->model.advance_to(now);
+  if (const Host* host = parts_->being_patched(patch)) note_patch(parts_->model, *host, failure);
+  parts_->settle();
+}
+
+void Cell::handle_approval(const MigrationId& id, const std::string& failure, Time now) {
+  Model& model = parts_->model;
+  model.advance_to(now);
+  const Migration* migration = find(model.migrations(), id.value);
+  if (migration == nullptr || !migration->status->in_flight()) return;
+  if (failure.empty()) {
+    model.edit(*migration).awaits_approval = false;
+    model.plan_due = true;
+  } else {
+    abort_migration(model, *migration, "the command before the move failed: " + failure);
+  }
+  parts_->settle();
+}
+
+// Whatever was decided goes out only once everything decided with it, or before it, is recorded.
+Effects Cell::poll(Time now) {
+  Model& model = parts_->model;
+  model.advance_to(now);
+  Effects effects;
+  effects.superseded_by = model.outbox.superseded_by;
+  if (effects.superseded_by) return effects;
+
+  parts_->run_timers();
+  if (parts_->writing.empty()) call_on_destinations(model);
+  parts_->settle();
+  append(effects.probes, model.outbox.probes);
+  if (!parts_->writing.empty()) return effects;
+
+  let_go(parts_->held, effects);
+  issue_orders(model);
+  effects.writes = parts_->reconciler.take_writes();
+  for (const Write& write : effects.writes) parts_->writing.push_back(write.key);
+  if (!effects.writes.empty()) ++model.batch;
+  let_go(model.outbox, effects.writes.empty() ? effects : parts_->held);
+  // While an order waited for the store, its host may have left the wave, or its job have halted.
+  std::erase_if(effects.patches, [&](const Patch& patch) { return !confirm_patch(patch, now); });
+  return effects;
+}
+
+Time Cell::next_plan_at() const {
+  return parts_->model.plan_due ? parts_->waved_at + parts_->wave_interval() : Time::max();
+}
+
+void Cell::set_hosts(const std::vector<ListedHost>& hosts) {
+  parts_->observer.list_hosts(hosts);
+  parts_->settle();
+}
+
+void Cell::set_rules(api::Rules rules) { parts_->model.set_rules(std::move(rules)); }
+
+void Cell::set_max_in_flight(uint32_t share) { parts_->model.settings.max_in_flight = share; }
+
+bool Cell::ready() const { return parts_->model.cell->ready; }
+
+api::CellStatus Cell::status() const { return status_of(parts_->model); }
+
+std::optional<api::Host> Cell::host(const HostId& name) const {
+  return show(parts_->model, find(parts_->model.hosts(), name.value));
+}
+
+std::optional<api::Vm> Cell::vm(const VmId& id_or_name) const {
+  const Members<Vm> found = parts_->model.vms_called(id_or_name.value);
+  return show<Vm>(parts_->model, found.size() == 1 ? *found.begin() : nullptr);
+}
+
+std::optional<api::Migration> Cell::migration(const MigrationId& id) const {
+  const Migration* migration = find(parts_->model.migrations(), id.value);
+  if (migration && !migration->status->is_shown()) return std::nullopt;
+  return show(parts_->model, migration, /*in_full=*/true);
+}
+
+std::optional<api::Job> Cell::job(const JobId& id, const Query& waiting) const {
+  return show(parts_->model, find(parts_->model.jobs(), id.value), waiting);
+}
+
+std::vector<api::Host> Cell::hosts(const Query& query) const {
+  return list_hosts(parts_->model, query);
+}
+
+std::vector<api::Vm> Cell::vms(const Query& query) const { return list_vms(parts_->model, query); }
+
+std::vector<api::Migration> Cell::migrations(const Query& query) const {
+  return list_migrations(parts_->model, query);
+}
+
+std::vector<api::Job> Cell::jobs(const Query& query) const {
+  return list_jobs(parts_->model, query);
+}
+
+}  // namespace ferry::fleet

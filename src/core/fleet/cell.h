@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "core/fleet/effects.h"
+#include "core/fleet/query.h"
+#include "core/fleet/settings.h"
+
+namespace ferry::fleet {
+
+// The state machine of one cell's leader, for one term. It does no I/O and reads no clock: give it
+// what happened, then call poll() and do what that says. One thread at a time.
+class Cell {
+ public:
+  // `records` is all that the store has for this cell, however old or empty.
+  Cell(Reign reign, Settings settings, const std::vector<records::Record>& records);
+  ~Cell();
+
+  // Call before the first report of each connection, and pass each connection's reports in order.
+  void handle_connected(const HostId& host, Time now);
+  void handle_disconnected(const HostId& host, Time now);
+  // Whether the host says that it has obeyed a later leader, or another one in this term. Handling
+  // such a report ends the term, so a caller that may be lied to must limit how often it does.
+  bool is_superseded_in(const wire::Report& report) const;
+  // The caller has checked that it comes from the host that it names. Returns a report that is no
+  // longer needed, which is best freed on the thread that made it: that costs as much as the rest.
+  wire::Report handle_report(wire::Report report, Time now);
+  // Each command gets exactly one reply, once what it did is recorded. A job's names that this cell
+  // doesn't know are ignored, and the reply is not_found if it knows none.
+  void handle_command(CommandId id, const api::Command& command, Time now);
+  void handle_written();
+  void handle_probe(const Probe& probe, Power power, Time now);
+  // Whether a patch that had to wait may still be run: its host is still safe to reboot, and its
+  // job still running. If not, it is asked for again when it may.
+  bool confirm_patch(const Patch& patch, Time now);
+  // How the patch or health command ended; `failure` is empty if it succeeded.
+  void handle_patched(const Patch& patch, const std::string& failure, Time now);
+  // Likewise, for the command that runs before a move.
+  void handle_approval(const MigrationId& id, const std::string& failure, Time now);
+
+  // Also runs the timers and the planner. Call it after each input or run of inputs, and every 10
+  // to 50 ms besides; it costs next to nothing when nothing is due.
+  Effects poll(Time now);
+  // When poll() will next plan, if anything has changed since it last did. For fake time.
+  Time next_plan_at() const;
+
+  // All that may ever be given a guest. Call it before any other input, and again when it changes.
+  // Without it, a guest that this leader has never seen is at worst presumed lost.
+  void set_hosts(const std::vector<ListedHost>& hosts);
+  // They must have passed check_rules(). Call it before the first poll(), and when they change.
+  void set_rules(api::Rules rules);
+  // The cell's share of the fleet's ceiling changes as cells appear.
+  void set_max_in_flight(uint32_t share);
+
+  // Views, as of the latest input.
+  bool ready() const;
+  api::CellStatus status() const;
+  std::optional<api::Host> host(const HostId& name) const;
+  // By its id, or by a name that only one guest has.
+  std::optional<api::Vm> vm(const VmId& id_or_name) const;
+  std::optional<api::Migration> migration(const MigrationId& id) const;
+  // Only the names of `waiting` count. A job that has ended lists all that it kept.
+  std::optional<api::Job> job(const JobId& id, const Query& waiting = {}) const;
+  std::vector<api::Host> hosts(const Query& query = {}) const;
+  // Guests of one name are never parted, so there may be more than the limit.
+  std::vector<api::Vm> vms(const Query& query = {}) const;
+  std::vector<api::Migration> migrations(const Query& query = {}) const;
+  std::vector<api::Job> jobs(const Query& query = {}) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ferry::fleet

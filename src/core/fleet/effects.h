@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "core/fleet/api.pb.h"
+#include "core/fleet/records.pb.h"
+#include "wire/control.pb.h"
+
+namespace ferry::fleet {
+
+using CommandId = Id<struct CommandTag, uint64_t>;  // the caller's, to match a reply
+
+struct Write {
+  std::string key;                        // relative to the cell
+  std::optional<records::Record> record;  // none: erase the key
+};
+
+// Hand it back unchanged with the answer, so that the answer is about one boot of the host.
+struct Probe {
+  HostId host;
+  Time last_heard;
+};
+
+enum class Power { kUnknown, kOn, kOff };
+
+// The host is safe to reboot: run the operator's patch command, if there is one. A new leader asks
+// again for a host that is still up and unpatched.
+struct Patch {
+  HostId host;
+  Incarnation incarnation;
+  JobId job;
+  // The host is back from its patch: run the health command instead.
+  enum class Step { kPatch, kCheckHealth } step = Step::kPatch;
+};
+
+// All but `writes` depend only on what is already recorded, and may be acted on at once.
+struct Effects {
+  // Apply in order, guarded by the term, in as many transactions as it takes, and then call
+  // handle_written(). No more come until then. If they can't be applied, drop the Cell.
+  std::vector<Write> writes;
+
+  std::vector<std::pair<HostId, wire::Orders>> orders;  // may be dropped; they are repeated
+  std::vector<std::pair<CommandId, api::Reply>> replies;
+  std::vector<Probe> probes;
+  std::vector<Patch> patches;
+  // Run the operator's command for each move, which waits for Cell::handle_approval().
+  std::vector<MigrationId> approvals;
+  std::vector<api::Event> events;
+
+  // A host has obeyed this term, and not from us. Drop the Cell; lead again only above it.
+  std::optional<Term> superseded_by;
+};
+
+}  // namespace ferry::fleet

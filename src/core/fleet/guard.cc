@@ -1,0 +1,248 @@
+#include "core/fleet/guard.h"
+
+#include <fmt/format.h>
+
+#include "core/fleet/job_views.h"
+#include "core/fleet/jobs.h"
+
+namespace ferry::fleet {
+namespace {
+
+bool is_lost(const Vm& vm) {
+  return vm.status->state == api::Vm::lost || vm.status->state == api::Vm::presumed_lost;
+}
+
+bool any_is_lost(const Model& model) {
+  return std::ranges::any_of(model.totals->vms, [](const auto& entry) {
+    return entry.second > 0 &&
+           (entry.first == api::Vm::lost || entry.first == api::Vm::presumed_lost);
+  });
+}
+
+void bar_if_bad(Model& model, const Job& job, const Host& host) {
+  const std::string why =
+      job.watch.strikes.take_verdict(host.name(), job.request().max_host_failures());
+  if (why.empty() || host.intent->record.cordoned()) return;
+  cordon_host(model, host, fmt::format("job {} barred it, as {}", job.id, why));
+  model.edit(host).record.set_barred(true);
+}
+
+// One death is enough on a host that has just been patched.
+void blame_its_host(Model& model, const Job& job, const Vm& vm) {
+  const Host& host = vm.host();
+  const bool went_with_its_source = !vm.migrations->empty() && vm.status->other_images.empty();
+  if (job.request().max_host_failures() == 0 || went_with_its_source) return;
+  if (host.status->job == &job && host.phase() == Phase::DONE && host.intent->record.patched()) {
+    return fail_host(model, host, fmt::format("{} was lost on it after its patch", vm.name()));
+  }
+  job.watch.strikes.note_death(host.name(), vm.spec->vm());
+  bar_if_bad(model, job, host);
+}
+
+void note_losses(Model& model, const Job& job) {
+  if (!any_is_lost(model)) return;
+  const auto& known = job.record->known_losses();
+  const std::set<std::string> known_ids(known.begin(), known.end());
+  for (const auto& [id, vm] : model.vms()) {
+    if (!is_lost(vm) || known_ids.contains(id)) continue;
+    const bool is_the_jobs =
+        vm.host().status->job == &job || contains(vm.status->recorded.lost_by, std::string(job.id));
+    if (!is_the_jobs) continue;
+    records::Job& record = model.edit(job);
+    record.add_known_losses(id);
+    record.add_lost_guests(vm.name() + " on " + vm.host().name());
+    blame_its_host(model, job, vm);
+  }
+}
+
+// A new leader gives each host the whole time again, since it can't trust the last one's clock.
+void fail_overdue_hosts(Model& model, const Job& job) {
+  const uint32_t deadline_s = job.request().patch_deadline_s();
+  for (const Host* host : job.status->hosts) {
+    const Duration taken = model.awake() - std::max(host->intent->phase_since, model.reign.start);
+    if (deadline_s == 0 || taken < std::chrono::seconds(deadline_s)) continue;
+    if (host->phase() == Phase::PATCHING && !is_written_off(model, job, *host)) {
+      fail_host(model, *host, fmt::format("it was not back from its patch after {} s", deadline_s));
+    } else if (host->phase() == Phase::CHECKING) {
+      fail_host(model, *host, fmt::format("its health was still unknown after {} s", deadline_s));
+    }
+  }
+}
+
+// Bad firmware may hang a guest and never kill it.
+void fail_canaries_with_hung_guests(Model& model, const Job& job) {
+  if (job.record->view().canary().state() == api::Canary::passed) return;
+  for (const Host* host : job.status->hosts) {
+    if (host->intent->record.canary() && host->phase() == Phase::DONE &&
+        host->status->has_disobedient_guest) {
+      fail_host(model, *host, "a guest is stopped or unresponsive on it after its patch");
+    }
+  }
+}
+
+void halt_if_harmed(Model& model, const Job& job) {
+  if (job.state() > api::Job::paused || job.record->view().halted()) return;
+  const auto& lost = job.record->lost_guests();
+  const Harm harm{.lost_guests = {lost.begin(), lost.end()},
+                  .failed_hosts = unresolved_failures(job),
+                  .failed_moves = job.watch.failed_moves,
+                  .last_move_failure = job.watch.last_move_failure};
+  const std::string why = why_halt(job.request(), harm, model.unix_time());
+  if (why.empty()) return;
+  set_state(model, job, api::Job::paused, why);
+  api::Job& view = *model.edit(job).mutable_view();
+  view.set_halted(true);
+  view.set_halt_id(model.random_id("h"));
+}
+
+// It has been begun, and the job has not given it up.
+bool takes_part(const Model& model, const Job& job, const Host& host) {
+  return host.phase() != Phase::WAITING && host.phase() != Phase::FAILED &&
+         !is_written_off(model, job, host) && !host.status->recorded.quarantined &&
+         !host.status->keeps_only_lost_images;
+}
+
+void appoint_canaries(Model& model, const Job& job) {
+  uint32_t count = 0;
+  for (const Host* host : job.status->hosts) {
+    // An old record may leave another host down, and so holding a place that the canary needs.
+    const bool is_down = host->phase() == Phase::LATCHING || host->phase() == Phase::PATCHING;
+    if (is_down && !host->intent->record.canary()) model.edit(*host).record.set_canary(true);
+    count += host->intent->record.canary() && takes_part(model, job, *host);
+  }
+  for (const Host* host : job.status->hosts) {
+    if (count >= job.request().canary_hosts()) return;
+    if (host->phase() != Phase::EMPTYING || host->intent->record.canary() ||
+        !takes_part(model, job, *host)) {
+      continue;
+    }
+    model.edit(*host).record.set_canary(true);
+    ++count;
+  }
+}
+
+RollCounts count_hosts(const Model& model, const Job& job) {
+  const auto runs = [](const Vm* vm) { return vm->status->runs_whole; };
+  const auto may_come = [](const Vm* vm) {
+    return vm->status->is_alive() && !cannot_fit(vm->plan.wait);
+  };
+  RollCounts counts;
+  if (job.record->max_hosts_down() > 0) counts.most_feeders = job.record->max_hosts_down();
+  for (const Host* host : job.status->hosts) {
+    const HostStatus& status = *host->status;
+    const bool done = host->phase() == Phase::DONE;
+    if (host->phase() == Phase::WAITING && status.reachable) {
+      ++counts.waiting;
+      counts.waiting_loaded += status.waiting_guests > 0;
+    }
+    if (!takes_part(model, job, *host)) continue;
+    counts.patched += done;
+    // A host that falls silent before its patch does not hold up the others.
+    counts.under_way += !done && (status.reachable || host->phase() != Phase::EMPTYING);
+    if (host->intent->record.canary()) {
+      ++counts.canaries;
+      counts.canaries_healthy += done && status.reachable;
+      counts.canaries_loaded += done && status.reachable && std::ranges::any_of(*host->vms, runs);
+    } else if (host->phase() == Phase::EMPTYING && status.reachable) {
+      ++counts.feeders;
+      counts.feeders_sending +=
+          !host->migrations->empty() || std::ranges::any_of(*host->vms, may_come);
+    }
+  }
+  return counts;
+}
+
+void work_out_allowance(Model& model, const Job& job) {
+  if (job.request().canary_hosts() == 0) return;
+  api::Canary::State state = job.record->view().canary().state();
+  const bool on_trial = state != api::Canary::passed && state != api::Canary::waiting;
+  if (on_trial) appoint_canaries(model, job);
+  const RollCounts counts = count_hosts(model, job);
+  if (on_trial) {
+    const api::Canary::State before =
+        std::exchange(state, job.watch.canaries.step(job.request(), counts, model.awake()));
+    if (state != before) {
+      model.edit(job).mutable_view()->mutable_canary()->set_state(state);
+      const std::string news = fmt::format("rolling job {}: its canary is now {}", job.id,
+                                           api::Canary::State_Name(state));
+      model.announce("job", "canary_" + api::Canary::State_Name(state), news)
+          .set_job(std::string(job.id));
+    }
+  }
+  job.watch.allowance = allowance_for(job.request(), state, counts);
+}
+
+// A job that waits for a time, a patch, a soak or another cell is not stuck: each has its own end.
+void note_progress(const Model& model, const Job& job) {
+  const auto is_being_patched = [&](const Host* host) {
+    return (host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING) &&
+           job.request().patch_deadline_s() > 0;
+  };
+  const auto advances = [&](const Migration* migration) {
+    return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
+  };
+  const uint64_t done = job.record->view().vms().moved() + job.status->hosts_done;
+  if (std::exchange(job.watch.done, done) != done || !job.watch.progress_at ||
+      !job.may_start_moves() || job.record->view().canary().state() == api::Canary::soaking ||
+      std::ranges::any_of(model.totals->in_flight, advances) ||
+      std::ranges::any_of(job.status->hosts, is_being_patched)) {
+    job.watch.progress_at = model.awake();
+  }
+}
+
+// Time on trial or paused says nothing of the pace of the moves. The store hears now and then.
+void note_work(Model& model, const Job& job) {
+  constexpr Duration kRecordEvery = 30s;
+  Job::Watch& watch = job.watch;
+  const Time since = std::exchange(watch.worked_at, model.awake()).value_or(model.awake());
+  const bool on_trial = watch.allowance.only_canaries_go_down && model.totals->in_flight.empty();
+  if (!job.is(api::JobRequest::rolling) || !job.may_start_moves() || on_trial) return;
+  watch.unrecorded_work += model.awake() - since;
+  if (watch.unrecorded_work < kRecordEvery) return;
+  model.edit(job).set_working_s(job.record->working_s() +
+                                to_seconds(std::exchange(watch.unrecorded_work, {})));
+}
+
+}  // namespace
+
+void note_earlier_losses(const Model& model, records::Job& record) {
+  if (!any_is_lost(model)) return;
+  for (const auto& [id, vm] : model.vms()) {
+    if (is_lost(vm)) record.add_known_losses(id);
+  }
+}
+
+void weigh_ended_moves(Model& model) {
+  for (const EndedMove& move : std::exchange(model.ended_moves, {})) {
+    const Job* job = find(model.jobs(), move.job);
+    if (job == nullptr) continue;
+    Job::Watch& watch = job->watch;
+    if (move.completed) {
+      watch.failed_moves -= watch.failed_moves > 0;
+      watch.strikes.note_arrival(move.destination->name());
+      continue;
+    }
+    ++watch.failed_moves;
+    watch.last_move_failure = move.failure;
+    // A refusal is the destination's doing, unless the guest is odd. Anything else may be the
+    // source's.
+    const bool refused = move.failure.starts_with("the destination refused");
+    watch.strikes.note_failure(move.destination->name(), refused ? move.vm : move.source->name());
+    bar_if_bad(model, *job, *move.destination);
+  }
+}
+
+void guard(Model& model, const Job& job) {
+  job.watch.too_early = model.unix_time() < job.request().not_before();
+  if (job.request().has_max_lost_guests() || job.request().max_host_failures() > 0) {
+    note_losses(model, job);
+  }
+  fail_overdue_hosts(model, job);
+  fail_canaries_with_hung_guests(model, job);
+  halt_if_harmed(model, job);
+  work_out_allowance(model, job);
+  note_progress(model, job);
+  note_work(model, job);
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,17 @@
+// Watches a job for harm, and applies roll_policy.h to it.
+#pragma once
+
+#include "core/fleet/model.h"
+
+namespace ferry::fleet {
+
+// Guests that were lost before a job began are not held against it.
+void note_earlier_losses(const Model& model, records::Job& record);
+
+// Counts the moves that have ended since the last call for or against their jobs and hosts.
+void weigh_ended_moves(Model& model);
+
+// Fails overdue hosts, bars bad ones, halts the job if it must, and works out its allowance.
+void guard(Model& model, const Job& job);
+
+}  // namespace ferry::fleet

@@ -1,0 +1,42 @@
+// A job's life, and its hosts' way through it. This reads status, and changes only intent.
+#pragma once
+
+#include <string>
+
+#include "core/fleet/model.h"
+
+namespace ferry::fleet {
+
+bool covers(const api::JobRequest& request, const Host& host);
+
+// Takes the host into the job. An urgent evacuation may take it from a rolling job, for good.
+void join(Model& model, const Job& job, const Host& host);
+// An evacuation takes in the hosts that it names as they appear. A rolling job, which reboots its
+// hosts, does so only while an emptied store is relearning them.
+void join_covering_job(Model& model, const Host& host);
+Phase::Phase first_phase(const api::JobRequest& request, const Host& host);
+
+// Whether a job has stopped waiting for a dead host. One being patched is expected to be off.
+bool is_written_off(const Model& model, const Job& job, const Host& host);
+
+void set_phase(Model& model, const Host& host, Phase::Phase phase);
+void return_to_service(Model& model, const Host& host);
+void cordon_host(Model& model, const Host& host, const std::string& reason);
+// How its patch ended, or else the health command, if it is at that step. Empty is success.
+void note_patch(Model& model, const Host& host, const std::string& failure);
+// Its job gives it no more guests, and leaves it to an operator.
+void fail_host(Model& model, const Host& host, const std::string& failure);
+
+void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason = "");
+
+// Asks both sides to give up. It has no effect once they are committed.
+void abort_migration(Model& model, const Migration& migration, std::string reason);
+// The same, when that is nothing to hold against either host.
+void withdraw_migration(Model& model, const Migration& migration, std::string reason);
+// Agents never time a migration out, so the leader does, for those that have not committed.
+void abort_stuck_migrations(Model& model);
+
+// Takes the job and its hosts as far as they can go.
+void advance(Model& model, const Job& job);
+
+}  // namespace ferry::fleet

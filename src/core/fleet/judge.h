@@ -1,0 +1,75 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/fleet/decisions.h"
+#include "core/fleet/model.h"
+
+namespace ferry::fleet {
+
+// Works out a status from what is observed, what is intended, and the status before, since a
+// verdict stands until there is evidence against it. It changes nothing. Silence proves nothing,
+// and neither does the store.
+class Judge {
+ public:
+  struct Verdict {
+    VmStatus vm;
+    std::vector<std::pair<const Migration*, MigrationStatus>> migrations;
+  };
+
+  explicit Judge(const Model& model) : model_(model) {}
+
+  // judge_guests.cc
+  Verdict status_of(const Vm& vm) const;
+  // For one that has ended, and has no guest.
+  MigrationStatus status_of(const Migration& migration) const;
+
+  // judge_hosts.cc. A host's status depends on those of its guests and migrations.
+  HostStatus status_of(const Host& host) const;
+  // Why it is in its state, in words.
+  std::string explain(const Host& host) const;
+  // What it must be told of the migrations and images that it lists.
+  std::vector<wire::Orders::Verdict> verdicts_for(const Host& host) const;
+  static std::vector<wire::Orders::Delete> deletions_for(const Host& host);
+
+  template <typename Entity>
+  static bool is_in_store(const Entity& entity) {
+    return observed(entity).in_store;
+  }
+  // By this leader or an earlier one. Any other move may be a host's invention.
+  static bool was_ordered(const Migration& migration);
+
+ private:
+  template <typename Entity>
+  static const auto& observed(const Entity& entity) {
+    return entity.observed.value_;
+  }
+
+  // judge_guests.cc
+  static bool boot_is_over(const Host& host, uint64_t incarnation);
+  static std::string why_gone(const Host& host, uint64_t incarnation);
+  static bool source_gone(const Migration& migration, const Vm* vm);
+  static bool destination_gone(const Migration& migration, const Vm* vm);
+  bool is_accounted_for(const Vm& vm) const;
+  static const Host* overdue_host(const Vm& vm, const Verdict& verdict);
+  Facts facts_of(const Vm& vm, const Verdict& verdict) const;
+  static Facts facts_of(const Migration& migration, const Vm& vm);
+  MigrationStatus status_of(const Migration& migration, const Vm& vm) const;
+  static api::Migration::State state_in_flight(const Migration& migration);
+  Verdict status_of(const Vm& vm, bool reopen) const;
+  std::vector<std::string> jobs_concerned(const Vm& vm) const;
+  void describe(const Vm& vm, Facts facts, Verdict& verdict) const;
+
+  // judge_hosts.cc
+  void count_guests(const Host& host, HostStatus& status) const;
+  api::HostState state_of(const Host& host, const HostStatus& status) const;
+  static std::optional<wire::Orders::Verdict> completion_of(const Vm& vm,
+                                                            const wire::GuestReport& image);
+  std::optional<wire::Orders::Verdict> verdict_for(const Migration& migration,
+                                                   const wire::MigrationReport& side) const;
+
+  const Model& model_;
+};
+
+}  // namespace ferry::fleet

@@ -1,0 +1,249 @@
+// A host's status, and the verdicts that it is to be told.
+#include <fmt/format.h>
+
+#include "core/fleet/judge.h"
+#include "wire/proof.h"
+
+namespace ferry::fleet {
+namespace {
+
+using wire::Orders;
+
+// The agents normally finish by themselves; a relay is only for when they can't.
+constexpr double kRelayDelayS = 1;
+
+Orders::Verdict verdict(const std::string& migration, Orders::Verdict::Kind kind,
+                        std::string reason) {
+  Orders::Verdict verdict;
+  verdict.set_migration(migration);
+  verdict.set_kind(kind);
+  verdict.set_reason(std::move(reason));
+  return verdict;
+}
+
+}  // namespace
+
+HostStatus Judge::status_of(const Host& host) const {
+  const HostObserved& seen = observed(host);
+  const HostIntent& intent = *host.intent;
+  const wire::Report& report = *host.report;
+  const Heard* heard = std::get_if<Heard>(&seen.liveness);
+  const Phase::Phase phase = host.phase();
+
+  HostStatus status;
+  status.recorded = {.rack = seen.rack,
+                     .incarnation = seen.incarnation,
+                     .memory_pages = seen.memory_pages,
+                     .declared_dead = is<RememberedDead, DeclaredDead>(seen.liveness),
+                     .quarantined = seen.quarantined,
+                     .evacuated = intent.evacuated_boot == seen.incarnation};
+  status.powered_off = is<PoweredOff>(seen.liveness);
+  status.missed = seen.silence >= Silence::kUnreachable;
+  status.reachable = heard && !status.missed;
+  status.steady = heard && seen.connected && seen.as_of >= seen.believe_from &&
+                  seen.silence == Silence::kNone &&
+                  (*host.heard_at >= heard->unsteady_until || model_.cell->isolated);
+  status.has_lied = !seen.refused.empty();
+  status.addressee = seen.connected ? seen.claimed_incarnation : 0;
+  status.as_of = seen.as_of;
+
+  status.job = model_.job_of(host);
+  status.done = status.job && phase == Phase::DONE;
+  const bool in_roll = status.job && status.job->is(api::JobRequest::rolling);
+  status.rebooted_for_patch =
+      in_roll && phase == Phase::PATCHING && intent.record.phase_incarnation() != seen.incarnation;
+  status.takes_guests =
+      !status.dead() && !seen.quarantined && !intent.record.cordoned() &&
+      !status.recorded.evacuated && !report.cordoned() && !report.safe_to_reboot() &&
+      (seen.listed || !model_.cell->hosts_are_listed) &&
+      (!status.job || phase == Phase::WAITING || phase == Phase::DONE || phase == Phase::FAILED);
+
+  status.reopening = intent.reopen && seen.uncordoned_as_of < intent.reopened_at;
+  const bool may_reopen = status.reopening || seen.as_of < intent.reopened_at;
+  status.says_safe = report.safe_to_reboot() && !may_reopen;
+  const Facts facts =
+      when(status.reachable && seen.connected, kInTouch) |
+      when(report.safe_to_reboot(), kSaysSafe) | when(may_reopen, kMayReopen) |
+      when(in_roll, kInRoll) |
+      when(phase >= Phase::PATCHING && model_.recorded_batch >= intent.phase_batch, kTurnRecorded);
+  status.safe_to_reboot = decide(Question::kReboot, facts).answer == Answer::kSafe;
+
+  count_guests(host, status);
+  status.state = state_of(host, status);
+  return status;
+}
+
+void Judge::count_guests(const Host& host, HostStatus& status) const {
+  const auto add = [&](const wire::VmSpec& spec) {
+    status.used_pages += spec.pages();
+    if (const Label label = label_of(spec.anti_affinity())) status.labels.push_back(label);
+  };
+  const std::vector<const Vm*>& images = observed(host).images;
+  status.keeps_only_lost_images = !images.empty();
+  for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
+    add(image.spec());
+    status.has_disobedient_guest |= disobeys(image.condition());
+    const Vm* vm = images[index++];
+    status.has_guest_orders |= vm && vm->status->recorded.life == Life::DELETING;
+    status.keeps_only_lost_images &=
+        is_kept(image.state()) && vm && vm->status->recorded.life == Life::LOST;
+  }
+  for (const Migration* migration : *host.migrations) {
+    if (migration->destination == &host && migration->status->needs_room) add(migration->spec.vm());
+  }
+  const bool is_to_be_emptied = status.job && host.phase() <= Phase::LATCHING;
+  for (const Vm* vm : *host.vms) {
+    status.has_guest_orders |= vm->status->awaits_creation || vm->status->verification.pending();
+    if (vm->status->recorded.life == Life::CREATING && !contains(images, vm)) add(*vm->spec);
+    if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
+    ++status.waiting_guests;
+    status.waiting_pages += vm->spec->pages();
+  }
+}
+
+api::HostState Judge::state_of(const Host& host, const HostStatus& status) const {
+  // Only the store calls it dead. If anything waits on it, an operator must look again.
+  if (const auto* dead = std::get_if<RememberedDead>(&observed(host).liveness)) {
+    const auto waits = [](const Vm* vm) { return !vm->status->is_settled(); };
+    const bool is_awaited =
+        dead->is_named || !host.migrations->empty() || std::ranges::any_of(*host.vms, waits);
+    return is_awaited ? api::unreachable : api::dead;
+  }
+  if (status.recorded.declared_dead) return api::dead;
+  const Phase::Phase phase = host.phase();
+  if (status.job && (phase == Phase::PATCHING || phase == Phase::CHECKING)) return api::patching;
+  if (status.powered_off) return api::dead;
+  if (!status.reachable) return api::unreachable;
+  if (status.recorded.quarantined) return api::quarantined;
+  if (status.safe_to_reboot) return api::safe_to_reboot;
+  if (status.job && phase != Phase::WAITING && phase < Phase::DONE) return api::draining;
+  return status.takes_guests || status.reopening ? api::in_service : api::cordoned;
+}
+
+std::string Judge::explain(const Host& host) const {
+  const HostStatus& status = *host.status;
+  const records::Host& record = host.intent->record;
+  const api::HostState state = *status.state;
+  if (state == api::dead) {
+    return status.powered_off ? "the power probe says it is off" : "an operator declared it dead";
+  }
+  if (status.recorded.declared_dead) {
+    return "it was declared dead to an earlier leader, but may be back; look again";
+  }
+  if (record.cordoned() && !record.patch_failure().empty() && state != api::quarantined) {
+    return "its patch failed: " + record.patch_failure();
+  }
+  if (state == api::unreachable) {
+    return fmt::format("silent for {:.0f} s", to_seconds(model_.silence(host)));
+  }
+  if (state == api::quarantined) {
+    return "it came back after being called dead; look, then uncordon it";
+  }
+  if (model_.cell->hosts_are_listed && !observed(host).listed) {
+    return "it is not in the controller's hosts file";
+  }
+  if (record.cordoned() && !record.cordon_reason().empty()) return record.cordon_reason();
+  if (state == api::patching && host.phase() == Phase::CHECKING)
+    return "its health is being checked";
+  if (state == api::in_service && host.report->over_fallback()) {
+    return "it is heard only over the fallback network";
+  }
+  if (state == api::in_service) return status.steady ? "" : "its link was down just now";
+  if (state == api::patching || state == api::safe_to_reboot) return "";
+  for (const wire::GuestReport& image : host.report->guests()) {
+    if (!is_kept(image.state())) continue;
+    return "it keeps the image of " + wire::name_of(image.spec()) +
+           ", which is lost, until that is deleted";
+  }
+  if (host.report->guests_size() == 0) return "";
+  return fmt::format("guests that need it: {}", host.report->guests_size());
+}
+
+// The source checks a completion proof itself (wire/proof.h), so nothing here has to be trusted.
+std::optional<Orders::Verdict> Judge::completion_of(const Vm& vm, const wire::GuestReport& image) {
+  if (image.lock().empty()) return std::nullopt;
+  for (const Copy& copy : observed(vm).copies) {
+    for (const std::string& proof : copy.host->report->guests(copy.index).proofs()) {
+      if (!wire::opens(proof, image.lock())) continue;
+      Orders::Verdict completed = verdict(image.leaving_by(), Orders::Verdict::COMPLETED, "");
+      completed.set_proof(proof);
+      return completed;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Orders::Verdict> Judge::verdict_for(const Migration& migration,
+                                                  const wire::MigrationReport& side) const {
+  const wire::MigrationSpec& spec = migration.spec;
+  const MigrationStatus& status = *migration.status;
+  const Vm* vm = *migration.vm ? *migration.vm : find(model_.vms(), spec.vm().vm());
+  if (side.role() == wire::DESTINATION && source_gone(migration, vm)) {
+    return verdict(spec.id(), Orders::Verdict::SOURCE_DEAD,
+                   why_gone(*migration.source, spec.source_incarnation()));
+  }
+  if (!side.committed()) {
+    if (!status.ended() && status.abort_reason.empty()) return std::nullopt;
+    return verdict(spec.id(), Orders::Verdict::ABORT,
+                   status.ended() ? status.reason : status.abort_reason);
+  }
+  if (side.role() == wire::DESTINATION || vm == nullptr || !destination_gone(migration, vm) ||
+      !is_accounted_for(*vm)) {
+    return std::nullopt;
+  }
+  const auto is_proven_complete = [&](const wire::GuestReport& image) {
+    return image.leaving_by() == spec.id() && completion_of(*vm, image);
+  };
+  if (std::ranges::any_of(migration.source->report->guests(), is_proven_complete)) {
+    return std::nullopt;
+  }
+  return verdict(spec.id(), Orders::Verdict::DESTINATION_DEAD,
+                 why_gone(*migration.destination, spec.destination_incarnation()));
+}
+
+// A quarantined host gives up nothing until an operator has looked.
+std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
+  const HostObserved& seen = observed(host);
+  std::vector<Orders::Verdict> verdicts;
+  for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
+    const Vm* vm = seen.images[index++];
+    if (vm == nullptr || seen.quarantined) continue;
+    // Its source took the guest back and sent it elsewhere. An orphan that has started ignores
+    // this.
+    if (image.state() == wire::GuestReport::ORPHANED && vm->status->runs_whole &&
+        vm->status->recorded.generation >= image.generation()) {
+      verdicts.push_back(verdict(image.arrived_by(), Orders::Verdict::SUPERSEDED, ""));
+    }
+    const auto completion = completion_of(*vm, image);
+    if (!completion) continue;
+    const Migration* migration = find(model_.migrations(), image.leaving_by());
+    if (!migration || model_.unix_time() >= migration->status->ended_at + kRelayDelayS ||
+        model_.unix_time() < migration->status->ended_at) {  // by an earlier leader's clock
+      verdicts.push_back(*completion);
+    }
+  }
+  for (const wire::MigrationReport& side : host.report->migrations()) {
+    const Migration* migration = host.migrations->find(side.spec().id());
+    if (migration == nullptr) migration = find(model_.migrations(), side.spec().id());
+    const bool is_believed = migration && (migration->progress->source == &side ||
+                                           migration->progress->destination == &side);
+    const auto verdict = is_believed ? verdict_for(*migration, side) : std::nullopt;
+    if (verdict && (!seen.quarantined || verdict->kind() == Orders::Verdict::ABORT)) {
+      verdicts.push_back(*verdict);
+    }
+  }
+  return verdicts;
+}
+
+std::vector<Orders::Delete> Judge::deletions_for(const Host& host) {
+  std::vector<Orders::Delete> deletions;
+  for (int index = 0; const Vm* vm : observed(host).images) {
+    const wire::GuestReport& image = host.report->guests(index++);
+    if (vm == nullptr || !vm->intent->deletes() || observed(host).quarantined) continue;
+    deletions.emplace_back().set_vm(image.spec().vm());
+    deletions.back().set_generation(image.generation());
+  }
+  return deletions;
+}
+
+}  // namespace ferry::fleet

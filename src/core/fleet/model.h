@@ -1,0 +1,316 @@
+// A cell's hosts, guests, migrations and jobs. Each has three parts, and each part has one writer:
+//
+//   reports, probes and declarations -> Observer -> observed
+//   commands and jobs -> Model::edit() -> intent
+//   observed + intent -> Judge -> Reconciler -> status -> jobs, orders and views
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/fleet/compatibility.h"
+#include "core/fleet/effects.h"
+#include "core/fleet/planner/planner.h"
+#include "core/fleet/roll_policy.h"
+#include "core/fleet/rules.h"
+#include "core/fleet/settings.h"
+#include "core/fleet/status.h"
+#include "wire/vm.h"
+
+namespace ferry::fleet {
+
+class Judge;
+class Model;
+class Observer;
+class Reconciler;
+
+// Anybody may read it. Only `Writer` may change it, even through a pointer to a const owner.
+template <typename Value, typename Writer>
+class Part {
+ public:
+  const Value& operator*() const { return value_; }
+  const Value* operator->() const { return &value_; }
+
+ private:
+  friend Writer;
+  mutable Value value_{};
+};
+
+template <typename Value>
+class Evidence {
+  friend Judge;  // which only reads
+  friend Observer;
+  mutable Value value_{};
+};
+
+struct HostIntent {
+  records::Host record;  // less what HostStatus::Recorded has
+  std::optional<uint64_t> evacuated_boot;
+  // Lifting a cordon also lifts "safe to reboot", so it is never done from a stored record.
+  bool reopen = false;
+  Stamp reopened_at = 0;
+  uint64_t phase_batch = 0;  // the writes that record its phase
+  Time phase_since;          // by Model::awake()
+  enum class Patch { kNotAsked, kAsked, kDone } patch = Patch::kNotAsked;
+};
+
+struct VmIntent {
+  // What was asked of this leader. A stored wish may be older than the guest's latest life, so it
+  // is no licence to create or destroy.
+  enum class Wish { kNone, kCreate, kDelete, kGiveUp } wish = Wish::kNone;
+  std::string workload;
+  std::string verification;  // the id of the latest that was asked for
+
+  bool deletes() const { return wish >= Wish::kDelete; }
+};
+
+struct MigrationIntent {
+  std::string ticket;  // only if we planned it
+  Stamp source_ordered_at = 0;
+  Stamp destination_ordered_at = 0;
+  bool released = false;
+  bool awaits_approval = false;  // by the operator's command
+  bool withdrawn = false;        // it is aborted for no fault of its hosts
+  std::string abort_reason;
+
+  bool ours() const { return source_ordered_at > 0; }
+};
+
+struct Entity {
+  std::string_view id;  // its key in the table
+  Part<bool, Model> touched;
+};
+
+struct Host : Entity {
+  Evidence<HostObserved> observed;
+  Part<wire::Report, Observer> report;  // the last one believed; emptied if it is proven dead
+  Part<uint64_t, Observer> hypervisor_digest;
+  Part<Time, Observer> heard_at;  // by Model::awake()
+  Part<HostIntent, Model> intent;
+  Part<HostStatus, Reconciler> status;
+  Part<Members<Vm>, Reconciler> vms;                // whose status places them here
+  Part<Members<Migration>, Reconciler> migrations;  // in flight, with an end here
+
+  // What it was last told, and whether it must be told again though nothing has changed.
+  struct Mail {
+    Stamp sent = 0;
+    Time sent_at;
+    std::string orders;
+    std::vector<wire::Orders::Route> routes;
+    Stamp echo_wanted = 0;
+    bool due = false;
+  };
+  mutable Mail mail;
+  mutable Index index_in_plan = kNone;  // in the Layout that was last made
+
+  const std::string& name() const { return intent->record.name(); }
+  const std::string& rack() const { return status->recorded.rack; }
+  Phase::Phase phase() const { return intent->record.phase(); }
+};
+
+struct Vm : Entity {
+  Part<wire::VmSpec, Observer> spec;
+  Evidence<VmObserved> observed;
+  Part<VmIntent, Model> intent;
+  Part<VmStatus, Reconciler> status;
+  Part<Attempts, Reconciler> attempts;
+  Part<Members<Migration>, Model> migrations;  // in flight, or lost with it
+
+  // What the planner last said of it.
+  struct Plan {
+    Wait wait = Wait::kNotPlanned;
+    std::string misfit;  // why some hosts can't take it, while it fits nowhere
+    Objections objections;
+    Treatment treatment;  // see Model::treatment_of()
+    uint64_t rules_version = 0;
+  };
+  mutable Plan plan;
+
+  const std::string& name() const { return wire::name_of(*spec); }
+  const Host& host() const { return *status->recorded.host; }
+};
+
+struct Migration : Entity {
+  wire::MigrationSpec spec;
+  const Host* source = nullptr;
+  const Host* destination = nullptr;
+  Part<const Vm*, Model> vm;  // null once it has completed or aborted, or its guest is deleted
+  Evidence<MigrationObserved> observed;
+  Part<Progress, Observer> progress;
+  Part<MigrationIntent, Model> intent;
+  Part<MigrationStatus, Reconciler> status;
+
+  // For giving up on a move that does not get going.
+  struct Patience {
+    Time last_healthy_at;  // by Model::awake()
+    double most_gib_being_reserved = 0;
+  };
+  mutable Patience patience;
+};
+
+struct Job : Entity {
+  Part<records::Job, Model> record;
+  Part<JobStatus, Reconciler> status;
+  mutable std::optional<Time> stuck_since;
+
+  // What this leader has seen of it (guard.h).
+  struct Watch {
+    Canaries canaries;
+    Allowance allowance;
+    Strikes strikes;
+    uint32_t failed_moves = 0;
+    std::string last_move_failure;
+    bool too_early = false;
+    uint64_t done = 0;                // its guests moved and its hosts finished
+    std::optional<Time> progress_at;  // by Model::awake()
+    std::optional<Time> worked_at;    // likewise; up to when `working_s` counts
+    Duration unrecorded_work{};
+  };
+  mutable Watch watch;
+
+  const api::JobRequest& request() const { return record->view().request(); }
+  api::Job::State state() const { return record->view().state(); }
+  bool active() const { return state() <= api::Job::cancelling; }
+  bool may_start_moves() const {
+    return state() == api::Job::running && record->view().after_cell().empty() &&
+           record->view().canary().state() != api::Canary::waiting && !watch.too_early;
+  }
+  bool is(api::JobRequest::Kind kind) const { return request().kind() == kind; }
+};
+
+// A move that tells something of its hosts: it completed, or failed while both could be heard.
+struct EndedMove {
+  std::string job;
+  std::string vm;
+  const Host* source;
+  const Host* destination;
+  bool completed;
+  std::string failure;
+};
+
+// What the Reconciler keeps in step with every change of status.
+struct Totals {
+  std::map<api::HostState, uint32_t> hosts;
+  std::map<api::Vm::State, uint32_t> vms;
+  std::map<api::Migration::State, uint32_t> migrations;
+  Members<Migration> in_flight;
+  std::set<std::pair<double, std::string_view>> history;  // ended migrations, oldest first
+  // The records to write, by id. The Reconciler composes them when they go out.
+  std::set<std::string> unsaved_hosts, unsaved_vms, unsaved_migrations, unsaved_jobs;
+};
+
+class Model {
+ public:
+  Model(Reign new_reign, Settings chosen);
+
+  const Reign reign;
+  Settings settings;
+  Part<CellObserved, Observer> cell;
+  Part<Peaks, Observer> peaks;
+  Part<Totals, Reconciler> totals;
+
+  Effects outbox;                       // what Cell::poll has yet to hand out
+  std::vector<const Host*> orders_due;  // see review_orders()
+  std::vector<const Host*> newcomers;   // first heard since the jobs last looked
+  std::vector<EndedMove> ended_moves;   // likewise
+  bool plan_due = true;
+  Stamp stamp = 1;              // of the next orders
+  uint64_t batch = 1;           // the number of the writes being gathered
+  uint64_t recorded_batch = 0;  // and of the last that are durable
+
+  void advance_to(Time now);
+  Time now() const { return now_; }
+  // The time, less that for which this process was frozen. A host is not to blame for that silence.
+  Time awake() const { return now_ - frozen_; }
+  Duration silence(const Host& host) const { return awake() - *host.heard_at; }
+  double unix_time() const { return reign.start_unix_s + to_seconds(now_ - reign.start); }
+  std::string random_id(std::string_view prefix) const;
+
+  const Table<Host>& hosts() const { return hosts_; }  // never erased
+  const Table<Vm>& vms() const { return vms_; }
+  const Table<Migration>& migrations() const { return migrations_; }
+  const Table<Job>& jobs() const { return jobs_; }
+  const Table<Members<Vm>>& vms_by_name() const { return vms_by_name_; }
+  const std::set<std::string>& shared_names() const { return shared_names_; }
+  // The guest with that id, or else all that have that name.
+  Members<Vm> vms_called(std::string_view id_or_name) const;
+
+  void set_rules(api::Rules rules);
+  const api::Rules& rules() const { return rules_; }
+  const Treatment& treatment_of(const Vm& vm) const;
+
+  // The unfinished job that covers a host, or that a migration counts for.
+  const Job* job_of(const Host& host) const;
+  const Job* job_of(const Migration& migration) const;
+
+  // A change of intent shows in the status, and is recorded, at the next reconcile().
+  HostIntent& edit(const Host& host);
+  VmIntent& edit(const Vm& vm);
+  MigrationIntent& edit(const Migration& migration);
+  records::Job& edit(const Job& job);
+  const Job& add_job(const records::Job& record);
+  // A job that is in no table, for a dry run.
+  static Job propose(const records::Job& record);
+
+  void review_orders(const Host& host);
+  // Has the host answer with a report that is later than the stamp returned.
+  Stamp ask(const Host& host);
+  api::Event& announce(std::string_view kind, std::string_view state, std::string message);
+
+ private:
+  friend Observer;
+  friend Reconciler;
+
+  // Those that are to be judged again.
+  template <typename Item>
+  class Queue {
+   public:
+    void push(const Item& item) {
+      if (!std::exchange(item.touched.value_, true)) items_.push_back(&item);
+    }
+    const Item* pop() {
+      if (next_ == items_.size()) return items_.clear(), next_ = 0, nullptr;
+      items_[next_]->touched.value_ = false;
+      return items_[next_++];
+    }
+
+   private:
+    std::vector<const Item*> items_;
+    size_t next_ = 0;
+  };
+
+  void touch(const Host& host) { touched_hosts_.push(host); }
+  void touch(const Vm& vm) { touched_vms_.push(vm); }
+  void touch(const Migration& migration);
+
+  const Host& add_host(const records::Host& record);
+  const Vm& add_vm(const wire::VmSpec& spec);
+  const Migration& add_migration(const wire::MigrationSpec& spec, const Host& source,
+                                 const Host& destination);
+  void attach(const Migration& migration, const Vm* vm);
+  void erase(const Vm& vm);
+
+  api::Rules rules_;
+  uint64_t rules_version_ = 0;
+  Time now_;
+  Duration frozen_{};
+  Table<Host> hosts_;
+  Table<Vm> vms_;
+  Table<Migration> migrations_;
+  Table<Job> jobs_;
+  Table<Members<Vm>> vms_by_name_;
+  std::set<std::string> shared_names_;
+  Queue<Host> touched_hosts_;
+  Queue<Vm> touched_vms_;
+  Queue<Migration> touched_migrations_;  // only those without a guest
+  Queue<Job> edited_jobs_;
+  std::vector<const Host*> edited_hosts_;
+};
+
+inline uint32_t to_mib(uint64_t pages) { return static_cast<uint32_t>(pages * kPageBytes / kMiB); }
+inline double to_bytes(uint64_t pages) { return static_cast<double>(pages) * kPageBytes; }
+
+}  // namespace ferry::fleet

@@ -1,0 +1,182 @@
+// What a leader has been told. Only the Observer changes it, and only the Judge reads it.
+//
+// Absence is the dangerous kind of evidence, and three rules make it safe:
+// - A report is believed only if it echoes orders of this term, sent over this connection. From
+//   then on the host takes work from nobody else, so what it lacks, it lacks until we say so.
+// - What we learn elsewhere is stamped, and a host's report is compared with it only if it echoes
+//   orders sent after that stamp.
+// - A guest that we have not seen may have moved anywhere, so it is missing only once every host
+//   has answered.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/units.h"
+#include "core/fleet/api.pb.h"
+#include "core/fleet/members.h"
+#include "wire/control.pb.h"
+
+namespace ferry::fleet {
+
+struct Host;
+struct Vm;
+struct Migration;
+struct Job;
+
+// A place in the order of this leader's orders: their sequence numbers come from one counter.
+using Stamp = uint64_t;
+
+// A host's liveness, in this term.
+struct Unheard {};
+struct Heard {
+  Time outage_ended_at = Time::min();
+  Time unsteady_until;  // it must be heard after this, since it may be down again unnoticed
+};
+// The store says that it was declared dead. That is no proof: it may have come back since.
+struct RememberedDead {
+  bool is_named = false;  // by a migration that another host lists
+};
+struct PoweredOff {};    // by the power probe
+struct DeclaredDead {};  // to this leader
+using Liveness = std::variant<Unheard, Heard, RememberedDead, PoweredOff, DeclaredDead>;
+
+template <typename... States, typename Variant>
+bool is(const Variant& variant) {
+  return (std::holds_alternative<States>(variant) || ...);
+}
+
+inline std::string describe_silence(std::string_view host, const Liveness& liveness) {
+  return std::string(host) + (is<RememberedDead>(liveness)
+                                  ? " was declared dead to an earlier leader, but may be back"
+                                  : " has long been silent");
+}
+
+// How long a host has been silent, by the limits in Settings.
+enum class Silence { kNone, kQuiet, kUnreachable, kOverdue };
+
+struct HostObserved {
+  Liveness liveness;
+  Silence silence = Silence::kNone;
+  uint64_t incarnation = 0;
+  uint64_t memory_pages = 0;
+  std::string rack;
+  bool quarantined = false;  // it has reported since it was called dead
+  bool in_store = false;     // when this term began
+  bool listed = false;       // in the hosts file
+
+  bool connected = false;
+  uint64_t claimed_incarnation = 0;  // by the latest report, believed or not
+  Stamp believe_from = 1;
+  Stamp as_of = 0;             // the orders that its last believed report echoed
+  Stamp uncordoned_as_of = 0;  // the same, for the last one that showed no cordon
+  Time next_probe_at;
+
+  std::vector<const Vm*> images;    // for each guest of its report; null if that was refused
+  std::set<std::string> inherited;  // the guests that it had when we could not see it
+  std::set<std::string> refused;    // the guests that it has claimed without being party to them
+  size_t introduced = 0;            // guests that this leader first heard of from it
+};
+
+// Where a guest's latest known generation started.
+struct Place {
+  const Host* host = nullptr;
+  uint64_t incarnation = 0;
+  uint64_t generation = 0;
+  Stamp learned_at = 0;    // 0 if we have it from that host, or from the store
+  std::string arrived_by;  // the migration that brought it, if we know
+};
+
+// How far that place can be trusted.
+struct Unconfirmed {};  // it is from the store or a frozen image, so the guest may have moved on
+struct Unproven {       // it is the claim of a host to which the store's record does not lead
+  std::vector<const Host*> overruled;  // those to which it does, and which may yet say otherwise
+};
+struct Tracked {};  // the guest was seen in this term, and goes nowhere without our knowing
+using Whereabouts = std::variant<Unconfirmed, Unproven, Tracked>;
+
+// An image of a guest, as its host last reported it.
+struct Copy {
+  const Host* host;
+  int index;  // among the guests of that report
+  uint64_t generation;
+  wire::GuestReport::State state;
+  wire::GuestCondition::Trouble trouble;
+  bool is_live;  // it runs, and its host lists no move of it
+};
+
+struct VmObserved {
+  Place place;
+  Whereabouts whereabouts;
+  bool is_corroborated = false;  // its place rests on an order of ours, not on one host's claim
+  std::vector<Copy> copies;
+  uint64_t whole_generation = 0;  // the latest known to have held every page
+  std::string death;              // what a host said when an image of it went
+  bool shut_down = false;         // it went because the guest had powered itself off
+  std::optional<wire::Outcome> verification;
+  bool in_store = false;
+
+  const Copy* copy_on(const Host* host, uint64_t generation) const {
+    for (const Copy& copy : copies) {
+      if (copy.host == host && copy.generation == generation) return &copy;
+    }
+    return nullptr;
+  }
+  const Copy* latest_copy() const { return copy_on(place.host, place.generation); }
+};
+
+struct MigrationObserved {
+  struct Side {
+    bool seen = false;  // listed at some time in this term
+    std::optional<wire::Outcome::Result> result;
+    std::string reason;
+  };
+  Side source;
+  Side destination;
+  Stamp refused_at = 0;    // when we learned that its destination will never start the guest
+  Stamp committed_at = 0;  // when we learned so
+  bool in_store = false;
+  bool ordered_before = false;  // by an earlier leader, as the store says
+};
+
+struct CellObserved {
+  bool ready = false;             // the hosts have reported, or we have waited long enough
+  bool hosts_are_listed = false;  // so there is none that we don't know of
+  bool resynced = false;          // every host has been heard in this term, or proven dead
+  std::string awaited;            // why not, for one that has not
+  bool resync_overdue = false;
+  bool store_forgot = false;  // a host that earlier leaders knew is not in it
+  bool isolated = false;      // most hosts have had gaps lately, so the fault is likely ours
+};
+
+// The rest is for showing and for planning. Anybody may read it, but no verdict rests on it alone.
+
+struct Progress {
+  const wire::MigrationReport* source = nullptr;  // in each host's latest report
+  const wire::MigrationReport* destination = nullptr;
+  api::Migration figures;
+  double bytes_per_s = 0;
+  Time advanced_at;
+  Time sampled_at;
+  double sampled_bytes = 0;
+};
+
+// The most that has been seen, in bytes a second.
+struct Peaks {
+  double flow = 0;
+  Table<double> uplinks;  // by rack
+
+  // Over a host's link, since its last large move that way began.
+  struct Recent {
+    std::string migration;
+    double rate = 0;
+    Time at;
+  };
+  Table<Recent> sent;
+  Table<Recent> received;
+};
+
+}  // namespace ferry::fleet

@@ -1,0 +1,475 @@
+// What a host's report says of guests and migrations, and whether that host is to be believed.
+#include "core/fleet/observer.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = wire::GuestReport;
+using wire::Outcome;
+
+constexpr size_t kRefusalsAnnounced = 100;   // for each host, in one term
+constexpr size_t kMostUnknownGuests = 4096;  // likewise
+constexpr Duration kSampleTime = 200ms;
+
+bool is_sound(const wire::VmSpec& spec) {
+  return is_valid_name(spec.vm()) && is_valid_name(wire::name_of(spec));
+}
+
+bool is_sound(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
+  return is_valid_name(spec.id()) && is_sound(spec.vm()) && is_valid_name(spec.source()) &&
+         is_valid_name(spec.destination()) && spec.source() != spec.destination() &&
+         (role == wire::SOURCE ? spec.source() : spec.destination()) == host.id;
+}
+
+bool is_same_move(const wire::MigrationSpec& a, const wire::MigrationSpec& b) {
+  return a.vm().vm() == b.vm().vm() && a.generation() == b.generation() &&
+         a.source() == b.source() && a.source_incarnation() == b.source_incarnation() &&
+         a.destination() == b.destination() &&
+         a.destination_incarnation() == b.destination_incarnation();
+}
+
+// An image that has not started proves nothing of its own generation.
+bool has_started(const Guest& image) {
+  return image.state() != Guest::BOOTING && image.state() != Guest::INCOMING &&
+         image.state() != Guest::ORPHANED;
+}
+
+bool is_leaving(const Host& host, const Vm& vm) {
+  return std::ranges::any_of(host.report->migrations(), [&](const wire::MigrationReport& side) {
+    return side.role() == wire::SOURCE && side.spec().vm().vm() == vm.id;
+  });
+}
+
+void for_each_guest(const wire::Report& report, auto visit) {
+  for (const Guest& image : report.guests()) visit(image.spec().vm());
+  for (const wire::MigrationReport& side : report.migrations()) visit(side.spec().vm().vm());
+  for (const Outcome& outcome : report.outcomes()) visit(outcome.migration().vm().vm());
+}
+
+// The guest runs there and is not leaving. Such a report can't be merely late: if the guest has a
+// later generation elsewhere, one of the two hosts is lying.
+bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
+  return (image.state() == Guest::RUNNING || image.state() == Guest::SPLIT) &&
+         !is_leaving(host, vm);
+}
+
+// A move of ours has started it, so two hosts agree on where it was.
+void corroborate(VmObserved& guest) {
+  guest.is_corroborated = true;
+  guest.whereabouts = Tracked{};
+}
+
+Place arrival_by(const Migration& migration) {
+  const wire::MigrationSpec& spec = migration.spec;
+  return {migration.destination, spec.destination_incarnation(), spec.generation() + 1, 0,
+          spec.id()};
+}
+
+}  // namespace
+
+// A host can come by a guest without our knowing only before its first report of the term, or while
+// we take it for dead. So only those guests, and only while it goes on listing them, can be its own
+// without its being a party.
+void Observer::note_inherited(const Host& host, const wire::Report& report) {
+  HostObserved& seen = observed(host);
+  if (seen.as_of > 0 && seen.inherited.empty()) return;
+  std::set<std::string> still;
+  for_each_guest(report, [&](const std::string& id) {
+    const Vm* vm = find(model_.vms(), id);
+    const bool is_settled = vm && observed(*vm).place.host == &host &&
+                            is<Tracked>(observed(*vm).whereabouts) && is<Heard>(seen.liveness);
+    if (seen.as_of == 0 || (seen.inherited.contains(id) && !is_settled)) still.insert(id);
+  });
+  seen.inherited = std::move(still);
+}
+
+void Observer::replace_report(const Host& host, wire::Report& other) {
+  host.report.value_.Swap(&other);
+  const wire::Report& before = other;
+  const wire::Report& report = *host.report;
+  host.hypervisor_digest.value_ = digest_of(report.hypervisor());
+  for (const wire::MigrationReport& side : before.migrations()) {
+    const Migration* migration = find_migration(host, side.spec().id());
+    if (migration == nullptr) continue;
+    Progress& progress = migration->progress.value_;
+    if (progress.source == &side) progress.source = nullptr;
+    if (progress.destination == &side) progress.destination = nullptr;
+    model_.touch(*migration);
+  }
+
+  const std::vector<int> changed = list_images(host, before);
+  // Outcomes come first, so that a migration known only by its outcome is still adopted.
+  for (const Outcome& outcome : report.outcomes()) absorb(host, outcome);
+  for (const int index : changed) absorb(host, *observed(host).images[index], report.guests(index));
+  for (const wire::MigrationReport& side : report.migrations()) absorb(host, side);
+
+  // The report may also say something by what it leaves out.
+  for (const Migration* migration : *host.migrations) model_.touch(*migration);
+  for (const Vm* vm : *host.vms) {
+    if (!vm->status->runs_whole) model_.touch(*vm);
+  }
+}
+
+// Returns the images that are news. Most are of guests that run on as they did.
+std::vector<int> Observer::list_images(const Host& host, const wire::Report& before) {
+  const auto& guests = host.report->guests();
+  std::vector<const Vm*>& images = observed(host).images;
+  const auto is_at_rest = [&](int index) {
+    const VmObserved& seen = observed(*images[index]);
+    return index < guests.size() && guests[index].state() == Guest::RUNNING &&
+           guests[index].spec().vm() == images[index]->id && seen.copies.size() == 1 &&
+           seen.copies[0].state == Guest::RUNNING && seen.place.host == &host &&
+           seen.copies[0].is_live && !is_leaving(host, *images[index]) &&
+           seen.copies[0].trouble == guests[index].condition().trouble() &&
+           seen.copies[0].generation == guests[index].generation() &&
+           is<Tracked>(seen.whereabouts) && images[index]->status->runs_whole;
+  };
+  for (int index = 0; index < before.guests_size(); ++index) {
+    if (images[index] == nullptr || is_at_rest(index)) continue;
+    const Vm& vm = *std::exchange(images[index], nullptr);
+    std::erase_if(observed(vm).copies,
+                  [&](const Copy& copy) { return copy.host == &host && copy.index == index; });
+    model_.touch(vm);
+  }
+
+  std::vector<int> changed;
+  images.resize(guests.size());
+  for (int index = 0; index < guests.size(); ++index) {
+    const Guest& image = guests[index];
+    if (images[index] != nullptr || !is_sound(image.spec())) continue;
+    const Vm* vm = find(model_.vms(), image.spec().vm());
+    if (vm == nullptr) {
+      if (!admit_unknown(host, image.spec())) continue;
+      const uint64_t generation = has_started(image) ? image.generation() : 0;
+      vm = &add_vm(image.spec(), {&host, observed(host).incarnation, generation,
+                                  generation == 0 ? model_.ask(host) : 0});
+    }
+    const bool is_live = is_live_claim(host, *vm, image);
+    const bool is_past = image.generation() < observed(*vm).place.generation && !is_live;
+    const bool believed = !has_started(image) || is_past || admit(host, *vm);
+    if (!believed && !(is_live && may_dispute(host, *vm))) continue;
+    observed(*vm).copies.push_back(
+        {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
+    model_.touch(*vm);
+    images[index] = vm;
+    if (believed || take_over(host, *vm, image)) changed.push_back(index);
+  }
+  return changed;
+}
+
+// A host that has run a guest since its first report may only have been slower than a liar, unless
+// we have ourselves created the guest or seen it arrive.
+bool Observer::may_dispute(const Host& host, const Vm& vm) const {
+  return observed(host).inherited.contains(vm.spec->vm()) && !observed(vm).is_corroborated;
+}
+
+// Such a host is believed once the other has answered without the guest.
+bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
+  VmObserved& seen = observed(vm);
+  const HostObserved& other = observed(*seen.place.host);
+  const bool answered = is<PoweredOff, DeclaredDead>(other.liveness) ||
+                        (is<Heard>(other.liveness) && other.as_of >= seen.place.learned_at);
+  if (!answered || seen.latest_copy() != nullptr || vm.status->moving) return false;
+  seen.place = {&host, observed(host).incarnation, image.generation()};
+  seen.whole_generation = 0;
+  return true;
+}
+
+const Migration* Observer::find_migration(const Host& host, std::string_view id) const {
+  const Migration* own = host.migrations->find(id);
+  return own ? own : find(model_.migrations(), id);
+}
+
+// The guest is on that host, or a migration that somebody else vouches for has an end there.
+bool Observer::is_party(const Host& host, const Vm& vm) const {
+  const Place& place = observed(vm).place;
+  return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
+           return (move->source == &host || move->destination == &host) &&
+                  (move->intent->ours() || observed(*move).in_store ||
+                   move->id == place.arrived_by ||
+                   (observed(*move).source.seen && move->spec.generation() >= place.generation));
+         });
+}
+
+// Whether to believe a host about a guest's latest generation, or a later one.
+bool Observer::admit(const Host& host, const Vm& vm) {
+  VmObserved& seen = observed(vm);
+  if (is_party(host, vm)) return true;
+  if (!observed(host).inherited.contains(vm.spec->vm())) return refuse(host, *vm.spec);
+  const Unproven* doubt = std::get_if<Unproven>(&seen.whereabouts);
+  if (doubt && contains(doubt->overruled, &host)) return true;
+  const Copy* placed = seen.latest_copy();
+  if (is<Tracked>(seen.whereabouts) || (placed && placed->is_live)) return refuse(host, *vm.spec);
+  // The store may be old, and the hosts that it names dead, so we can't wait for them.
+  if (is<Unconfirmed>(seen.whereabouts) && seen.in_store) {
+    Unproven unproven{{seen.place.host}};
+    for (const Migration* migration : *vm.migrations) {
+      if (observed(*migration).in_store) unproven.overruled.push_back(migration->destination);
+    }
+    seen.whereabouts = std::move(unproven);
+  }
+  return true;
+}
+
+bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role,
+                     bool started) {
+  if (!is_sound(spec, role, host)) return false;
+  const Migration* known = find_migration(host, spec.id());
+  if (known) {
+    if (!is_same_move(known->spec, spec)) return refuse(host, spec.vm());
+    if (known->status->ended() || known->intent->ours()) return true;
+  }
+  const Vm* vm = find(model_.vms(), spec.vm().vm());
+  if (vm == nullptr) return admit_unknown(host, spec.vm());
+  const VmObserved& seen = observed(*vm);
+  const uint64_t latest = seen.place.generation;
+  const bool is_past = spec.generation() < latest && (!started || spec.generation() + 1 < latest);
+  // A destination that was merely prepared claims only that the source had every page.
+  const bool is_prepared = role == wire::DESTINATION && !started && spec.generation() == latest &&
+                           latest <= seen.whole_generation && spec.source() == seen.place.host->id;
+  const bool brought_it = spec.id() == seen.place.arrived_by && spec.generation() + 1 == latest;
+  if (!is_past && !is_prepared && !brought_it) return admit(host, *vm);
+  // A move that we have never heard of is an earlier leader's, or an invention.
+  return known || is_party(host, *vm) || observed(host).inherited.contains(spec.vm().vm());
+}
+
+// Nobody can deny a guest that only this host tells of, so a limit keeps it from filling the store.
+bool Observer::admit_unknown(const Host& host, const wire::VmSpec& vm) {
+  size_t& introduced = observed(host).introduced;
+  if (std::max(introduced, host.vms->size()) >= kMostUnknownGuests) return refuse(host, vm);
+  ++introduced;
+  return true;
+}
+
+bool Observer::refuse(const Host& host, const wire::VmSpec& vm) {
+  std::set<std::string>& refused = observed(host).refused;
+  if (refused.size() < kRefusalsAnnounced && refused.insert(vm.vm()).second) {
+    api::Event& event = model_.announce(
+        "audit", "refused",
+        host.name() + " reports on " + wire::name_of(vm) + ", in which it has no part");
+    event.set_host(host.name());
+    event.set_vm(wire::name_of(vm));
+    event.set_vm_uid(vm.vm());
+    model_.touch(host);
+  }
+  return false;
+}
+
+void Observer::note_started(const Vm& vm, Place place) {
+  VmObserved& seen = observed(vm);
+  if (place.generation > seen.place.generation) {
+    // An image that has not started may be that of an earlier attempt, and about to go.
+    const Copy* copy = seen.copy_on(place.host, place.generation);
+    if (copy == nullptr || !has_started(copy->host->report->guests(copy->index))) {
+      place.learned_at = model_.ask(*place.host);
+    }
+    seen.place = std::move(place);
+    seen.death.clear();
+  } else if (place.generation == seen.place.generation && !place.arrived_by.empty()) {
+    seen.place.arrived_by = std::move(place.arrived_by);
+  }
+}
+
+// The guest can't have moved on from its place.
+void Observer::confirm(const Vm& vm) {
+  VmObserved& seen = observed(vm);
+  const auto may_object = [&](const Host* host) {
+    return is<Unheard, RememberedDead>(observed(*host).liveness) ||
+           std::ranges::count(seen.copies, host, &Copy::host) > 0;
+  };
+  const Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
+  if (!unproven || std::ranges::none_of(unproven->overruled, may_object)) {
+    seen.whereabouts = Tracked{};
+  }
+}
+
+void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
+  if (!has_started(image)) return;
+  VmObserved& seen = observed(vm);
+  const Place here{&host, observed(host).incarnation, image.generation(), 0, image.arrived_by()};
+  const bool runs = image.state() == Guest::RUNNING || image.state() == Guest::SPLIT;
+
+  // A guest that runs here and is not leaving has no later generation, whoever has claimed one.
+  const Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
+  if (unproven && contains(unproven->overruled, &host) && is_live_claim(host, vm, image)) {
+    if (seen.place.host != &host && seen.place.generation >= here.generation) {
+      refuse(*seen.place.host, *vm.spec);
+    }
+    seen.place = here;
+    seen.whole_generation = 0;
+    seen.whereabouts = Tracked{};
+  } else if (!is<Tracked>(seen.whereabouts) && here.generation < seen.place.generation &&
+             is_live_claim(host, vm, image)) {
+    seen.place = here;
+    seen.whole_generation = 0;
+  }
+
+  note_started(vm, here);
+  if (image.state() != Guest::SPLIT) {
+    seen.whole_generation = std::max(seen.whole_generation, here.generation);
+  }
+  if (!runs || here.generation != seen.place.generation) return;
+  const Copy* placed = seen.latest_copy();
+  if (placed == nullptr || placed->state == Guest::INCOMING) seen.place = here;
+  seen.shut_down = false;
+  if (image.state() == Guest::RUNNING) seen.death.clear();
+  confirm(vm);
+}
+
+const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
+  const Migration* known = find_migration(host, spec.id());
+  const Migration& migration = known ? *known : add_migration(spec, /*has_guest=*/true);
+  // It was lost with a guest that was then deleted, and a host that was called dead runs it still.
+  if (!*migration.vm && migration.status->state == api::Migration::lost) {
+    const Vm* vm = find(model_.vms(), spec.vm().vm());
+    if (vm && is<Tracked>(observed(*vm).whereabouts)) model_.attach(migration, vm);
+  }
+  model_.touch(migration);
+  if (const Vm* vm = *migration.vm) {
+    // Only a guest with all of its pages is moved.
+    note_started(*vm, {migration.source, spec.source_incarnation(), spec.generation()});
+    observed(*vm).whole_generation = std::max(observed(*vm).whole_generation, spec.generation());
+  }
+  return migration;
+}
+
+void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
+  if (!admit(host, report.spec(), report.role(), report.committed())) return;
+  const Migration& migration = adopt(host, report.spec());
+  MigrationObserved& seen = observed(migration);
+  const bool at_source = report.role() == wire::SOURCE;
+  (at_source ? seen.source : seen.destination).seen = true;
+  (at_source ? migration.progress.value_.source : migration.progress.value_.destination) = &report;
+  const Host& other = at_source ? *migration.destination : *migration.source;
+  if (auto* dead = std::get_if<RememberedDead>(&observed(other).liveness)) {
+    dead->is_named = true;
+    model_.touch(other);
+  }
+  if (report.committed() && seen.committed_at == 0) {
+    seen.committed_at = model_.ask(*migration.destination);
+  }
+  if (*migration.vm == nullptr) return;
+
+  VmObserved& guest = observed(**migration.vm);
+  if (auto* unproven = std::get_if<Unproven>(&guest.whereabouts);
+      unproven && at_source && contains(unproven->overruled, &host) &&
+      !contains(unproven->overruled, &other)) {
+    unproven->overruled.push_back(&other);
+  }
+  if (!at_source && report.committed()) {
+    if (migration.intent->ours()) corroborate(guest);
+    note_started(**migration.vm, arrival_by(migration));
+    if (report.state() == wire::FINISHING) {
+      guest.whole_generation = std::max(guest.whole_generation, migration.spec.generation() + 1);
+    }
+  }
+  note_figures(migration, report);
+}
+
+void Observer::absorb(const Host& host, const Outcome& outcome) {
+  if (outcome.has_migration() && outcome.result() < Outcome::VERIFIED) {
+    return absorb_end(host, outcome);
+  }
+  const Vm* vm = find(model_.vms(), outcome.vm());
+  if (vm == nullptr) return;
+  VmObserved& seen = observed(*vm);
+  const bool answers = outcome.id() == vm->intent->verification && !outcome.id().empty();
+  const bool died = outcome.result() == Outcome::DIED &&
+                    outcome.generation() >= seen.place.generation &&
+                    std::ranges::count(seen.copies, &host, &Copy::host) == 0;
+  if (seen.place.host != &host) {
+    const bool is_false = died && outcome.generation() == seen.place.generation &&
+                          is<Tracked>(seen.whereabouts) && vm->status->runs_whole;
+    if (is_false) refuse(host, *vm->spec);
+    return;
+  }
+  model_.touch(*vm);
+  if (answers && outcome.result() >= Outcome::VERIFIED) seen.verification = outcome;
+  if (!died) return;
+  seen.death = host.name() + " says: " + outcome.reason();
+  seen.shut_down = outcome.shut_down();
+  if (seen.shut_down) {  // a host ends such a guest only once it has every page
+    if (outcome.generation() > seen.place.generation) seen.place.arrived_by.clear();
+    seen.place.generation = seen.whole_generation = outcome.generation();
+  }
+  if (!vm->status->moving) confirm(*vm);
+}
+
+void Observer::absorb_end(const Host& host, const Outcome& outcome) {
+  const wire::MigrationSpec& spec = outcome.migration();
+  // An old disk repeats outcomes from long ago, perhaps of a guest that has since been deleted.
+  const Vm* vm = find(model_.vms(), spec.vm().vm());
+  const bool outdated = vm ? is<Tracked>(observed(*vm).whereabouts) && !vm->status->moving &&
+                                 spec.generation() < observed(*vm).place.generation
+                           : observed(host).in_store;
+  if (outdated && !model_.migrations().contains(spec.id())) return;
+  if (!admit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED)) return;
+
+  const Migration& migration = adopt(host, spec);
+  const bool at_source = outcome.role() == wire::SOURCE;
+  auto& side = at_source ? observed(migration).source : observed(migration).destination;
+  if (std::exchange(side.result, outcome.result()) == outcome.result()) return;
+  side.reason = outcome.reason();
+  if (!at_source && outcome.result() == Outcome::ABORTED && migration.status->committed) {
+    observed(migration).refused_at = model_.ask(*migration.source);
+  }
+  if (outcome.has_last_report()) note_figures(migration, outcome.last_report());
+  if (outcome.result() == Outcome::LOST && !at_source) {
+    api::Migration& figures = migration.progress.value_.figures;
+    figures.set_pages_missing(outcome.pages_missing());
+    figures.mutable_missing_ranges()->Assign(outcome.missing_ranges().begin(),
+                                             outcome.missing_ranges().end());
+  }
+  vm = *migration.vm;
+  if (vm == nullptr) return;
+
+  VmObserved& guest = observed(*vm);
+  const uint64_t next = spec.generation() + 1;
+  const bool completed = outcome.result() == Outcome::COMPLETED;
+  const bool stopped =
+      !at_source && (outcome.result() == Outcome::LOST ||
+                     (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
+  if (completed && migration.intent->ours()) corroborate(guest);
+  if (completed || stopped) note_started(*vm, arrival_by(migration));
+  if (completed) guest.whole_generation = std::max(guest.whole_generation, next);
+  if (stopped && guest.place.generation == next) confirm(*vm);
+  if (!completed && outcome.result() != Outcome::ABORTED) {
+    guest.death = host.name() + " says: " + outcome.reason();
+  }
+}
+
+void Observer::note_figures(const Migration& migration, const wire::MigrationReport& report) {
+  Progress& progress = migration.progress.value_;
+  api::Migration& figures = progress.figures;
+  figures.set_epoch(std::max<uint32_t>(figures.epoch(), report.epoch()));
+  figures.set_pauses(std::max(figures.pauses(), report.pauses()));
+  figures.set_stale_frames(std::max<uint32_t>(figures.stale_frames(), report.stale_frames()));
+  // Only the destination knows the stall, and may report it after the source has ended the move.
+  figures.set_stall_s(std::max(figures.stall_s(), static_cast<double>(report.stall_us()) / 1e6));
+  if (migration.status->ended()) return;
+
+  const bool from_destination = report.role() == wire::DESTINATION;
+  if (from_destination || !migration.destination->status->reachable) {
+    figures.set_paused_for_s(static_cast<double>(report.paused_for_ms()) / 1e3);
+  }
+  if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
+  if (!from_destination) return;
+
+  const double bytes = to_bytes(report.data_pages_arrived());
+  if (bytes != figures.bytes_done()) progress.advanced_at = model_.now();
+  const Duration elapsed = model_.now() - progress.sampled_at;
+  if (progress.sampled_bytes == 0 || elapsed >= kSampleTime) {
+    if (progress.sampled_bytes > 0) {
+      progress.bytes_per_s = std::max(0.0, bytes - progress.sampled_bytes) / to_seconds(elapsed);
+    }
+    progress.sampled_at = model_.now();
+    progress.sampled_bytes = bytes;
+  }
+  figures.set_bytes_done(bytes);
+  figures.set_pages_missing(report.pages_missing());
+  figures.set_blocked_vcpus(report.blocked_vcpus());
+  figures.clear_page_map();
+  for (const char held : report.page_map()) figures.add_page_map(static_cast<uint8_t>(held));
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,157 @@
+#include "core/fleet/orders.h"
+
+#include "core/fleet/judge.h"
+#include "core/fleet/routes.h"
+
+namespace ferry::fleet {
+namespace {
+
+using wire::Orders;
+
+constexpr Duration kResendAfter = 500ms;
+
+Orders::Service service_for(const Host& host) {
+  const HostStatus& status = *host.status;
+  if (status.recorded.quarantined) return Orders::CORDONED;
+  if (status.reopening) return Orders::IN_SERVICE;
+  const bool kept_empty = host.intent->record.cordoned() || status.recorded.evacuated;
+  // In a roll, "safe to reboot" is the signal to patch, which a host that has failed must not give.
+  if (host.phase() == Phase::FAILED && kept_empty) return Orders::CORDONED;
+  if (status.job == nullptr || host.phase() >= Phase::DONE || status.rebooted_for_patch) {
+    return kept_empty ? Orders::DRAINING : Orders::UNCHANGED;
+  }
+  if (status.job->is(api::JobRequest::evacuate)) return Orders::DRAINING;
+  // A rolling job's host must not latch "safe to reboot" before its turn to go down.
+  if (host.phase() == Phase::WAITING) return kept_empty ? Orders::CORDONED : Orders::UNCHANGED;
+  return host.phase() == Phase::EMPTYING ? Orders::CORDONED : Orders::DRAINING;
+}
+
+void add_guest(const Vm& vm, Orders& orders) {
+  if (vm.status->awaits_creation) {
+    Orders::Create& create = *orders.add_create();
+    *create.mutable_spec() = *vm.spec;
+    create.set_workload(vm.intent->workload);
+  }
+  if (vm.status->verification.pending()) {
+    Orders::Verify& verify = *orders.add_verify();
+    verify.set_id(vm.status->verification.id);
+    verify.set_vm(vm.spec->vm());
+  }
+}
+
+// The ticket goes to a side only until it answers, so a late order can't bring a migration back.
+void add_migration(const Host& host, const Migration& migration, Orders& orders) {
+  const MigrationIntent& intent = *migration.intent;
+  const MigrationStatus& status = *migration.status;
+  const bool is_source = migration.source == &host;
+  const uint64_t incarnation =
+      is_source ? migration.spec.source_incarnation() : migration.spec.destination_incarnation();
+  if (status.committed || !status.abort_reason.empty() || host.status->addressee != incarnation) {
+    return;
+  }
+  const Stamp ordered_at = is_source ? intent.source_ordered_at : intent.destination_ordered_at;
+  const bool offer = host.status->as_of < ordered_at && !status.source_gone;
+  if (!offer && !(is_source && migration.progress->source && intent.released)) return;
+
+  Orders::Migrate& order = *orders.add_migrate();
+  *order.mutable_spec() = migration.spec;
+  if (offer) order.set_ticket(intent.ticket);
+  order.set_wait(is_source && !intent.released);
+}
+
+// The job's cap may have been changed since the migration began, or the guest's policy.
+void add_bandwidth(const Model& model, const Migration& migration, Orders& orders) {
+  const Job* job = find(model.jobs(), migration.spec.job());
+  const wire::MigrationReport* side = migration.progress->destination;
+  if (job == nullptr || side == nullptr) return;
+  const uint32_t mbit = model.treatment_of(**migration.vm).bandwidth_mbit(job->request());
+  if (side->bandwidth_mbit() == mbit || side->state() >= wire::FINISHING) return;
+  Orders::Bandwidth& order = *orders.add_bandwidths();
+  order.set_migration(migration.spec.id());
+  order.set_mbit(mbit);
+}
+
+// Until we know what this boot of the host has, we ask only for an echo.
+bool is_known(const Host& host) {
+  const HostStatus& status = *host.status;
+  return status.as_of > 0 && !status.dead() && status.addressee == status.recorded.incarnation;
+}
+
+Orders orders_for(const Model& model, const Host& host) {
+  Orders orders;
+  orders.set_term(model.reign.term.value);
+  orders.set_incarnation(host.status->addressee);
+  if (!is_known(host)) return orders;
+
+  orders.set_service(service_for(host));
+  if (host.status->has_guest_orders) {
+    for (const Vm* vm : *host.vms) add_guest(*vm, orders);
+    for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
+  }
+  for (const Migration* migration : *host.migrations) {
+    add_migration(host, *migration, orders);
+    if (migration->destination == &host) add_bandwidth(model, *migration, orders);
+  }
+  for (auto& verdict : Judge(model).verdicts_for(host)) *orders.add_verdicts() = std::move(verdict);
+  orders.mutable_routes()->Add(host.mail.routes.begin(), host.mail.routes.end());
+  for (const wire::Outcome& outcome : host.report->outcomes()) {
+    orders.add_acknowledged_outcomes(outcome.id());
+  }
+  return orders;
+}
+
+}  // namespace
+
+// A source answers "gone" about a migration that it doesn't know, so it must have it first.
+void call_on_destinations(Model& model) {
+  for (size_t index = 0; index < model.orders_due.size(); ++index) {
+    const Host& host = *model.orders_due[index];
+    for (const Migration* migration : *host.migrations) {
+      const MigrationIntent& intent = *migration->intent;
+      if (migration->destination == &host && intent.ours() && intent.destination_ordered_at == 0 &&
+          migration->progress->source && migration->status->abort_reason.empty() &&
+          is_known(host)) {
+        model.edit(*migration).destination_ordered_at = model.stamp;
+      }
+    }
+  }
+}
+
+void route_migrations(Model& model) {
+  std::vector<const wire::Report*> reports;
+  for (const auto& [id, host] : model.hosts()) reports.push_back(&*host.report);
+  Routes routes = plan_routes(reports);
+  for (const auto& [id, host] : model.hosts()) {
+    auto planned = routes.extract(id);
+    if (!planned && host.mail.routes.empty()) continue;
+    host.mail.routes = planned ? std::move(planned.mapped()) : std::vector<wire::Orders::Route>();
+    model.review_orders(host);
+  }
+}
+
+void issue_orders(Model& model) {
+  for (const Host* host : std::exchange(model.orders_due, {})) {
+    Host::Mail& mail = host->mail;
+    mail.due = false;
+    if (host->status->addressee == 0) continue;
+    Orders orders = orders_for(model, *host);
+    std::string content = orders.SerializeAsString();
+    // An echo is not enough: an agent that has just restarted drops what it is told about a guest
+    // that has yet to answer it.
+    const bool unfinished = host->status->as_of < mail.sent || orders.migrate_size() > 0 ||
+                            orders.verdicts_size() > 0 || orders.routes_size() > 0 ||
+                            orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0 ||
+                            orders.bandwidths_size() > 0;
+    const bool repeat = unfinished && model.now() - mail.sent_at >= kResendAfter;
+    if (content == mail.orders && mail.sent >= mail.echo_wanted && !repeat) continue;
+
+    mail.orders = std::move(content);
+    mail.sent = model.stamp;
+    mail.sent_at = model.now();
+    orders.set_sequence(model.stamp);
+    model.outbox.orders.emplace_back(HostId(host->name()), std::move(orders));
+  }
+  ++model.stamp;
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,415 @@
+#include "core/fleet/planner/planner.h"
+
+#include <bit>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <queue>
+#include <set>
+#include <tuple>
+#include <variant>
+
+#include "core/fleet/planner/links.h"
+#include "core/fleet/planner/room.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = Layout::Guest;
+using FlowStage = Layout::Flow::Stage;
+
+// A host whose backlog takes this share of the job's least time can't afford to wait for a turn.
+constexpr double kCriticalShare = 0.7;
+// If all hosts are alike, other aims decide. So its backlog must also be this many times the mean.
+constexpr double kCriticalOverMean = 1.25;
+constexpr uint32_t kUsualLinkMbit = 10'000;  // for hosts that haven't said
+
+// Unfinished flows, however they are doing: what the ceilings are about.
+struct Count {
+  uint32_t out = 0;
+  uint32_t in = 0;
+};
+
+class Planner {
+ public:
+  explicit Planner(const Layout& layout)
+      : layout_(layout),
+        room_(layout),
+        running_(layout),
+        parked_(layout),
+        job_flows_(layout.jobs.size()),
+        host_flows_(layout.hosts.size()),
+        uplink_flows_(layout.racks.size()),
+        exposed_(layout.racks.size()),
+        feeder_(layout.hosts.size(), kNone),
+        queues_(layout.hosts.size()),
+        backlog_(layout.hosts.size()),
+        critical_time_(layout.hosts.size()) {}
+
+  Moves plan() && {
+    count_flows();
+    queue_guests();
+    find_critical_hosts();
+    release_parked();
+    list_destinations();
+    start_guests(/*parked=*/false);
+    start_guests(/*parked=*/true);
+    return std::move(moves_);
+  }
+
+ private:
+  Index rack_of(Index host) const { return layout_.hosts[host].rack; }
+  bool fills(Index job) const { return job != kNone && layout_.jobs[job].fill; }
+
+  void count(Index source, Index destination, Index job) {
+    ++all_flows_;
+    if (job != kNone) ++job_flows_[job];
+    ++host_flows_[source].out;
+    ++host_flows_[destination].in;
+    ++exposed_[rack_of(source)];
+    feeder_[destination] = source;
+    if (rack_of(source) == rack_of(destination)) return;
+    ++exposed_[rack_of(destination)];
+    ++uplink_flows_[rack_of(source)].out;
+    ++uplink_flows_[rack_of(destination)].in;
+  }
+
+  void count_flows() {
+    for (const Layout::Flow& flow : layout_.flows) {
+      count(flow.source, flow.destination, flow.job);
+      if (flow.stage == FlowStage::kRunning) running_.add(flow.source, flow.destination, flow.job);
+      if (flow.stage == FlowStage::kStalled) cut_paths_.emplace(flow.source, flow.destination);
+    }
+  }
+
+  bool path_is_cut(Index source, Index destination) const {
+    return cut_paths_.contains({source, destination});
+  }
+
+  // No evacuation ends before its slowest host has sent its backlog, or its busiest rack.
+  void find_critical_hosts() {
+    std::vector<double> times(layout_.hosts.size());
+    std::vector<double> rack_times(layout_.racks.size());
+    double least = 0;
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      const Layout::Host& host = layout_.hosts[index];
+      const auto pages = static_cast<double>(backlog_[index]);
+      times[index] = pages / (host.link_mbit ? host.link_mbit : kUsualLinkMbit);
+      const uint32_t uplink_mbit = layout_.racks[host.rack].uplink_mbit;
+      if (uplink_mbit != 0) rack_times[host.rack] += pages / uplink_mbit;
+      least = std::max({least, times[index], rack_times[host.rack]});
+    }
+    const auto sources = std::ranges::count_if(times, [](double time) { return time > 0; });
+    const double mean = std::reduce(times.begin(), times.end()) / std::max<double>(sources, 1);
+    least = std::max(kCriticalShare * least, kCriticalOverMean * mean);
+    // One in each rack at most, so that the others' moves are still spread over the switches.
+    std::vector<Index> slowest(layout_.racks.size(), kNone);
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      Index& best = slowest[rack_of(index)];
+      if (times[index] >= least && (best == kNone || times[index] > times[best])) best = index;
+    }
+    for (const Index index : slowest) {
+      if (index != kNone) critical_time_[index] = times[index];
+    }
+  }
+
+  // Those of critical hosts first, and otherwise the oldest.
+  void release_parked() {
+    std::vector<Index> flows(layout_.flows.size());
+    std::iota(flows.begin(), flows.end(), 0);
+    std::ranges::stable_sort(flows, std::greater<>(), [&](Index index) {
+      return critical_time_[layout_.flows[index].source];
+    });
+    for (const Index index : flows) {
+      const auto& [source, destination, job, stage] = layout_.flows[index];
+      if (stage != FlowStage::kParked) continue;
+      const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
+                      !path_is_cut(source, destination) &&
+                      (job == kNone || !layout_.jobs[job].paused) &&
+                      (fills(job) || running_.can_carry(source, destination));
+      (go ? running_ : parked_).add(source, destination, job);
+      if (go) moves_.releases.push_back(index);
+    }
+  }
+
+  std::optional<Wait> obstacle(const Guest& guest) const {
+    if (layout_.jobs[guest.job].paused) return Wait::kJobPaused;
+    if (!layout_.hosts[guest.host].steady) return Wait::kSourceUnsteady;
+    if (!layout_.is_due(guest)) return Wait::kHostsTurn;
+    if (!guest.movable) return Wait::kGuestBusy;
+    return std::nullopt;
+  }
+
+  // Large guests go first: they are the hardest to place, and small ones even out the job's end.
+  void queue_guests() {
+    for (Index index = 0; index < layout_.guests.size(); ++index) {
+      const Guest& guest = layout_.guests[index];
+      const std::optional<Wait> wait = obstacle(guest);
+      moves_.waits.push_back(wait.value_or(Wait::kNotPlanned));
+      if (wait) continue;
+      if (!guest.unfit_kinds.empty()) restrictions_.insert(guest.unfit_kinds);
+      queues_[guest.host].push_back(index);
+      backlog_[guest.host] += guest.pages;
+    }
+    for (std::vector<Index>& queue : queues_) {
+      std::ranges::stable_sort(queue, std::greater<>(), [&](Index index) {
+        return std::pair(layout_.guests[index].priority, layout_.guests[index].pages);
+      });
+    }
+  }
+
+  // Those that would have to pass a guest on come last, so that a search can stop before them.
+  void list_destinations() {
+    uint64_t smallest = UINT64_MAX;
+    for (const std::vector<Index>& queue : queues_) {
+      for (const Index guest : queue) smallest = std::min(smallest, layout_.guests[guest].pages);
+    }
+    for (const bool waiting : {false, true}) {
+      for (Index index = 0; index < layout_.hosts.size(); ++index) {
+        const Layout::Host& host = layout_.hosts[index];
+        if (!host.open || host.free_pages < smallest) continue;
+        if (waiting == (host.stage == Layout::Host::Stage::kWaiting))
+          destinations_.push_back(index);
+      }
+    }
+  }
+
+  // Greatest first: urgency and priority; a critical host that would otherwise sit idle; the rack
+  // where a switch reboot would freeze fewest; the host with fewest flows, so that none takes every
+  // slot; the longest backlog, which bounds the job's time. Sending now is no reason not to
+  // prepare, or the longest backlog would get only every other turn.
+  auto urgency(Index source, bool parked) const {
+    const int64_t flows = parked ? 0 : host_flows_[source].out;
+    const bool has_next = host_flows_[source].out > (parked ? 1 : 0);
+    const Guest& next = layout_.guests[queues_[source].front()];
+    return std::tuple(std::pair(layout_.jobs[next.job].urgent, next.priority),
+                      has_next ? 0 : critical_time_[source], -int64_t{exposed_[rack_of(source)]},
+                      -flows, backlog_[source], kNone - source);
+  }
+
+  void start_guests(bool parked) {
+    refusals_.clear();
+    std::priority_queue<decltype(urgency(0, false))> sources;
+    for (Index host = 0; host < queues_.size(); ++host) {
+      if (!queues_[host].empty()) sources.push(urgency(host, parked));
+    }
+    while (!sources.empty()) {
+      const auto top = sources.top();
+      sources.pop();
+      const Index source = kNone - std::get<5>(top);
+      const bool outdated = top != urgency(source, parked);
+      if (outdated || (start_one(source, parked) && !queues_[source].empty())) {
+        sources.push(urgency(source, parked));
+      }
+    }
+  }
+
+  bool start_one(Index source, bool parked) {
+    std::vector<Index>& queue = queues_[source];
+    for (auto entry = queue.begin(); entry != queue.end(); ++entry) {
+      const Guest& guest = layout_.guests[*entry];
+      if (parked && fills(guest.job)) continue;
+      Links& links = parked ? parked_ : running_;
+      const Choice choice = choose(guest, links);
+      if (const Wait* wait = std::get_if<Wait>(&choice)) {
+        if (!parked) moves_.waits[*entry] = *wait;
+        continue;
+      }
+      const Index destination = std::get<Index>(choice);
+      moves_.starts.push_back({*entry, destination, parked});
+      links.add(source, destination, guest.job);
+      count(source, destination, guest.job);
+      room_.place(guest, destination);
+      for (const Index budget : guest.budgets) --budgets_[budget];
+      backlog_[source] -= guest.pages;
+      queue.erase(entry);
+      return true;
+    }
+    return false;
+  }
+
+  using Choice = std::variant<Index, Wait>;
+
+  Choice choose(const Guest& guest, const Links& links) {
+    const Layout::Job& job = layout_.jobs[guest.job];
+    const auto is_spent = [&](Index budget) { return budgets_[budget] == 0; };
+    if (std::ranges::any_of(guest.budgets, is_spent)) return Wait::kBudget;
+    if (!below(all_flows_, layout_.max_in_flight)) return Wait::kJobCeiling;
+    if (!below(job_flows_[guest.job], job.max_in_flight)) return Wait::kJobCeiling;
+    if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
+    if (!job.fill && !links.can_send(guest.host)) return Wait::kSourceLink;
+
+    // Room and links only shrink within a pass, so what one guest was refused, so are its likes.
+    const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
+                          guest.shunned.empty() && !layout_.hosts[guest.host].open;
+    const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label,
+                           guest.unfit_kinds, guest.selection);
+    if (const auto known = refusals_.find(likes); ordinary && known != refusals_.end()) {
+      return known->second;
+    }
+    bool met_cut_path = false;
+    const Choice choice = search(guest, links, met_cut_path);
+    if (const Wait* wait = std::get_if<Wait>(&choice); wait && ordinary && !met_cut_path) {
+      refusals_.emplace(likes, *wait);
+    }
+    return choice;
+  }
+
+  bool has_slot(const Guest& guest, Index host, const Links& links) const {
+    const Layout::Job& job = layout_.jobs[guest.job];
+    const Index from = rack_of(guest.host);
+    const Index to = rack_of(host);
+    return below(host_flows_[host].in, job.max_per_host) &&
+           (from == to || (below(uplink_flows_[from].out, job.max_per_rack) &&
+                           below(uplink_flows_[to].in, job.max_per_rack))) &&
+           (job.fill || links.can_carry(guest.host, host));
+  }
+
+  // How many times the speed that the source can send at would be halved on the way to this host.
+  int halvings(const Layout::Host& from, const Layout::Host& to) const {
+    const uint32_t offered = std::max(from.sent_mbit, from.link_mbit);
+    const uint32_t taken = slower(to.link_mbit, to.received_mbit);
+    // Speeds within a third of each other count as equal, since a move's varies.
+    return taken == 0 ? 0 : static_cast<int>(std::bit_width(uint64_t{offered} * 2 / 3 / taken));
+  }
+
+  // Least first, among hosts that are equally right for the guest. A move inside a rack takes no
+  // uplink, and only one switch can freeze it.
+  auto cost(const Guest& guest, Index host) const {
+    // With `fill` no link is looked at, so spreading the load must come before all else.
+    const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
+    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
+    const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
+    return std::tuple(crowd, halvings(layout_.hosts[guest.host], layout_.hosts[host]),
+                      rack_of(host) != rack_of(guest.host), rivals, exposed_[rack_of(host)],
+                      UINT64_MAX - room_.free_pages(host));
+  }
+
+  // A guest that can run anywhere leaves a host to those that can't, if it has a choice.
+  bool takes_scarce_kind(const Guest& guest, const Layout::Host& host) const {
+    return guest.unfit_kinds.empty() &&
+           std::ranges::any_of(restrictions_, [&](const std::vector<Index>& unfit_kinds) {
+             return !contains(unfit_kinds, host.kind);
+           });
+  }
+
+  // A guest waits for a link to the right kind of host rather than take a free link to a worse
+  // kind: one that would move it again, that just failed it, or whose room others need.
+  Choice search(const Guest& guest, const Links& links, bool& met_cut_path) const {
+    Wait wait = Wait::kNoRoom;
+    const auto note = [&](Wait nearer) { wait = std::min(wait, nearer); };
+    int best_kind = INT32_MAX;
+    Index best = kNone;
+    decltype(cost(guest, 0)) best_cost;
+
+    for (const Index index : destinations_) {
+      if (index == guest.host || room_.free_pages(index) < guest.pages) continue;
+      const Layout::Host& host = layout_.hosts[index];
+      const int kind_at_best = 2 * (host.stage == Layout::Host::Stage::kWaiting);
+      const bool spares_canary = layout_.jobs[guest.job].feeding_canaries && !host.canary;
+      if (kind_at_best > best_kind) break;
+      if (kind_at_best == best_kind && best != kNone && cost(guest, index) >= best_cost) continue;
+      if (guest.destination != kNone && guest.destination != index) continue;
+      if (!layout_.can_run_on(guest, index)) {
+        note(Wait::kIncompatible);
+        continue;
+      }
+      if (room_.clashes(guest.label, index)) {
+        note(Wait::kAntiAffinity);
+        continue;
+      }
+      const Room::Harm harm = room_.harm(guest, index);
+      if (harm == Room::Harm::kToLarger && guest.destination == kNone) {
+        note(Wait::kRoomHeld);
+        continue;
+      }
+      const bool cut = path_is_cut(guest.host, index);
+      met_cut_path |= cut;
+      if (!host.steady || cut || contains(guest.barred, index)) {
+        note(Wait::kDestinationsUnsteady);
+        continue;
+      }
+      note(Wait::kDestinationsBusy);
+
+      const int kind = 8 * contains(guest.shunned, index) + 4 * spares_canary + kind_at_best +
+                       (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
+      if (kind < best_kind) {
+        best_kind = kind;
+        best = kNone;
+      }
+      if (kind > best_kind || !has_slot(guest, index, links)) continue;
+      if (best != kNone && cost(guest, index) >= best_cost) continue;
+      best = index;
+      best_cost = cost(guest, index);
+    }
+    return best == kNone ? Choice(wait) : Choice(best);
+  }
+
+  const Layout& layout_;
+  std::vector<uint32_t> budgets_ = layout_.budgets;
+  Room room_;
+  Links running_;
+  Links parked_;  // one more set of flows may be prepared behind those that run
+
+  uint32_t all_flows_ = 0;
+  std::vector<uint32_t> job_flows_;
+  std::vector<Count> host_flows_;
+  std::vector<Count> uplink_flows_;
+  std::vector<uint32_t> exposed_;  // flows with an end in each rack
+  std::vector<Index> feeder_;      // a host that sends to each host
+  std::set<std::pair<Index, Index>> cut_paths_;
+
+  std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
+  std::vector<uint64_t> backlog_;
+  std::vector<double> critical_time_;  // 0 for a host that doesn't decide when the job ends
+  std::vector<Index> destinations_;
+  std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
+  std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>, Index>, Wait> refusals_;
+  Moves moves_;
+};
+
+}  // namespace
+
+Moves plan_moves(const Layout& layout) { return Planner(layout).plan(); }
+
+std::string describe(Wait wait, const std::string& detail) {
+  return std::string(describe(wait)) + (detail.empty() ? "" : " (" + detail + ")");
+}
+
+std::string_view describe(Wait wait) {
+  switch (wait) {
+    case Wait::kNotPlanned:
+      return "it has not been planned yet";
+    case Wait::kJobPaused:
+      return "the job is paused, or waits for its window or for another cell";
+    case Wait::kHostsTurn:
+      return "its host's turn has not come";
+    case Wait::kSourceUnsteady:
+      return "its host is silent or flapping";
+    case Wait::kGuestBusy:
+      return "it is starting, being verified, or just out of a failed move";
+    case Wait::kBudget:
+      return "as many of its group are moving as its disruption budget allows";
+    case Wait::kJobCeiling:
+      return "as many are in flight as the ceiling allows";
+    case Wait::kHostCeiling:
+      return "its host is sending as many as the ceiling allows";
+    case Wait::kSourceLink:
+      return "its host's link is busy";
+    case Wait::kDestinationsBusy:
+      return "the links to the hosts that suit it are busy";
+    case Wait::kDestinationsUnsteady:
+      return "the hosts with room for it are silent or flapping";
+    case Wait::kRoomHeld:
+      return "the room left is needed for guests that are harder to place";
+    case Wait::kAntiAffinity:
+      return "each host with room has a guest with its anti-affinity label";
+    case Wait::kIncompatible:
+      return "no host with room can take it";
+    case Wait::kNoRoom:
+      return "no host in service has room for it";
+  }
+  return {};
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/fleet/planner/layout.h"
+
+namespace ferry::fleet {
+
+// Why a guest is not moving; the last six are in order of how far it is from a destination.
+enum class Wait {
+  kNotPlanned,
+  kJobPaused,
+  kHostsTurn,
+  kSourceUnsteady,
+  kGuestBusy,
+  kBudget,
+  kJobCeiling,
+  kHostCeiling,
+  kSourceLink,
+  kDestinationsBusy,
+  kDestinationsUnsteady,
+  kRoomHeld,
+  kAntiAffinity,
+  kIncompatible,
+  kNoRoom,
+};
+
+std::string_view describe(Wait wait);
+// With more in brackets, if there is any.
+std::string describe(Wait wait, const std::string& detail);
+
+// Whether waiting alone won't help, once nothing else is moving or being patched.
+inline bool cannot_fit(Wait wait) { return wait >= Wait::kAntiAffinity; }
+
+struct Moves {
+  struct Start {
+    Index guest;
+    Index destination;
+    bool parked;  // prepare it now, so that it can go the moment that its links are free
+  };
+  std::vector<Index> releases;  // parked flows that may go
+  std::vector<Start> starts;
+  std::vector<Wait> waits;  // for each guest that doesn't start
+};
+
+// What to start now. Unless a job says `fill`, only what the links can serve at full speed: a guest
+// stalls, and is exposed to faults, for as long as it is split across two hosts.
+Moves plan_moves(const Layout& layout);
+
+}  // namespace ferry::fleet

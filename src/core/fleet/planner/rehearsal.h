@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "core/fleet/planner/layout.h"
+#include "core/fleet/planner/planner.h"
+
+namespace ferry::fleet {
+
+struct Rehearsal {
+  struct Move {
+    Index guest;
+    Index source;
+    Index destination;
+  };
+  struct Unplaced {
+    Index guest;
+    Index host;
+    Wait wait;
+  };
+  std::vector<Move> moves;  // in order
+  std::vector<Unplaced> unplaced;
+};
+
+// Runs one job to its end, as if moves and patches took no time and other jobs stood still.
+Rehearsal rehearse(Layout layout, Index job);
+
+}  // namespace ferry::fleet

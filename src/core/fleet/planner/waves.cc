@@ -1,0 +1,270 @@
+#include "core/fleet/planner/waves.h"
+
+#include <tuple>
+
+namespace ferry::fleet {
+namespace {
+
+using Stage = Layout::Host::Stage;
+using Guests = std::vector<const Layout::Guest*>;
+
+// Bounds the work of one call; hosts that are passed over are tried again as room appears.
+constexpr int kMaxMisfits = 16;
+
+uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
+
+// A trial placement, to see what would fit.
+class Packing {
+ public:
+  explicit Packing(const Layout& layout)
+      : layout_(layout), taken_(layout.hosts.size()), rack_room_(layout.racks.size()) {
+    patched_.by_rack.resize(layout.racks.size());
+    unpatched_.by_rack.resize(layout.racks.size());
+    for (Index index = 0; index < layout.hosts.size(); ++index) {
+      const Layout::Host& host = layout.hosts[index];
+      if (!host.open || !host.steady || host.free_pages == 0) continue;
+      Pool& pool = host.stage == Stage::kSettled ? patched_ : unpatched_;
+      pool.all.push_back(index);
+      pool.by_rack[host.rack].push_back(index);
+      if (host.stage != Stage::kSettled) continue;
+      room_ += host.free_pages;
+      rack_room_[host.rack] += host.free_pages;
+    }
+  }
+
+  uint64_t patched_room() const { return room_; }
+  uint64_t patched_room(Index rack) const { return rack_room_[rack]; }
+  bool is_needed(Index host) const { return taken_[host] > 0; }
+
+  // All of a host's guests, the largest first, or none.
+  bool empty(Index source, Guests guests, bool onto_unpatched) {
+    std::ranges::stable_sort(guests, std::greater<>(), &Layout::Guest::pages);
+    const size_t before = placed_.size();
+    for (const Layout::Guest* guest : guests) {
+      Index host = tightest(*guest, patched_);
+      if (host == kNone && onto_unpatched) host = tightest(*guest, unpatched_);
+      if (host == kNone) {
+        for (; placed_.size() > before; placed_.pop_back()) take(placed_.back(), -1);
+        return false;
+      }
+      placed_.push_back({host, guest});
+      take(placed_.back(), 1);
+    }
+    if (std::erase(unpatched_.by_rack[layout_.hosts[source].rack], source) > 0) {
+      std::erase(unpatched_.all, source);
+    }
+    return true;
+  }
+
+ private:
+  struct Pool {
+    std::vector<Index> all;
+    std::vector<std::vector<Index>> by_rack;
+  };
+  struct Placed {
+    Index host;
+    const Layout::Guest* guest;
+  };
+
+  void take(const Placed& placed, int sign) {
+    const uint64_t pages = sign * placed.guest->pages;
+    const Layout::Host& host = layout_.hosts[placed.host];
+    taken_[placed.host] += pages;
+    if (host.stage != Stage::kSettled) return;
+    room_ -= pages;
+    rack_room_[host.rack] -= pages;
+  }
+
+  bool clashes(Label label, Index host) const {
+    return label && (contains(layout_.hosts[host].labels, label) ||
+                     std::ranges::any_of(placed_, [&](const Placed& placed) {
+                       return placed.host == host && placed.guest->label == label;
+                     }));
+  }
+
+  // In the guest's own rack, if there is room there.
+  Index tightest(const Layout::Guest& guest, const Pool& pool) const {
+    const Index near = tightest(guest, pool.by_rack[layout_.hosts[guest.host].rack]);
+    return near != kNone ? near : tightest(guest, pool.all);
+  }
+
+  Index tightest(const Layout::Guest& guest, const std::vector<Index>& hosts) const {
+    Index best = kNone;
+    uint64_t least = UINT64_MAX;
+    for (const Index index : hosts) {
+      const Layout::Host& host = layout_.hosts[index];
+      const uint64_t free_pages = host.free_pages - taken_[index];
+      if (index == guest.host || free_pages < guest.pages || free_pages >= least) continue;
+      if (!layout_.can_run_on(guest, index) || clashes(guest.label, index)) continue;
+      best = index;
+      least = free_pages;
+    }
+    return best;
+  }
+
+  const Layout& layout_;
+  Pool patched_;
+  Pool unpatched_;
+  std::vector<Placed> placed_;
+  std::vector<uint64_t> taken_;
+  std::vector<uint64_t> rack_room_;
+  uint64_t room_ = 0;
+};
+
+class WavePlanner {
+ public:
+  WavePlanner(const Layout& layout, Index job)
+      : layout_(layout),
+        job_(job),
+        packing_(layout),
+        guests_(layout.hosts.size()),
+        load_(layout.hosts.size()),
+        rack_sending_(layout.racks.size()),
+        rack_begun_(layout.racks.size()) {}
+
+  Wave plan() && {
+    survey();
+    if (!candidates_.empty() || !under_way_) {
+      place_those_emptying();
+      if (wave_.give_back == kNone) choose();
+    }
+    return std::move(wave_);
+  }
+
+ private:
+  void survey() {
+    for (const Layout::Guest& guest : layout_.guests) {
+      if (guest.job != job_) continue;
+      guests_[guest.host].push_back(&guest);
+      load_[guest.host] += guest.pages;
+    }
+    std::vector<bool> sending(layout_.hosts.size()), receiving(layout_.hosts.size());
+    for (const Layout::Flow& flow : layout_.flows) {
+      receiving[flow.destination] = true;
+      if (flow.stage == Layout::Flow::Stage::kStalled) continue;
+      if (flow.stage != Layout::Flow::Stage::kEnding) sending[flow.source] = true;
+      under_way_ |= flow.job == job_;
+    }
+
+    std::vector<bool> rack_in_job(layout_.racks.size());
+    for (Index index = 0; index < layout_.hosts.size(); ++index) {
+      const Layout::Host& host = layout_.hosts[index];
+      if (host.job != job_) continue;
+      ++hosts_;
+      rack_in_job[host.rack] = true;
+      if (host.stage == Stage::kWaiting) {
+        if (host.steady && !receiving[index]) candidates_.push_back(index);
+        continue;
+      }
+      ++begun_;
+      ++rack_begun_[host.rack];
+      under_way_ |= host.stage == Stage::kDown;
+      // A silent host doesn't hold up the others.
+      if (host.stage != Stage::kEmptying || !host.steady) continue;
+      emptying_.push_back(index);
+      if (guests_[index].empty()) under_way_ = true;
+      if (!guests_[index].empty() || sending[index]) ++rack_sending_[host.rack];
+    }
+    racks_ = std::max<uint32_t>(1, std::ranges::count(rack_in_job, true));
+  }
+
+  void place_those_emptying() {
+    Index misfit = kNone;
+    for (const Index host : emptying_) {
+      if (packing_.empty(host, guests_[host], /*onto_unpatched=*/true)) {
+        under_way_ = true;
+      } else {
+        misfit = host;
+      }
+    }
+    if (!under_way_) wave_.give_back = misfit;
+  }
+
+  // How many hosts start the roll. Their guests move twice, but every later wave is that much
+  // wider.
+  uint32_t first_wave() const {
+    const uint32_t width = std::min(std::max(racks_, hosts_ / 10), divide_up(hosts_, 4));
+    const uint32_t ceiling = layout_.jobs[job_].max_hosts_down;
+    return ceiling ? std::min(width, ceiling) : width;
+  }
+
+  // Least first: empty hosts, unless canaries need guests; those whose guests can stay in their
+  // rack; those of idle racks; and light ones, which add most to the patched room.
+  auto rank(Index host) const {
+    const Index rack = layout_.hosts[host].rack;
+    const bool wants_guests = layout_.jobs[job_].feeding_canaries;
+    return std::tuple((load_[host] > 0) != wants_guests, load_[host] > packing_.patched_room(rack),
+                      rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
+                      load_[host]);
+  }
+
+  void choose() {
+    const Layout::Job& job = layout_.jobs[job_];
+    // The hosts that send at one time are spread over the racks, so one switch freezes few guests.
+    const uint32_t per_rack = job.fill ? 0 : divide_up(job.max_hosts_down, racks_);
+    const bool any_waits = !candidates_.empty();
+
+    for (int misfits = 0; misfits < kMaxMisfits || !under_way_;) {
+      if (wave_.begin.size() >= job.hosts_to_begin) return;  // it is held back, and not stuck
+      if (!below(emptying_.size(), job.max_hosts_down)) break;
+      const bool onto_unpatched = begun_ < first_wave() || !under_way_;
+      std::erase_if(candidates_, [&](Index host) {
+        const bool crowded = !below(rack_sending_[layout_.hosts[host].rack], per_rack);
+        return packing_.is_needed(host) || (load_[host] > 0 && crowded && under_way_) ||
+               (!onto_unpatched && load_[host] > packing_.patched_room());
+      });
+      if (candidates_.empty()) break;
+
+      const auto best = std::ranges::min_element(candidates_, {}, [&](Index h) { return rank(h); });
+      const Index host = *best;
+      candidates_.erase(best);
+      if (packing_.empty(host, guests_[host], onto_unpatched)) {
+        begin(host);
+      } else {
+        ++misfits;
+      }
+    }
+    wave_.stuck = any_waits && !under_way_;
+  }
+
+  void begin(Index host) {
+    const Index rack = layout_.hosts[host].rack;
+    wave_.begin.push_back(host);
+    emptying_.push_back(host);
+    ++begun_;
+    ++rack_begun_[rack];
+    if (load_[host] > 0) ++rack_sending_[rack];
+    under_way_ = true;
+  }
+
+  const Layout& layout_;
+  const Index job_;
+  Packing packing_;
+  std::vector<Guests> guests_;
+  std::vector<uint64_t> load_;
+  std::vector<uint32_t> rack_sending_;
+  std::vector<uint32_t> rack_begun_;
+  std::vector<Index> candidates_;
+  std::vector<Index> emptying_;
+  uint32_t hosts_ = 0;
+  uint32_t racks_ = 0;
+  uint32_t begun_ = 0;
+  bool under_way_ = false;  // something is happening that will change what fits
+  Wave wave_;
+};
+
+}  // namespace
+
+Wave plan_wave(const Layout& layout, Index job) { return WavePlanner(layout, job).plan(); }
+
+void apply(const Wave& wave, Layout& layout) {
+  for (const Index index : wave.begin) {
+    layout.hosts[index].stage = Stage::kEmptying;
+    layout.hosts[index].open = false;
+  }
+  if (wave.give_back == kNone) return;
+  layout.hosts[wave.give_back].stage = Stage::kWaiting;
+  layout.hosts[wave.give_back].open = true;
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <vector>
+
+#include "core/fleet/planner/layout.h"
+
+namespace ferry::fleet {
+
+struct Wave {
+  std::vector<Index> begin;  // waiting hosts whose turn has come
+  Index give_back = kNone;   // an emptying host that can't finish, and whose room others could use
+  bool stuck = false;        // hosts wait, nothing is under way, and none of them can be emptied
+};
+
+// Which hosts a rolling job empties next. A host's turn comes when its guests fit on patched hosts,
+// so that they move once. Only the first few hosts, and any needed to get unstuck, are emptied onto
+// unpatched ones.
+Wave plan_wave(const Layout& layout, Index job);
+
+void apply(const Wave& wave, Layout& layout);
+
+}  // namespace ferry::fleet

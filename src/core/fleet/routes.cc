@@ -1,0 +1,136 @@
+#include "core/fleet/routes.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "core/fleet/concerns.h"
+
+namespace ferry::fleet {
+namespace {
+
+// A destination side, with the reports of its two hosts.
+struct Move {
+  const wire::Report& source;
+  const wire::Report& destination;
+  const wire::MigrationReport& report;
+};
+
+// One direction of a host's link or a rack's uplink.
+struct Link {
+  bool is_uplink;
+  bool outward;
+  std::string_view name;
+
+  auto operator<=>(const Link&) const = default;
+};
+
+// Each with its cap, in Mbit/s. A host speaks only for the moves that it is party to.
+std::vector<std::pair<Link, uint32_t>> links_of(const Move& move) {
+  std::vector<std::pair<Link, uint32_t>> links;
+  for (const wire::Report* host : {&move.source, &move.destination}) {
+    const bool outward = host == &move.source;
+    links.push_back({{false, outward, host->host()}, host->fallback_bulk_mbit()});
+    if (move.source.rack() == move.destination.rack()) continue;
+    links.push_back({{true, outward, host->rack()}, host->fallback_rack_bulk_mbit()});
+  }
+  return links;
+}
+
+std::string fallback_address(const wire::Report& source, const wire::Report& destination) {
+  return destination.fallback_address().empty() ? "" : source.fallback_address();
+}
+
+// A stuck move is told even the addresses of its spec, for it may have been told others since.
+bool needs_route(const Move& move) {
+  const wire::MigrationSpec& spec = move.report.spec();
+  return move.report.fallback() || move.report.stuck_for_ms() > 0 ||
+         move.source.address() != spec.source_address() ||
+         fallback_address(move.source, move.destination) != spec.source_fallback_address();
+}
+
+// The source must list it too, or one host could invent moves to take the others' shares.
+bool takes_a_share(const Move& move) {
+  return move.report.fallback() && std::ranges::any_of(move.source.migrations(), [&](auto& side) {
+           return side.spec().id() == move.report.spec().id();
+         });
+}
+
+std::vector<Move> moves_to_route(const std::vector<const wire::Report*>& hosts) {
+  std::unordered_map<std::string_view, const wire::Report*> by_name;
+  for (const wire::Report* host : hosts) by_name[host->host()] = host;
+  std::vector<Move> moves;
+  for (const wire::Report* host : hosts) {
+    const auto consider = [&](const wire::MigrationReport& side) {
+      const auto source = by_name.find(side.spec().source());
+      if (side.role() != wire::DESTINATION || source == by_name.end()) return;
+      const Move move{*source->second, *host, side};
+      if (!move.source.address().empty() && needs_route(move)) moves.push_back(move);
+    };
+    std::ranges::for_each(host->migrations(), consider);
+    std::ranges::for_each(host->orphans(), consider);
+  }
+  return moves;
+}
+
+}  // namespace
+
+void set_addresses(wire::MigrationSpec& spec, const wire::Report& source,
+                   const wire::Report& destination) {
+  spec.set_source_address(source.address());
+  spec.set_source_fallback_address(fallback_address(source, destination));
+}
+
+Routes plan_routes(const std::vector<const wire::Report*>& hosts) {
+  const std::vector<Move> moves = moves_to_route(hosts);
+  std::map<Link, uint32_t> sharers;
+  for (const Move& move : moves) {
+    if (!takes_a_share(move)) continue;
+    for (const auto& [link, cap] : links_of(move)) ++sharers[link];
+  }
+
+  Routes routes;
+  for (const Move& move : moves) {
+    wire::Orders::Route& route = routes[move.destination.host()].emplace_back();
+    route.set_migration(move.report.spec().id());
+    route.set_source_address(move.source.address());
+    route.set_source_fallback_address(fallback_address(move.source, move.destination));
+    if (!takes_a_share(move)) continue;
+    uint32_t share = UINT32_MAX;
+    for (const auto& [link, cap] : links_of(move)) share = std::min(share, cap / sharers[link]);
+    route.set_fallback_bulk_mbit(std::max(share, 1U));
+  }
+  return routes;
+}
+
+bool is_barred(const wire::MigrationReport& report) {
+  if (!is_stuck(report)) return false;
+  // What a hybrid move has copied is worth keeping through a switch's reboot.
+  return report.small_segments() || (report.fallback() && report.data_pages_arrived() == 0 &&
+                                     !report.spec().start_over_fallback());
+}
+
+void show_path(api::Migration& view, const wire::MigrationReport& report) {
+  view.set_network(report.fallback() ? api::Migration::fallback : api::Migration::main);
+  view.set_small_segments(report.small_segments());
+  if (!is_stuck(report)) return;
+  view.set_stuck_for_s(static_cast<double>(report.stuck_for_ms()) / 1e3);
+  view.set_likely_cause(report.obstacle());
+}
+
+void add_path_concerns(api::CellStatus& status, const wire::MigrationReport& report,
+                       bool source_heard) {
+  const wire::MigrationSpec& spec = report.spec();
+  const auto add = [&](api::Concern::Kind kind, const std::string& cause) {
+    add_concern(status, kind, spec.id(), spec.source() + " to " + spec.destination() + cause);
+  };
+  if (is_stuck(report)) {
+    // A plain cut, or a silent source, is already listed as a pause.
+    const bool listed = report.state() == wire::PAUSED && !(report.connects() && source_heard);
+    if (!listed) add(api::Concern::moves_stuck, ": " + report.obstacle());
+    return;
+  }
+  if (report.fallback()) add(api::Concern::moves_on_fallback, "");
+  if (report.small_segments()) add(api::Concern::moves_on_small_segments, "");
+}
+
+}  // namespace ferry::fleet

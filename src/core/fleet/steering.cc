@@ -1,0 +1,156 @@
+#include "core/fleet/steering.h"
+
+#include "core/fleet/job_views.h"
+#include "core/fleet/jobs.h"
+#include "core/fleet/replies.h"
+
+namespace ferry::fleet {
+namespace {
+
+using api::Reply;
+using Error = Reply::Error;
+
+// More than there can be cells that halt between two resumptions.
+constexpr int kHaltsRemembered = 256;
+
+Reply refuse_in_its_state(const Job& job) {
+  return refuse(Error::conflict, "job {} is {}", job.id, api::Job::State_Name(job.state()));
+}
+
+const Job* roll_of(const Host& host) {
+  const Job* job = host.status->job;
+  return job && job->is(api::JobRequest::rolling) ? job : nullptr;
+}
+
+}  // namespace
+
+Reply steer(Model& model, const Job& job, api::Job::State state) {
+  const bool already =
+      job.state() == state || (state == api::Job::cancelling && job.state() == api::Job::cancelled);
+  if (already) return show(model, job);
+  if (job.state() >= api::Job::cancelling) return refuse_in_its_state(job);
+  if (const std::string why = why_not_resumable(model, job);
+      state == api::Job::running && !why.empty()) {
+    return refuse(Error::conflict, "job {} would halt again, as {}", job.id, why);
+  }
+  // The operator has seen what went wrong so far.
+  if (job.record->view().halted()) {
+    records::Job& record = model.edit(job);
+    record.clear_lost_guests();
+    record.mutable_view()->clear_halted();
+    record.mutable_view()->clear_halt_id();
+    job.watch.failed_moves = 0;
+  }
+  set_state(model, job, state);
+  return show(model, job);
+}
+
+Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& command) {
+  if (job.state() >= api::Job::cancelling) return refuse_in_its_state(job);
+  records::Job& record = model.edit(job);
+  api::Job& view = *record.mutable_view();
+  if (!view.has_first_request()) *view.mutable_first_request() = view.request();
+  const api::JobChange& change = command.change();
+  api::JobRequest& request = *view.mutable_request();
+  if (change.has_max_in_flight()) {
+    request.set_max_in_flight(change.max_in_flight());
+    record.set_max_in_flight(command.max_in_flight());
+  }
+  if (change.has_max_hosts_down()) {
+    request.set_max_hosts_down(change.max_hosts_down());
+    record.set_max_hosts_down(command.max_hosts_down());
+  }
+  if (change.has_max_per_host()) request.set_max_per_host(change.max_per_host());
+  if (change.has_max_per_rack()) request.set_max_per_rack(change.max_per_rack());
+  if (change.has_bandwidth_mbit()) request.set_bandwidth_mbit(change.bandwidth_mbit());
+  if (change.has_soak_s()) request.set_soak_s(change.soak_s());
+  if (change.has_not_before()) request.set_not_before(change.not_before());
+  if (change.has_not_after()) request.set_not_after(change.not_after());
+  for (const Migration* migration : model.totals->in_flight) {
+    model.review_orders(*migration->destination);
+  }
+  return show(model, job);
+}
+
+Reply retry_host(Model& model, const Host& host) {
+  if (!roll_of(host) || host.phase() != Phase::FAILED) {
+    return refuse(Error::conflict, "{} has not failed in a rolling job that is unfinished",
+                  host.id);
+  }
+  records::Host& record = model.edit(host).record;
+  record.clear_patch_failure();
+  record.clear_skipped();
+  record.set_cordoned(!record.cordon_reason().empty());
+  // One that is still away gets another deadline.
+  const bool away = !host.status->reachable && host.vms->empty();
+  set_phase(model, host, away ? Phase::PATCHING : Phase::EMPTYING);
+  return show(model, host);
+}
+
+Reply skip_host(Model& model, const Host& host) {
+  if (!roll_of(host) || host.phase() == Phase::DONE) {
+    return refuse(Error::conflict, "no rolling job is waiting for {}", host.id);
+  }
+  model.edit(host).record.set_skipped(true);
+  if (host.phase() <= Phase::EMPTYING) {
+    // Nothing has been done to it, so it may go on serving.
+    if (host.phase() == Phase::EMPTYING && !host.report->safe_to_reboot()) {
+      return_to_service(model, host);
+    }
+    set_phase(model, host, Phase::FAILED);
+  } else if (host.phase() != Phase::FAILED) {
+    fail_host(model, host, "it was skipped in the middle of its patch");
+  }
+  return show(model, host);
+}
+
+Reply abort_move(Model& model, const std::string& id) {
+  const Migration* migration = find(model.migrations(), id);
+  if (migration == nullptr) return refuse(Error::not_found, "there is no migration '{}'", id);
+  const MigrationStatus& status = *migration->status;
+  if (status.state != api::Migration::aborted) {
+    if (status.ended()) {
+      return refuse(Error::conflict, "{} is {}", id, api::Migration::State_Name(status.state));
+    }
+    if (status.committed) {
+      return refuse(Error::conflict, "{} has handed its guest over, and can only go on", id);
+    }
+    withdraw_migration(model, *migration, "an operator aborted it");
+    // Such a job has no other purpose, and would try again at once.
+    const Job* job = model.job_of(*migration);
+    if (job && job->is(api::JobRequest::migrate)) set_state(model, *job, api::Job::cancelling);
+  }
+  reconcile(model);
+  Reply reply;
+  *reply.mutable_migration() = view_of(model, *migration);
+  return reply;
+}
+
+Reply release_job(Model& model, const Job& job) {
+  model.edit(job).mutable_view()->clear_after_cell();
+  return show(model, job);
+}
+
+Reply end_wait_for_canary(Model& model, const Job& job, bool passed) {
+  if (job.record->view().canary().state() == api::Canary::waiting) {
+    model.edit(job).mutable_view()->mutable_canary()->set_state(passed ? api::Canary::passed
+                                                                       : api::Canary::patching);
+  }
+  return show(model, job);
+}
+
+// A repeat must not undo the operator's resumption, so each halt is heeded once.
+Reply halt_with_other_cell(Model& model, const Job& job, const api::Command::HaltJob& command) {
+  if (job.state() <= api::Job::paused &&
+      std::ranges::count(job.record->heeded_halts(), command.id()) == 0) {
+    records::Job& record = model.edit(job);
+    auto& heeded = *record.mutable_heeded_halts();
+    if (heeded.size() == kHaltsRemembered) heeded.erase(heeded.begin());
+    record.add_heeded_halts(command.id());
+    if (!record.view().halted()) set_state(model, job, api::Job::paused, command.reason());
+    record.mutable_view()->set_halted(true);
+  }
+  return show(model, job);
+}
+
+}  // namespace ferry::fleet

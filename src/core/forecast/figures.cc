@@ -1,0 +1,95 @@
+#include "core/forecast/figures.h"
+
+#include <cmath>
+
+#include "core/migration/precopy.h"
+
+namespace ferry::forecast {
+namespace {
+
+// Two orders and their reports, and starting the empty guest.
+constexpr Duration kLeastPrepareTime = 100ms;
+constexpr uint32_t kUsualLinkMbit = 10'000;
+constexpr double kBlackoutS = 0.001;
+constexpr double kDirtySyncSPerGib = 0.001;
+
+}  // namespace
+
+Result<Figures> Figures::of(const Inventory& given) {
+  Figures figures;
+  if (given.has_link_efficiency()) figures.link_efficiency = given.link_efficiency();
+  if (given.has_prepare_s_per_gib()) figures.prepare_s_per_gib = given.prepare_s_per_gib();
+  if (given.has_fault_us()) figures.fault_us = given.fault_us();
+  if (given.has_accesses_per_s()) figures.accesses_per_s = given.accesses_per_s();
+  if (given.has_cold_percent()) figures.cold_percent = given.cold_percent();
+  if (given.has_rewritten_mib_per_s()) figures.rewritten_mib_per_s = given.rewritten_mib_per_s();
+
+  if (!(figures.link_efficiency >= 0.01 && figures.link_efficiency <= 1)) {
+    return fail("link_efficiency is from 0.01 to 1");
+  }
+  if (!(figures.cold_percent >= 0 && figures.cold_percent <= 100)) {
+    return fail("cold_percent is from 0 to 100");
+  }
+  if (!(figures.prepare_s_per_gib >= 0 && figures.prepare_s_per_gib <= 100)) {
+    return fail("prepare_s_per_gib is from 0 to 100");
+  }
+  for (const double value :
+       {figures.fault_us, figures.accesses_per_s, figures.rewritten_mib_per_s}) {
+    if (!(value >= 0 && std::isfinite(value))) return fail("times and rates can't be negative");
+  }
+  return figures;
+}
+
+Duration Figures::prepare_time(double bytes) const {
+  return kLeastPrepareTime + from_seconds(bytes / kGiB * prepare_s_per_gib);
+}
+
+// At first a vCPU waits `load` seconds for each that it runs, and that falls evenly to nothing as
+// the pages arrive. This is the mean of x / (1 + x) from 0 to `load`. Post-copy fetches the busy
+// pages first, so only the cold accesses fault; after a warm pass the busy pages are the stale
+// ones.
+double Figures::blocked_share(api::Mode mode) const {
+  const double faulting = mode == api::warm ? 1 : cold_percent / 100;
+  const double load = accesses_per_s * faulting * fault_us / 1e6;
+  return load > 0 ? 1 - std::log1p(load) / load : 0;
+}
+
+// Writes fall at random, and a page is exposed to them for the rest of the pass after its copy.
+double Figures::stale_share(double bytes, Duration pass) const {
+  const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
+  return writes_a_page > 0 ? 1 + std::expm1(-writes_a_page) / writes_a_page : 0;
+}
+
+Figures::LaterPasses Figures::later_passes(double bytes, Duration pass) const {
+  const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
+  LaterPasses passes{.left = stale_share(bytes, pass)};
+  for (double before = 1; passes.left * bytes > migration::kFewDirtyPages * kPageBytes &&
+                          migration::another_pass_pays(passes.left, before, passes.recopied, 1);) {
+    before = passes.left;
+    passes = {passes.recopied + before, -std::expm1(-writes_a_page * before)};
+  }
+  return passes;
+}
+
+api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode) const {
+  api::Plan::Forecast sum;
+  sum.set_mode(mode);
+  const bool hybrid = mode == api::warm;
+  const double moves = plan.moves_size();
+  for (const api::Plan::Move& move : plan.moves()) {
+    const double bytes = std::max<double>(move.memory_mib(), 1) * kMiB;
+    const double pass_s = bytes / bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
+    const LaterPasses later = later_passes(bytes, from_seconds(pass_s));
+    const double passes = hybrid ? 1 + later.recopied + later.left : 1;
+    const double blackout_s = kBlackoutS + (hybrid ? kDirtySyncSPerGib * bytes / kGiB : 0);
+    const double postcopy_s = pass_s * (hybrid ? later.left : 1);
+    sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
+    sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);
+    sum.set_mean_split_s(sum.mean_split_s() + (postcopy_s + blackout_s) / moves);
+    sum.set_mean_stall_s(sum.mean_stall_s() +
+                         (postcopy_s * blocked_share(mode) + blackout_s) / moves);
+  }
+  return sum;
+}
+
+}  // namespace ferry::forecast

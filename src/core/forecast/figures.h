@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/result.h"
+#include "base/units.h"
+#include "core/forecast/forecast.pb.h"
+
+namespace ferry::forecast {
+
+// What the cores can't tell us: how the links and the guests behave. The defaults are measured, and
+// docs/guides/planning.md says where.
+struct Figures {
+  double link_efficiency = 0.94;
+  double prepare_s_per_gib = 0.04;
+  double fault_us = 230;
+  double accesses_per_s = 3200;
+  double cold_percent = 23;
+  double rewritten_mib_per_s = 9;
+
+  // The defaults, with whatever the inventory overrides.
+  static Result<Figures> of(const Inventory& inventory);
+
+  double bytes_per_s(double link_mbit) const { return link_mbit * 1e6 / 8 * link_efficiency; }
+  Duration prepare_time(double bytes) const;
+  // Of a split in which nothing breaks, the share that a vCPU spends waiting for pages.
+  double blocked_share(api::Mode mode) const;
+  // Of an image, the share that is written again behind a warm pass.
+  double stale_share(double bytes, Duration pass) const;
+  // Shares of an image: what the passes after that one copy, and what they leave to post-copy.
+  struct LaterPasses {
+    double recopied = 0;
+    double left = 0;
+  };
+  LaterPasses later_passes(double bytes, Duration pass) const;
+  // For a dry run, by arithmetic alone.
+  api::Plan::Forecast forecast(const api::Plan& plan, api::Mode mode) const;
+};
+
+}  // namespace ferry::forecast

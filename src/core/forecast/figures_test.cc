@@ -1,0 +1,26 @@
+#include "core/forecast/figures.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::forecast {
+namespace {
+
+TEST(Figures, AQuietGuestWaitsForHalfOfItsFirstFaultRate) {
+  const Figures figures{.fault_us = 100, .accesses_per_s = 200, .cold_percent = 50};
+  EXPECT_NEAR(figures.blocked_share(api::postcopy), 100 * 100e-6 / 2, 1e-4);
+  EXPECT_NEAR(figures.blocked_share(api::warm), 200 * 100e-6 / 2, 2e-4);
+}
+
+TEST(Figures, NoGuestWaitsForLongerThanItsSplit) {
+  EXPECT_EQ(Figures{.accesses_per_s = 0}.blocked_share(api::postcopy), 0);
+  EXPECT_NEAR(Figures{.accesses_per_s = 1e9}.blocked_share(api::postcopy), 1, 1e-3);
+}
+
+TEST(Figures, HalfOfTheWritesFallBehindAWarmPass) {
+  const Figures figures{.rewritten_mib_per_s = 10};
+  EXPECT_NEAR(figures.stale_share(100 * kGiB, 10s) * 100 * kGiB / kMiB, 50, 0.1);
+  EXPECT_NEAR(figures.stale_share(kMiB, 1000s), 1, 1e-3);
+}
+
+}  // namespace
+}  // namespace ferry::forecast

@@ -1,0 +1,157 @@
+#include "core/forecast/forecast.h"
+
+#include <atomic>
+#include <numeric>
+#include <thread>
+
+#include "core/forecast/cells.h"
+#include "core/forecast/roll.h"
+
+namespace ferry::forecast {
+namespace {
+
+double sum(const auto& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
+
+Forecast::Spread spread_of(std::vector<double> values) {
+  Forecast::Spread spread;
+  if (values.empty()) return spread;
+  std::ranges::sort(values);
+  spread.set_mean(sum(values) / values.size());
+  spread.set_p99(values[values.size() * 99 / 100]);
+  spread.set_max(values.back());
+  return spread;
+}
+
+Result<> check(const Inventory& inventory) {
+  if (inventory.host_link_mbit() == 0) return fail("host_link_mbit is needed");
+  std::vector values{inventory.patch_s(), inventory.window_hours(), inventory.flap_s(),
+                     inventory.flap_percent_per_hour()};
+  for (const auto& reboots : inventory.switch_reboots()) {
+    values.insert(values.end(), {reboots.per_hour(), reboots.for_s()});
+  }
+  for (const auto& fault : inventory.aimed_faults()) values.push_back(fault.for_s());
+  if (std::ranges::all_of(values, [](double value) { return value >= 0 && value <= 1e6; })) {
+    return {};
+  }
+  return fail("times and rates are from 0 to 1,000,000");
+}
+
+// Cells have nothing to do with each other, so each is rolled on whichever core is free.
+std::vector<Tally> roll_all(const std::vector<fleet::Layout>& cells, const Inventory& inventory,
+                            const Figures& figures, uint64_t seed) {
+  double racks = 0;
+  for (const fleet::Layout& cell : cells) racks += cell.racks.size();
+  std::vector<Tally> tallies(cells.size());
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t i = next++; i < cells.size(); i = next++) {
+      tallies[i] = roll(cells[i], inventory, figures, cells[i].racks.size() / racks, seed + i);
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min<size_t>(cells.size(), std::thread::hardware_concurrency())) {
+    threads.emplace_back(work);
+  }
+  work();
+  threads.clear();
+  return tallies;
+}
+
+// Of every cell in every run.
+void describe(const std::vector<Tally>& tallies, uint32_t runs, Forecast& forecast) {
+  const auto all = [&]<typename Value>(std::vector<Value> Tally::* list) {
+    std::vector<double> values;
+    for (const Tally& tally : tallies) std::ranges::copy(tally.*list, std::back_inserter(values));
+    return values;
+  };
+  const auto for_each_run = [&](auto Tally::* figure) {
+    double total = 0;
+    for (const Tally& tally : tallies) total += tally.*figure;
+    return total / runs;
+  };
+  const std::vector<double> moves = all(&Tally::moves), frozen = all(&Tally::frozen);
+  forecast.set_hosts_unpatched(for_each_run(&Tally::hosts_unpatched));
+  *forecast.mutable_moves_per_guest() = spread_of(moves);
+  *forecast.mutable_stall_s() = spread_of(all(&Tally::stall_s));
+  *forecast.mutable_calm_stall_s() = spread_of(all(&Tally::calm_stall_s));
+  *forecast.mutable_split_s() = spread_of(all(&Tally::split_s));
+  forecast.set_split_guest_hours(sum(all(&Tally::split_s)) / 3600 / runs);
+  forecast.set_bytes_moved(for_each_run(&Tally::bytes));
+  forecast.set_cross_rack_percent(100 * for_each_run(&Tally::cross_rack_moves) * runs /
+                                  std::max(sum(moves), 1.0));
+  forecast.set_switch_reboots(static_cast<double>(frozen.size()) / runs);
+  forecast.set_frozen_by_reboots(sum(frozen) / runs);
+  forecast.set_most_frozen_by_one(spread_of(frozen).max());
+  forecast.set_flaps(for_each_run(&Tally::flaps));
+  forecast.set_pauses(static_cast<double>(all(&Tally::resume_s).size()) / runs);
+  *forecast.mutable_resume_s() = spread_of(all(&Tally::resume_s));
+  *forecast.mutable_reconcile_bytes() = spread_of(all(&Tally::reconcile_bytes));
+}
+
+Result<Forecast> simulate(const Inventory& inventory) {
+  const Result<Figures> figures = Figures::of(inventory);
+  if (!figures) return fail(figures.error());
+  const uint32_t runs = std::max(inventory.runs(), 1u);
+  Forecast forecast;
+  std::vector<Tally> tallies;
+  std::vector<double> hours(runs);
+  for (uint32_t run = 0; run < runs; ++run) {
+    std::mt19937_64 random(inventory.seed() + run);
+    const Result<std::vector<fleet::Layout>> cells = lay_out_cells(inventory, random);
+    if (!cells) return fail(cells.error());
+    uint32_t hosts = 0, guests = 0, in_flight = 0, hosts_down = 0;
+    for (const fleet::Layout& cell : *cells) hosts += cell.hosts.size();
+    for (Tally& tally : roll_all(*cells, inventory, *figures, random())) {
+      guests += tally.moves.size();
+      in_flight += tally.peak_in_flight;
+      hosts_down += tally.peak_hosts_down;
+      hours[run] = std::max(hours[run], tally.seconds / 3600);
+      tallies.push_back(std::move(tally));
+    }
+    forecast.set_hosts(hosts);
+    forecast.set_guests(guests);
+    forecast.set_peak_in_flight(std::max(forecast.peak_in_flight(), in_flight));
+    forecast.set_peak_hosts_down(std::max(forecast.peak_hosts_down(), hosts_down));
+  }
+  describe(tallies, runs, forecast);
+  *forecast.mutable_hours() = spread_of(std::move(hours));
+  const double window = inventory.window_hours();
+  forecast.set_fits(forecast.hosts_unpatched() == 0 &&
+                    (window == 0 || forecast.hours().max() <= window));
+  return forecast;
+}
+
+// Doubles the spares until it fits, and then halves the gap.
+uint32_t spares_needed(Inventory inventory, uint32_t most) {
+  const auto fits_with = [&](uint32_t spares) {
+    inventory.set_spare_hosts(spares);
+    return simulate(inventory)->fits();
+  };
+  uint32_t too_few = inventory.spare_hosts();
+  if (too_few >= most || !fits_with(most)) return 0;
+  uint32_t enough = most;
+  while (enough - too_few > 1) {
+    const uint32_t next = std::min(2 * too_few + 1, too_few + (enough - too_few) / 2);
+    (fits_with(next) ? enough : too_few) = next;
+  }
+  return enough;
+}
+
+}  // namespace
+
+Result<Forecast> predict(const Inventory& inventory) {
+  if (const Result<> checked = check(inventory); !checked) return fail(checked.error());
+  Result<Forecast> forecast = simulate(inventory);
+  if (!forecast || forecast->fits()) return forecast;
+
+  // More spares than a cell has hosts can't help.
+  std::mt19937_64 random(inventory.seed());
+  size_t largest = 0;
+  for (const auto cells = lay_out_cells(inventory, random); const fleet::Layout& cell : *cells) {
+    largest = std::max(largest, cell.hosts.size() - inventory.spare_hosts());
+  }
+  forecast->set_spare_hosts_needed(spares_needed(inventory, largest));
+  return forecast;
+}
+
+}  // namespace ferry::forecast

@@ -1,0 +1,91 @@
+#include "core/forecast/forecast.h"
+
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+namespace ferry::forecast {
+namespace {
+
+Result<Forecast> predict_text(const std::string& text) {
+  Inventory inventory;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &inventory));
+  return predict(inventory);
+}
+
+TEST(Forecast, AgreesWithArithmeticOnTwoHosts) {
+  // Patch the empty host, move 10^10 bytes at 10^8 a second, patch the other.
+  const Forecast forecast = predict_text(R"(
+      hosts { id: "a" memory_mib: 10000 } hosts { id: "b" memory_mib: 10000 }
+      vms { id: "vm" host: "a" memory_mib: 9537 }
+      host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 patch_s: 1000)")
+                                .value();
+  EXPECT_TRUE(forecast.fits());
+  EXPECT_NEAR(forecast.hours().mean() * 3600, 2100, 1);
+  EXPECT_EQ(forecast.moves_per_guest().mean(), 1);
+  EXPECT_NEAR(forecast.split_guest_hours() * 3600, 100, 0.1);
+}
+
+TEST(Forecast, SaysHowManySparesAFullFleetNeeds) {
+  const std::string fleet = R"(
+      sketch { racks_per_cell: 2 hosts_per_rack: 4 host_memory_mib: 2048
+               guests { count: 16 memory_mib: 1024 } }
+      host_link_mbit: 10000 patch_s: 3600 )";
+  EXPECT_EQ(predict_text(fleet)->hosts_unpatched(), 8);
+  EXPECT_EQ(predict_text(fleet)->spare_hosts_needed(), 1u);
+  EXPECT_EQ(predict_text(fleet + "window_hours: 2.5")->spare_hosts_needed(), 4u);
+}
+
+const std::string kTwoRacks = R"(
+    hosts { id: "a1" rack: "a" memory_mib: 10000 } hosts { id: "a2" rack: "a" memory_mib: 10000 }
+    hosts { id: "b1" rack: "b" memory_mib: 10000 } hosts { id: "b2" rack: "b" memory_mib: 10001 }
+    vms { id: "x" host: "a1" memory_mib: 9537 } vms { id: "y" host: "a2" memory_mib: 9537 }
+    vms { id: "stays" host: "b2" memory_mib: 1 }
+    host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 evacuate: "a" )";
+
+TEST(Forecast, KeepsToTheRules) {
+  const double free_hours = predict_text(kTwoRacks)->hours().mean();
+  const std::string budget = "rules { budgets { name: 'one' max_moving: 1 } }";
+  EXPECT_NEAR(predict_text(kTwoRacks + budget)->hours().mean() / free_hours, 2, 0.1);
+  const std::string policy = "rules { policies { name: 'p' selector: 'name=x' never_move: true } }";
+  EXPECT_FALSE(predict_text(kTwoRacks + policy)->fits());
+}
+
+TEST(Forecast, StreamsShareAnUplink) {
+  EXPECT_NEAR(predict_text(kTwoRacks)->hours().mean() * 3600, 100, 1);
+  const Forecast shared = predict_text(kTwoRacks + "rack_uplink_mbit: 800 fill: true").value();
+  EXPECT_EQ(shared.guests(), 2u);
+  EXPECT_NEAR(shared.hours().mean() * 3600, 200, 1);
+  EXPECT_NEAR(shared.split_s().mean(), 200, 1);
+}
+
+TEST(Forecast, ASwitchRebootFreezesEveryGuestThatIsSplitAcrossIt) {
+  const std::string reboot = "aimed_faults { progress_percent: 50 for_s: 25 whole_rack: true } ";
+  const Forecast forecast = predict_text(kTwoRacks + reboot).value();
+  EXPECT_EQ(forecast.most_frozen_by_one(), 2u);
+  EXPECT_EQ(forecast.pauses(), 2);
+  EXPECT_NEAR(forecast.stall_s().mean() - forecast.calm_stall_s().mean(), 25, 0.3);
+  EXPECT_EQ(predict_text(kTwoRacks + reboot + "mode: warm")->most_frozen_by_one(), 0u);
+}
+
+TEST(Forecast, GivesTheSameAnswerHoweverItsThreadsRun) {
+  const std::string fleet = R"(
+      sketch { cells: 4 racks_per_cell: 2 hosts_per_rack: 4 host_memory_mib: 4096
+               guests { count: 64 memory_mib: 1024 } }
+      host_link_mbit: 1000 patch_s: 10 flap_percent_per_hour: 10000 flap_s: 3
+      switch_reboots { per_hour: 200 for_s: 5 } )";
+  const Forecast forecast = predict_text(fleet).value();
+  EXPECT_TRUE(forecast.fits());
+  EXPECT_GT(forecast.pauses(), 10);
+  EXPECT_EQ(forecast.DebugString(), predict_text(fleet)->DebugString());
+}
+
+TEST(Forecast, RefusesAnInventoryThatCannotBe) {
+  EXPECT_FALSE(predict_text("host_link_mbit: 1"));
+  EXPECT_FALSE(predict_text(kTwoRacks + "evacuate: 'c'"));
+  EXPECT_FALSE(predict_text(kTwoRacks + "cold_percent: 101"));
+  EXPECT_FALSE(predict_text(kTwoRacks + "switch_reboots { for_s: -1 }"));
+  EXPECT_FALSE(predict_text("hosts { id: 'a' } vms { host: 'b' memory_mib: 1 } host_link_mbit: 1"));
+}
+
+}  // namespace
+}  // namespace ferry::forecast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "core/fleet/planner/layout.h"
+#include "core/forecast/figures.h"
+
+namespace ferry::forecast {
+
+// What happened in one cell.
+struct Tally {
+  double seconds = 0;
+  std::vector<double> moves;  // for each guest
+  std::vector<double> stall_s;
+  std::vector<double> calm_stall_s;
+  std::vector<double> split_s;   // for each move
+  std::vector<double> resume_s;  // for each resume
+  std::vector<double> reconcile_bytes;
+  uint32_t hosts_unpatched = 0;
+  double bytes = 0;
+  uint32_t cross_rack_moves = 0;
+  uint32_t peak_in_flight = 0;
+  uint32_t peak_hosts_down = 0;
+  std::vector<uint32_t> frozen;  // by each switch reboot
+  uint32_t flaps = 0;
+};
+
+// Runs a cell's job to its end under fake time, with the real leader, and the real protocol for
+// each move. `share` is the cell's part of the fleet's racks.
+Tally roll(fleet::Layout cell, const Inventory& inventory, const Figures& figures, double share,
+           uint64_t seed);
+
+}  // namespace ferry::forecast

@@ -1,0 +1,133 @@
+#include "core/host/guest.h"
+
+#include "core/host/supervisor.h"
+
+namespace ferry::host {
+namespace {
+
+using Stage = Guest::Stage;
+
+bool may_follow(Stage next, Stage now) {
+  switch (next) {
+    case Stage::kNew:
+      return false;
+    case Stage::kFound:
+    case Stage::kLaunched:
+      return now == Stage::kNew;
+    case Stage::kAttached:
+      return now != Stage::kNew && now != Stage::kAttached && now != Stage::kGone;
+    case Stage::kVerifying:
+    case Stage::kKept:
+      return now == Stage::kAttached;
+    case Stage::kGone:
+      return now != Stage::kNew && now != Stage::kGone;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Guest::enter(Stage next) {
+  FERRY_CHECK(may_follow(next, stage_));
+  FERRY_CHECK(next != Stage::kVerifying || is_at_rest());
+  FERRY_CHECK(next != Stage::kKept || !outbound_);
+  if (stage_ == Stage::kFound && next == Stage::kAttached) {
+    // The record tells of the last arrival even once its phase has been cleared.
+    const std::string id = inbound_record().spec().id();
+    if (is_valid_name(id)) arrived_by_ = id;
+  }
+  stage_ = next;
+}
+
+bool Guest::is_at_rest() const {
+  return stage_ == Stage::kAttached && state() == wire::GuestReport::RUNNING && !outbound_;
+}
+
+wire::GuestReport::State Guest::state() const {
+  using migration::DestinationPhase;
+  using migration::SourcePhase;
+  if (stage_ == Stage::kFound) return wire::GuestReport::BOOTING;
+  const DestinationPhase in = inbound_record().phase;
+  const SourcePhase out = outbound_record().phase;
+  if (inbound_record().orphaned) return wire::GuestReport::ORPHANED;
+  if (in == DestinationPhase::kStarted || in == DestinationPhase::kLost) {
+    return wire::GuestReport::SPLIT;
+  }
+  if (in == DestinationPhase::kPrepared || in == DestinationPhase::kRefused ||
+      in == DestinationPhase::kAborted) {
+    return wire::GuestReport::INCOMING;
+  }
+  if (out == SourcePhase::kCommitted || out == SourcePhase::kCompleted) {
+    return wire::GuestReport::FROZEN;
+  }
+  if (out == SourcePhase::kKept) return wire::GuestReport::KEPT;
+  return stage_ == Stage::kLaunched ? wire::GuestReport::BOOTING : wire::GuestReport::RUNNING;
+}
+
+void Guest::tick() {
+  if (stage_ == Stage::kFound) {
+    ++ticks_unheard_;
+  } else if (stage_ != Stage::kLaunched) {
+    supervise();
+  }
+}
+
+wire::GuestCondition Guest::condition() const {
+  if (stage_ != Stage::kFound && stage_ != Stage::kLaunched) return supervised_condition();
+  wire::GuestCondition condition;
+  if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {
+    condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);
+    condition.set_reason("the guest has not answered since its agent started");
+  }
+  return condition;
+}
+
+wire::GuestReport Guest::report() const {
+  wire::GuestReport report;
+  *report.mutable_spec() = spec_;
+  report.set_generation(generation_.value);
+  report.set_state(state());
+  report.set_arrived_by(arrived_by_);
+  if (const wire::GuestCondition now = condition(); now.ByteSizeLong() > 0) {
+    *report.mutable_condition() = now;
+  }
+  if (stage_ == Stage::kFound) return report;
+  if (report.state() == wire::GuestReport::FROZEN || report.state() == wire::GuestReport::KEPT) {
+    const std::string id = outbound_record().spec().id();
+    if (is_valid_name(id)) report.set_leaving_by(id);
+    report.set_lock(std::string(outbound_record().lock.view()));
+  }
+  const std::string proofs = inbound_record().proofs();
+  for (size_t at = 0; at < proofs.size(); at += wire::kProofBytes) {
+    report.add_proofs(proofs.substr(at, wire::kProofBytes));
+  }
+  return report;
+}
+
+const MigrationPtr& Guest::begin_inbound() {
+  FERRY_CHECK(!inbound_ && (stage_ == Stage::kNew || stage_ == Stage::kAttached));
+  inbound_ = make_inbound();
+  arrived_by_ = inbound_->spec().id();
+  return inbound_;
+}
+
+const MigrationPtr& Guest::begin_outbound() {
+  FERRY_CHECK(!outbound_ && stage_ == Stage::kAttached);
+  return outbound_ = make_outbound();
+}
+
+bool Guest::end_migration(const MigrationPtr& migration) {
+  FERRY_CHECK(migration != nullptr);
+  MigrationPtr& own = migration->role() == wire::SOURCE ? outbound_ : inbound_;
+  if (own != migration) return false;
+  own.reset();
+  return true;
+}
+
+// None is better than the last, which could say that a guest died here that has since moved away.
+void Guest::replace_epitaph(wire::Outcome epitaph) {
+  epitaph_ = std::move(epitaph);
+  if (!save_epitaph(epitaph_)) erase_epitaph();
+}
+
+}  // namespace ferry::host

@@ -1,0 +1,269 @@
+// The lives of guests: found, created, verified, ended.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/host/host.h"
+#include "core/migration/orders.h"
+#include "wire/machine.h"
+
+namespace ferry::host {
+namespace {
+
+constexpr Generation kFirstGeneration{1};
+// Long enough for a death to be seen for what it is.
+constexpr Duration kReattachDelay = 1s;
+
+}  // namespace
+
+void Host::adopt(const GuestPtr& guest, wire::Outcome epitaph) {
+  guest->inherit_epitaph(std::move(epitaph));
+  switchboard_.withhold_farewell(guest->key().first);
+  take_in(guest, Stage::kFound);
+}
+
+void Host::bury(const wire::Outcome& epitaph) {
+  if (is_valid_name(epitaph.id())) add_outcome(epitaph);
+}
+
+void Host::set_hypervisor(const wire::Hypervisor& hypervisor) {
+  if (!state_.set_hypervisor(hypervisor)) return;
+  if (!hypervisor.unavailable().empty()) {
+    machine_.note(Level::kError, "no_real_vms", {{"reason", hypervisor.unavailable()}});
+  }
+  report_soon();
+}
+
+GuestPtr Host::find_guest(const std::string& vm, uint64_t generation) const {
+  const auto found = guests_.find({VmId(vm), Generation(generation)});
+  return found == guests_.end() ? nullptr : found->second;
+}
+
+Result<GuestPtr> Host::reserve(const wire::VmSpec& spec, Generation generation) {
+  if (state_.cordoned()) return fail("the host is cordoned");
+  if (const Result<> fits = wire::can_run(state_.hypervisor(), spec); !fits) {
+    return fail(fits.error());
+  }
+  uint64_t free_pages = state_.memory_pages();
+  for (const auto& [key, guest] : guests_)
+    free_pages -= std::min(free_pages, guest->spec().pages());
+  if (spec.pages() <= free_pages) return machine_.reserve(spec, generation);
+  return fail(fmt::format("no room: {} MiB needed, {} free", spec.pages() * kPageBytes / kMiB,
+                          free_pages * kPageBytes / kMiB));
+}
+
+void Host::create(const wire::Orders::Create& order) {
+  const std::string& vm = order.spec().vm();
+  if (const Result<> valid = migration::check_spec(order.spec()); !valid) {
+    return refuse_order(valid.error());
+  }
+  const auto has_vm = [&](const auto& entry) { return entry.first.first.value == vm; };
+  const auto ended_vm = [&](const auto& entry) { return entry.second.vm() == vm; };
+  if (std::ranges::any_of(guests_, has_vm) ||
+      std::ranges::any_of(outcomes_.unacknowledged(), ended_vm)) {
+    return;
+  }
+
+  const Result<wire::VmSpec> spec = wire::pin_machine(order.spec(), state_.hypervisor());
+  const Result<GuestPtr> guest = spec ? reserve(*spec, kFirstGeneration) : fail(spec.error());
+  const std::string workload = order.workload().empty() ? "{}" : order.workload();
+  const Result<> launched = guest ? (*guest)->launch(workload) : fail(guest.error());
+  if (!launched) return add_outcome(death_of(vm, kFirstGeneration, launched.error()));
+  set_epitaph(**guest, nullptr);
+  take_in(*guest, Stage::kLaunched);
+}
+
+void Host::take_in(const GuestPtr& guest, Stage stage) {
+  FERRY_CHECK(guests_.emplace(guest->key(), guest).second);
+  guest->enter(stage);
+  report_soon();
+  guest->attach();
+}
+
+void Host::on_attached(const GuestPtr& guest) {
+  const bool found = guest->stage() == Stage::kFound;
+  if (!found && guest->stage() != Stage::kLaunched) return;
+  guest->enter(Stage::kAttached);
+  if (guest->inbound_record().phase != migration::DestinationPhase::kNone) {
+    if (found) begin_inbound(*guest);
+    guest->introduce_to(*guest->inbound());
+  }
+  if (found && guest->outbound_record().phase != migration::SourcePhase::kNone) {
+    begin_outbound(*guest);
+  }
+  if (found) switchboard_.allow_farewell(guest->key().first);
+  report_soon();
+}
+
+// A guest that won't attach can't be moved or stopped; but its memory is its owner's, so it is left
+// running.
+void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
+  machine_.after(kReattachDelay, [this, weak = std::move(weak), reason = std::move(reason)] {
+    const GuestPtr guest = weak.lock();
+    if (!guest || !guest->is_ours()) return;
+    machine_.note(Level::kError, "guest_unreachable",
+                  {{"vm", wire::name_of(guest->spec())}, {"reason", reason}});
+    if (guest->inbound()) return guest->inbound()->refuse(reason);
+    guest->attach();  // we may only have been short of descriptors
+  });
+}
+
+void Host::supervise(const GuestPtr& guest) {
+  using Condition = wire::GuestCondition;
+  guest->tick();
+  const Condition now = guest->condition();
+  if (guest->stage() == Stage::kFound && now.trouble() == Condition::NONE) return;
+  const std::optional<Condition> before = guest->remember(now);
+  const auto note = [&](Level level, std::string_view event) {
+    machine_.note(level, event, {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
+    report_soon();
+  };
+  // A guest that is found, or arrives, brings its count with it.
+  const bool counted = before && before->trouble() == Condition::NONE && !guest->inbound();
+  if (counted && now.reboots() > before->reboots()) note(Level::kInfo, "guest_rebooted");
+  if (now.trouble() != before.value_or(Condition()).trouble()) {
+    if (now.trouble() == Condition::NONE) {
+      note(Level::kInfo, "guest_recovered");
+    } else if (now.trouble() == Condition::SHUT_DOWN) {
+      note(Level::kInfo, "guest_shut_down");
+    } else {
+      note(Level::kError, "guest_trouble");
+    }
+  }
+  if (now.trouble() == Condition::SHUT_DOWN) clear_away(guest, now.reason());
+}
+
+// A guest that has shut down is ended only at rest, and once the leader has heard how its last
+// move ended. So a move that has committed simply finishes, and no shutdown looks like a loss.
+void Host::clear_away(const GuestPtr& guest, const std::string& reason) {
+  if (guest->outbound()) {
+    wire::Orders::Verdict abort;
+    abort.set_kind(wire::Orders::Verdict::ABORT);
+    abort.set_reason(reason);
+    guest->outbound()->on_verdict(abort);
+  }
+  const auto concerns_it = [&](const auto& entry) {
+    return entry.second.vm() == guest->spec().vm();
+  };
+  if (!guest->is_at_rest() || guest->inbound() ||
+      std::ranges::any_of(outcomes_.unacknowledged(), concerns_it)) {
+    return;
+  }
+  wire::Outcome outcome = death_of(guest->spec().vm(), guest->generation(), reason);
+  outcome.set_shut_down(true);
+  guest->replace_epitaph(outcome);
+  guest->kill();
+  add_outcome(outcome);
+  let_go(guest);
+}
+
+wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::string reason) {
+  wire::Outcome outcome;
+  outcome.set_id(fmt::format("died-{:x}", machine_.random_name()));
+  outcome.set_result(wire::Outcome::DIED);
+  outcome.set_vm(vm);
+  outcome.set_generation(generation.value);
+  outcome.set_reason(std::move(reason));
+  return outcome;
+}
+
+// From now on its death is that migration's business; or nobody's, if there is none.
+void Host::set_epitaph(Guest& guest, const MigrationPtr& migration) {
+  wire::Outcome epitaph =
+      death_of(guest.spec().vm(), guest.generation(), "the guest's process ended");
+  if (migration) {
+    epitaph.set_id(migration->spec().id());
+    *epitaph.mutable_migration() = migration->spec();
+    epitaph.set_role(migration->role());
+  }
+  guest.replace_epitaph(std::move(epitaph));
+}
+
+void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
+  if (!guest->is_ours()) return;
+  machine_.note(Level::kWarning, "guest_died",
+                {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
+
+  // A migration that has ended, but whose outcome we have yet to take, gets no say.
+  const wire::GuestReport::State state = guest->state();
+  const bool had_all = state == wire::GuestReport::RUNNING || state == wire::GuestReport::BOOTING;
+  if (guest->inbound()) guest->inbound()->refuse(cause);
+  if (guest->inbound()) guest->inbound()->on_guest_died();
+  if (guest->outbound()) guest->outbound()->on_guest_died();
+  if (had_all || (!guest->inbound() && !guest->outbound())) {
+    if (guest->stage() != Stage::kFound) set_epitaph(*guest, nullptr);
+    wire::Outcome epitaph = guest->epitaph();
+    epitaph.set_reason(cause);
+    bury(epitaph);
+  }
+  let_go(guest);
+}
+
+// If we die between these steps, the next agent reports the same outcome.
+void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
+  guest->replace_epitaph(epitaph);
+  guest->kill();
+  if (guest->inbound()) guest->inbound()->on_guest_died();
+  if (guest->outbound()) guest->outbound()->on_guest_died();
+  let_go(guest);
+}
+
+void Host::let_go(const GuestPtr& guest) {
+  if (guest->stage() == Stage::kFound) switchboard_.allow_farewell(guest->key().first);
+  if (guest->stage() == Stage::kKept)
+    switchboard_.drop_image_for(guest->outbound_record().receiver);
+  guest->erase();
+  guest->enter(Stage::kGone);
+  guests_.erase(guest->key());
+  report_soon();
+}
+
+void Host::remove(const wire::Orders::Delete& order) {
+  const GuestPtr guest = find_guest(order.vm(), order.generation());
+  if (!guest) return;
+  if (guest->stage() == Stage::kFound || guest->state() == wire::GuestReport::FROZEN) {
+    return refuse_order("an image that a destination may need can't be deleted");
+  }
+  machine_.note(Level::kInfo, "guest_deleted", {{"vm", wire::name_of(guest->spec())}});
+  destroy(guest, {});
+}
+
+void Host::verify(const wire::Orders::Verify& order) {
+  if (!is_valid_name(order.id())) return refuse_order("a verification's id is not valid");
+  if (outcomes_.knows(order.id()) || verifications_.contains(order.id())) return;
+  const auto answer = [this, order](uint64_t generation, wire::Outcome::Result result,
+                                    std::string reason) {
+    wire::Outcome outcome;
+    outcome.set_id(order.id());
+    outcome.set_vm(order.vm());
+    outcome.set_generation(generation);
+    outcome.set_result(result);
+    outcome.set_reason(std::move(reason));
+    add_outcome(outcome);
+  };
+
+  const auto found = std::ranges::find_if(guests_, [&](const auto& entry) {
+    return entry.second->spec().vm() == order.vm() && entry.second->is_at_rest();
+  });
+  if (found == guests_.end()) {
+    return answer(0, wire::Outcome::UNVERIFIED, "it is not at rest on this host");
+  }
+  const GuestPtr guest = found->second;
+  if (guest->spec().has_machine()) {
+    return answer(0, wire::Outcome::UNVERIFIED, "a real VM can't be checked against a replay");
+  }
+  if (const wire::GuestCondition now = guest->condition(); now.trouble() != now.NONE) {
+    return answer(0, wire::Outcome::UNVERIFIED, now.reason());
+  }
+  const Result<> begun = guest->verify(
+      [this, guest, answer, id = order.id()](wire::Outcome::Result result, std::string reason) {
+        if (guest->is_ours()) guest->enter(Stage::kAttached);
+        verifications_.erase(id);
+        answer(guest->generation().value, result, std::move(reason));
+      });
+  if (!begun) return answer(0, wire::Outcome::UNVERIFIED, begun.error());
+  guest->enter(Stage::kVerifying);
+  verifications_.insert(order.id());
+}
+
+}  // namespace ferry::host

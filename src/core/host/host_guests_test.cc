@@ -1,0 +1,97 @@
+#include "core/host/testing/rig.h"
+
+namespace ferry::host {
+namespace {
+
+class HostGuests : public Rig {
+ protected:
+  void remove_vm() {
+    wire::Orders orders;
+    orders.add_remove()->set_vm("vm");
+    orders.mutable_remove(0)->set_generation(1);
+    deeds.clear();
+    host->obey(orders);
+  }
+};
+
+TEST_F(HostGuests, OneThatDoesNotFitIsReportedDeadAndIsNotTriedAgain) {
+  for (const char* vm : {"a", "a", "b", "c", "c"}) create(vm);
+  const wire::Report report = host->report();
+  EXPECT_EQ(report.guests_size(), 2);
+  ASSERT_EQ(report.outcomes_size(), 1);
+  EXPECT_EQ(report.outcomes(0).reason(), "no room: 1 MiB needed, 0 free");
+}
+
+TEST_F(HostGuests, ADeathIsSavedBeforeTheGuestIsErased) {
+  host->on_exit(create("vm"), "it fell over");
+  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "outcome", "erase"));
+  EXPECT_EQ(host->report().outcomes(0).reason(), "it fell over");
+}
+
+TEST_F(HostGuests, ADeletionIsNoDeath) {
+  const auto guest = create("vm");
+  remove_vm();
+  host->on_exit(guest, "it was killed");
+  host->bury(guest->saved_epitaph);
+  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "erase"));
+}
+
+TEST_F(HostGuests, AnImageThatADestinationMayNeedIsNotDeleted) {
+  const auto guest = create("vm");
+  host->obey(move("m", wire::SOURCE));
+  guest->outbound_block.phase = migration::SourcePhase::kCommitted;
+  remove_vm();
+  EXPECT_THAT(deeds, testing::IsEmpty());
+}
+
+TEST_F(HostGuests, OneThatHasYetToAnswerIsNotDeleted) {
+  host->adopt(*reserve(spec_of("vm"), Generation(1)), {});
+  remove_vm();
+  EXPECT_THAT(deeds, testing::IsEmpty());
+}
+
+TEST_F(HostGuests, OneThatCannotBeReachedIsLeftRunningAndTriedAgain) {
+  const GuestPtr guest = *reserve(spec_of("vm"), Generation(1));
+  host->adopt(guest, {});
+  deeds.clear();
+  host->on_unreachable(guest, "its socket closed");
+  run_for(2s);
+  EXPECT_THAT(deeds, testing::ElementsAre("attach"));
+  EXPECT_EQ(guest->state(), wire::GuestReport::BOOTING);
+  host->on_attached(guest);
+  EXPECT_EQ(guest->state(), wire::GuestReport::RUNNING);
+}
+
+TEST_F(HostGuests, OneThatShutsDownInAMoveIsEndedOnceTheLeaderKnowsThatTheMoveIsOver) {
+  const auto guest = create("vm");
+  host->obey(move("m", wire::SOURCE));
+  guest->says.set_trouble(wire::GuestCondition::SHUT_DOWN);
+  deeds.clear();
+  host->tick();
+  EXPECT_THAT(deeds, testing::ElementsAre("verdict"));
+  end("m", wire::SOURCE, wire::Outcome::ABORTED);
+  host->tick();
+  EXPECT_TRUE(guest->is_ours());
+
+  wire::Orders orders;
+  orders.add_acknowledged_outcomes("m");
+  host->obey(orders);
+  deeds.clear();
+  host->tick();
+  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "outcome", "erase"));
+  EXPECT_TRUE(host->report().outcomes(0).shut_down());
+}
+
+TEST_F(HostGuests, OneThatIsBeingVerifiedStaysWhereItIs) {
+  const auto guest = create("vm");
+  wire::Orders orders = move("m", wire::SOURCE);
+  orders.add_verify()->set_id("v");
+  orders.mutable_verify(0)->set_vm("vm");
+  host->obey(orders);
+  std::exchange(guest->on_verified, nullptr)(wire::Outcome::VERIFIED, "");
+  EXPECT_EQ(saved_outcomes.at("m").result(), wire::Outcome::ABORTED);
+  EXPECT_EQ(saved_outcomes.at("v").result(), wire::Outcome::VERIFIED);
+}
+
+}  // namespace
+}  // namespace ferry::host

@@ -1,0 +1,171 @@
+// The beginnings and ends of this host's migrations. All between is the two agents' own business.
+#include "core/host/host.h"
+#include "core/migration/destination.h"
+#include "core/migration/orders.h"
+#include "core/migration/source.h"
+
+namespace ferry::host {
+namespace {
+
+std::string draw_secret(Machine& machine) {
+  std::string secret;
+  while (secret.size() < wire::kProofBytes) {
+    const uint64_t word = machine.random_name();
+    for (int shift = 0; shift < 64; shift += 8) secret.push_back(static_cast<char>(word >> shift));
+  }
+  return secret;
+}
+
+}  // namespace
+
+void Host::migrate(const wire::Orders::Migrate& order) {
+  const wire::MigrationSpec& spec = order.spec();
+  const bool is_source = spec.source() == state_.name();
+  if (!is_source && spec.destination() != state_.name()) {
+    return refuse_order("a migration between other hosts");
+  }
+  // An order without a ticket only speaks of a migration that has begun.
+  const bool known = migrations_.contains(MigrationId(spec.id())) || outcomes_.knows(spec.id());
+  if (!known && !order.ticket().empty()) {
+    const Result<> valid = migration::check_order(order);
+    if (!valid) return refuse_order(valid.error());
+    is_source ? offer(order) : prepare(order);
+  }
+
+  const GuestPtr guest = is_source ? find_guest(spec.vm().vm(), spec.generation()) : nullptr;
+  if (guest && guest->outbound() && guest->outbound()->spec().id() == spec.id() && !order.wait()) {
+    guest->outbound()->allow_handover();
+  }
+}
+
+Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& spec) {
+  if (!guest) return fail("the guest is not on this host");
+  if (!guest->is_at_rest()) return fail("the guest is not at rest");
+  if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
+    return fail("the guest can't be moved: " + obstacle);
+  }
+  // Its destination may have warm copies from before, of which the new record would know nothing.
+  if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
+  if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {
+    return fail("the order describes another guest");
+  }
+  return {};
+}
+
+void Host::offer(const wire::Orders::Migrate& order) {
+  const wire::MigrationSpec& spec = order.spec();
+  const GuestPtr guest = find_guest(spec.vm().vm(), spec.generation());
+  // It may have this very migration in its control block; the order will be repeated.
+  if (guest && guest->stage() == Stage::kFound) return;
+
+  if (const Result<> movable = check_movable(guest, spec); !movable) {
+    wire::Outcome outcome;
+    outcome.set_id(spec.id());
+    outcome.set_result(wire::Outcome::ABORTED);
+    outcome.set_vm(spec.vm().vm());
+    outcome.set_generation(spec.generation());
+    *outcome.mutable_migration() = spec;
+    outcome.set_reason(movable.error());
+    return add_outcome(outcome);
+  }
+
+  guest->clear_copied();
+  migration::Source::offer(guest->outbound_record(), order, guest->inbound_record().proofs());
+  begin_outbound(*guest);
+  machine_.note(Level::kInfo, "offered", guest->outbound()->log_fields());
+}
+
+void Host::begin_outbound(Guest& guest) {
+  const MigrationPtr& outbound = guest.begin_outbound();
+  migrations_[MigrationId(outbound->spec().id())] = outbound;
+  set_epitaph(guest, outbound);
+  switchboard_.add(outbound);
+  outbound->begin();
+  report_soon();
+}
+
+void Host::judge(const wire::Orders::Verdict& verdict) {
+  for (const auto& [key, guest] : guests_) {
+    if (guest->stage() == Stage::kKept &&
+        wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {
+      reopen(*guest);
+    }
+  }
+  const auto found = migrations_.find(MigrationId(verdict.migration()));
+  if (found != migrations_.end()) found->second->on_verdict(verdict);
+}
+
+void Host::keep(const GuestPtr& guest) {
+  guest->enter(Stage::kKept);
+  switchboard_.keep_image_for(guest->outbound_record().receiver,
+                              [this, weak = std::weak_ptr(guest)] {
+                                machine_.after(0s, [this, weak] {
+                                  if (const GuestPtr kept = weak.lock()) reopen(*kept);
+                                });
+                              });
+}
+
+// Its destination has dialled or has given its proof, so the move can go on to its true end.
+void Host::reopen(Guest& guest) {
+  if (guest.stage() != Stage::kKept) return;
+  guest.enter(Stage::kAttached);
+  migration::SourceRecord& record = guest.outbound_record();
+  migration::Source::reopen(record);
+  begin_outbound(guest);
+  switchboard_.drop_image_for(record.receiver);
+  machine_.note(Level::kInfo, "reopened", guest.outbound()->log_fields());
+}
+
+void Host::prepare(const wire::Orders::Migrate& order) {
+  const wire::VmSpec& spec = order.spec().vm();
+  const Generation generation(order.spec().generation() + 1);
+  // An earlier attempt is still ending here, or this one was found and has yet to answer.
+  if (find_guest(spec.vm(), generation.value)) return;
+
+  const Result<GuestPtr> reserved = reserve(spec, generation);
+  const Result<GuestPtr> made = reserved ? reserved : machine_.make_stand_in(spec, generation);
+  if (!made) return refuse_order(made.error());
+  const GuestPtr& guest = *made;
+  migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name(),
+                                  draw_secret(machine_));
+  begin_inbound(*guest);
+  const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
+  if (!launched) return guest->inbound()->refuse(launched.error());
+  set_epitaph(*guest, guest->inbound());
+  take_in(guest, Stage::kLaunched);
+}
+
+void Host::begin_inbound(Guest& guest) {
+  const MigrationPtr& inbound = guest.begin_inbound();
+  migrations_[MigrationId(inbound->spec().id())] = inbound;
+  report_soon();
+}
+
+// A new agent is told again, in case the last one died before it had saved the outcome.
+void Host::on_orphaned(const wire::Outcome& outcome) {
+  if (!outcomes_.unacknowledged().contains(outcome.id())) add_outcome(outcome);
+}
+
+void Host::on_end(const wire::Outcome& outcome) {
+  const MigrationPtr migration = migrations_.extract(MigrationId(outcome.id())).mapped();
+  const bool is_source = outcome.role() == wire::SOURCE;
+  const bool completed = outcome.result() == wire::Outcome::COMPLETED;
+  add_outcome(outcome);
+
+  const GuestPtr guest = find_guest(outcome.vm(), outcome.generation());
+  if (guest && guest->end_migration(migration)) {
+    if (is_source == completed) {
+      destroy(guest, outcome);
+    } else if (outcome.result() == wire::Outcome::LOST) {
+      keep(guest);
+    } else {
+      // The guest runs here. With the outcome saved, the block need not tell of it again.
+      if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
+      if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
+      set_epitaph(*guest, guest->outbound());
+    }
+  }
+  is_source ? switchboard_.remove(MigrationId(outcome.id())) : migration->retire();
+}
+
+}  // namespace ferry::host

@@ -1,0 +1,126 @@
+#include "core/host/testing/rig.h"
+
+namespace ferry::host {
+namespace {
+
+using migration::SourcePhase;
+using testing::ElementsAre;
+
+class HostMigrations : public Rig {
+ protected:
+  static constexpr uint64_t kReceiver = 7;
+
+  std::shared_ptr<NotedGuest> commit() {
+    const auto guest = create("vm");
+    host->obey(move("m", wire::SOURCE));
+    guest->outbound_block.receiver = kReceiver;
+    guest->outbound_block.phase = SourcePhase::kCommitted;
+    return guest;
+  }
+
+  std::string answer_to_a_lane() {
+    wire::Hello hello;
+    hello.set_migration("m");
+    hello.set_vm("vm");
+    hello.set_receiver(kReceiver);
+    const Switchboard::Route route = host->switchboard().route(hello);
+    if (route.source) return "source";
+    return route.farewell ? "farewell" : "none";
+  }
+};
+
+TEST_F(HostMigrations, ASourceWaitsForAsLongAsItIsToldTo) {
+  create("vm");
+  wire::Orders orders = move("m", wire::SOURCE);
+  orders.mutable_migrate(0)->set_wait(true);
+  host->obey(orders);
+  host->obey(orders);
+  EXPECT_THAT(deeds, ElementsAre("epitaph"));
+  host->obey(move("m", wire::SOURCE));
+  EXPECT_THAT(deeds, ElementsAre("epitaph", "allow handover"));
+}
+
+TEST_F(HostMigrations, AGuestMovesOnlyOnceAtATime) {
+  create("vm");
+  host->obey(move("m", wire::SOURCE));
+  host->obey(move("n", wire::SOURCE));
+  EXPECT_EQ(saved_outcomes.at("n").reason(), "the guest is not at rest");
+}
+
+TEST_F(HostMigrations, OneThatHasEndedDoesNotBeginAgainEvenIfTheDiskForgotIt) {
+  const auto guest = create("vm");
+  host->obey(move("m", wire::SOURCE));
+  end("m", wire::SOURCE, wire::Outcome::ABORTED);
+  saved_outcomes.clear();
+  start_agent();
+  host->on_attached(find(*guest));
+  host->obey(move("m", wire::SOURCE));
+  EXPECT_EQ(saved_outcomes.at("m").reason(), "it has ended here before");
+}
+
+TEST_F(HostMigrations, ACompletionIsSavedBeforeTheImageGoes) {
+  const auto guest = commit();
+  end("m", wire::SOURCE, wire::Outcome::COMPLETED);
+  EXPECT_THAT(deeds, ElementsAre("outcome", "epitaph", "kill", "erase"));
+  EXPECT_EQ(guest->saved_epitaph.result(), wire::Outcome::COMPLETED);
+  EXPECT_EQ(answer_to_a_lane(), "farewell");
+}
+
+TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
+  const auto guest = create("vm");
+  guest->disk_is_full = true;
+  host->obey(move("m", wire::SOURCE));
+  start_agent();
+  host->bury(guest->saved_epitaph);
+  EXPECT_EQ(host->report().outcomes_size(), 0);
+}
+
+TEST_F(HostMigrations, NoFarewellIsSaidAboutAGuestThatHasYetToAnswer) {
+  const auto left = commit();
+  start_agent();
+  const auto guest = find(*left);
+  host->obey(move("m", wire::SOURCE));
+  EXPECT_EQ(answer_to_a_lane(), "none");
+  EXPECT_TRUE(saved_outcomes.empty());
+  host->on_attached(guest);
+  EXPECT_EQ(answer_to_a_lane(), "source");
+}
+
+TEST_F(HostMigrations, AKeptImageIsServedAgainIfItsDestinationDials) {
+  const auto guest = commit();
+  guest->outbound_block.phase = SourcePhase::kKept;
+  end("m", wire::SOURCE, wire::Outcome::LOST);
+  EXPECT_EQ(answer_to_a_lane(), "none");
+  run_for(1ms);
+  EXPECT_EQ(guest->state(), wire::GuestReport::FROZEN);
+  EXPECT_EQ(answer_to_a_lane(), "source");
+}
+
+TEST_F(HostMigrations, ASecondAnswerFromAGuestStartsNoSecondSource) {
+  const auto guest = commit();
+  deeds.clear();
+  host->on_attached(guest);
+  EXPECT_THAT(deeds, testing::IsEmpty());
+}
+
+TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
+  host->obey(move("m", wire::DESTINATION));
+  host->on_attached(newest);
+  EXPECT_THAT(deeds, ElementsAre("epitaph", "attach", "introduce"));
+  EXPECT_EQ(newest->state(), wire::GuestReport::INCOMING);
+  end("m", wire::DESTINATION, wire::Outcome::COMPLETED);
+  EXPECT_EQ(newest->state(), wire::GuestReport::RUNNING);
+  EXPECT_EQ(host->report().guests(0).arrived_by(), "m");
+  EXPECT_FALSE(newest->saved_epitaph.has_migration());
+}
+
+TEST_F(HostMigrations, TheDeathOfASplitGuestIsItsMigrationsToTell) {
+  host->obey(move("m", wire::DESTINATION));
+  newest->inbound_block.phase = migration::DestinationPhase::kStarted;
+  deeds.clear();
+  host->on_exit(newest, "it fell over");
+  EXPECT_THAT(deeds, ElementsAre("refuse: it fell over", "guest died", "erase"));
+}
+
+}  // namespace
+}  // namespace ferry::host

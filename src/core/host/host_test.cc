@@ -1,0 +1,138 @@
+#include "core/host/testing/rig.h"
+
+namespace ferry::host {
+namespace {
+
+class HostOrders : public Rig {
+ protected:
+  // Whether an order to cordon was obeyed.
+  bool obeys(uint64_t term, uint64_t sequence, std::optional<uint64_t> incarnation = {}) {
+    wire::Orders orders;
+    orders.set_term(term);
+    orders.set_sequence(sequence);
+    orders.set_incarnation(incarnation.value_or(host->report().incarnation()));
+    orders.set_service(wire::Orders::CORDONED);
+    host->on_leaders_orders(orders);
+    const bool obeyed = host->report().cordoned();
+    set_service(wire::Orders::IN_SERVICE);
+    return obeyed;
+  }
+};
+
+TEST_F(HostOrders, OnlyTheNewestAreObeyed) {
+  EXPECT_TRUE(obeys(2, 5));
+  EXPECT_TRUE(obeys(2, 5));
+  EXPECT_FALSE(obeys(2, 4));
+  EXPECT_FALSE(obeys(1, 9));
+  EXPECT_TRUE(obeys(3, 1));
+}
+
+TEST_F(HostOrders, ATermOutlastsTheAgent) {
+  ASSERT_TRUE(obeys(2, 5));
+  start_agent();
+  EXPECT_FALSE(obeys(1, 9));
+  EXPECT_TRUE(obeys(2, 1));
+}
+
+TEST_F(HostOrders, ThoseForAnEarlierBootAreRefused) {
+  const uint64_t earlier = host->report().incarnation();
+  saved_state.reset();
+  start_agent();
+  EXPECT_FALSE(obeys(1, 1, earlier));
+}
+
+TEST_F(HostOrders, ATermThatCannotBeRecordedIsNotFollowed) {
+  disk_is_full = true;
+  EXPECT_FALSE(obeys(1, 1));
+  EXPECT_EQ(host->report().highest_term(), 0);
+}
+
+using HostService = Rig;
+
+TEST_F(HostService, SafeToRebootIsLatchedUntilTheHostIsBackInService) {
+  set_service(wire::Orders::CORDONED);
+  EXPECT_FALSE(host->report().safe_to_reboot());
+  set_service(wire::Orders::DRAINING);
+  EXPECT_TRUE(host->report().safe_to_reboot());
+  start_agent();
+  EXPECT_TRUE(host->report().safe_to_reboot());
+  set_service(wire::Orders::IN_SERVICE);
+  EXPECT_FALSE(host->report().safe_to_reboot());
+}
+
+TEST_F(HostService, ARefusalThatItsSourceHasYetToHearKeepsTheHostUnsafe) {
+  set_service(wire::Orders::DRAINING);
+  host->obey(move("m", wire::DESTINATION));
+  EXPECT_THAT(deeds, testing::ElementsAre("refuse: the host is cordoned"));
+  EXPECT_FALSE(host->report().safe_to_reboot());
+  end("m", wire::DESTINATION, wire::Outcome::ABORTED);
+  EXPECT_TRUE(host->report().safe_to_reboot());
+}
+
+TEST_F(HostService, SafetyThatCannotBeRecordedIsNotClaimed) {
+  set_service(wire::Orders::DRAINING);
+  disk_is_full = true;
+  EXPECT_FALSE(host->report().safe_to_reboot());
+}
+
+TEST_F(HostService, AnOrderThatMetAFullDiskIsCarriedOutOnceThereIsRoom) {
+  disk_is_full = true;
+  set_service(wire::Orders::DRAINING);
+  EXPECT_FALSE(host->report().cordoned());
+  disk_is_full = false;
+  EXPECT_TRUE(host->report().safe_to_reboot());
+}
+
+TEST_F(HostService, ACordonThatMetAFullDiskLapsesIfItIsNoLongerAskedFor) {
+  wire::Orders orders;
+  orders.set_incarnation(host->report().incarnation());
+  orders.set_service(wire::Orders::DRAINING);
+  disk_is_full = true;
+  host->on_leaders_orders(orders);
+  orders.clear_service();
+  host->on_leaders_orders(orders);
+  disk_is_full = false;
+  EXPECT_FALSE(host->report().cordoned());
+}
+
+TEST_F(HostService, AHostThatIsAboutToReopenIsNotCalledSafe) {
+  set_service(wire::Orders::DRAINING);
+  ASSERT_TRUE(host->report().safe_to_reboot());
+  disk_is_full = true;
+  set_service(wire::Orders::IN_SERVICE);
+  EXPECT_TRUE(host->report().cordoned());
+  EXPECT_FALSE(host->report().safe_to_reboot());
+}
+
+class HostReports : public Rig {
+ protected:
+  int reports_in_ticks(int ticks) {
+    published = 0;
+    for (int tick = 0; tick < ticks; ++tick) {
+      host->tick();
+      run_for(kTickInterval);
+    }
+    return published;
+  }
+};
+
+TEST_F(HostReports, ComeFourTimesAsOftenDuringAMigration) {
+  create("vm");
+  EXPECT_EQ(reports_in_ticks(20), 5);
+  host->obey(move("m", wire::SOURCE));
+  EXPECT_EQ(reports_in_ticks(20), 20);
+}
+
+TEST_F(HostReports, RepeatAnOutcomeUntilItIsAcknowledged) {
+  host->obey(move("m", wire::SOURCE));
+  start_agent();
+  EXPECT_EQ(host->report().outcomes_size(), 1);
+  wire::Orders orders = move("m", wire::SOURCE);
+  orders.add_acknowledged_outcomes("m");
+  host->obey(orders);
+  EXPECT_EQ(host->report().outcomes_size(), 0);
+  EXPECT_TRUE(saved_outcomes.empty());
+}
+
+}  // namespace
+}  // namespace ferry::host

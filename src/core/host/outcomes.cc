@@ -1,0 +1,28 @@
+#include "core/host/outcomes.h"
+
+#include <algorithm>
+
+namespace ferry::host {
+
+Outcomes::Outcomes(Machine& machine, const std::vector<wire::Outcome>& saved) : machine_(machine) {
+  for (const wire::Outcome& outcome : saved) unacknowledged_[outcome.id()] = outcome;
+}
+
+void Outcomes::add(const wire::Outcome& outcome) {
+  unacknowledged_[outcome.id()] = outcome;
+  machine_.save_outcome(outcome);
+}
+
+void Outcomes::acknowledge(const std::string& id) {
+  constexpr size_t kRemembered = 256;
+  if (unacknowledged_.erase(id) == 0) return;
+  machine_.erase_outcome(id);
+  acknowledged_.push_back(id);
+  if (acknowledged_.size() > kRemembered) acknowledged_.pop_front();
+}
+
+bool Outcomes::knows(const std::string& id) const {
+  return unacknowledged_.contains(id) || std::ranges::count(acknowledged_, id) > 0;
+}
+
+}  // namespace ferry::host

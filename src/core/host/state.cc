@@ -1,0 +1,98 @@
+#include "core/host/state.h"
+
+namespace ferry::host {
+
+Result<State> State::open(Machine& machine, const wire::Report& description,
+                          std::optional<wire::Report> saved) {
+  const bool rebooted = !saved;
+  wire::Report state = std::move(saved).value_or(wire::Report());
+  if (rebooted) state.set_incarnation(machine.random_name());
+  state.set_orders_sequence(0);
+  state.set_host(description.host());
+  state.set_rack(description.rack());
+  state.set_cell(description.cell());
+  state.set_address(description.address());
+  state.set_fallback_address(description.fallback_address());
+  state.set_fallback_bulk_mbit(description.fallback_bulk_mbit());
+  state.set_fallback_rack_bulk_mbit(description.fallback_rack_bulk_mbit());
+  state.set_memory_pages(description.memory_pages());
+  *state.mutable_labels() = description.labels();
+  state.set_link_mbit(description.link_mbit());
+  state.set_rack_uplink_mbit(description.rack_uplink_mbit());
+  state.set_patch_level(description.patch_level());
+  // What the last agent found serves until this one has looked for itself.
+  if (!description.has_hypervisor()) {
+    state.clear_hypervisor();
+  } else if (!state.has_hypervisor()) {
+    *state.mutable_hypervisor() = description.hypervisor();
+  }
+  // After a mere restart nothing needs recording, so a full disk strands no guest.
+  if (rebooted && !machine.save_state(state)) return fail("can't record the host's incarnation");
+  return State(machine, std::move(state));
+}
+
+State::State(Machine& machine, wire::Report state) : machine_(machine), state_(std::move(state)) {}
+
+// Nothing is believed, or said, until it is recorded.
+bool State::change(const std::function<void(wire::Report&)>& edit) {
+  wire::Report next = state_;
+  edit(next);
+  if (!machine_.save_state(next)) return false;
+  state_ = std::move(next);
+  return true;
+}
+
+Result<> State::admit(const wire::Orders& orders) {
+  if (orders.incarnation() != state_.incarnation()) return fail("for another incarnation");
+  if (orders.term() < state_.highest_term()) return fail("from an old leader");
+  const auto new_term = [&](wire::Report& state) {
+    state.set_highest_term(orders.term());
+    state.set_orders_sequence(0);
+  };
+  if (orders.term() > state_.highest_term() && !change(new_term)) {
+    return fail("can't record the term");
+  }
+  if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
+  state_.set_orders_sequence(orders.sequence());
+  // A leader can't see a cordon that met a full disk, so it lapses unless these orders repeat it.
+  if (!state_.cordoned()) service_ = wire::Orders::UNCHANGED;
+  return {};
+}
+
+wire::Report State::report() const {
+  wire::Report report = state_;
+  // Unsaid at once, as a cordon that is yet to be lifted may be at any moment.
+  if (service_ == wire::Orders::IN_SERVICE) report.set_safe_to_reboot(false);
+  return report;
+}
+
+void State::set_service(wire::Orders::Service service) {
+  if (service == wire::Orders::UNCHANGED) return;
+  service_ = service;
+  record_service();
+}
+
+void State::record_service() {
+  const bool cordoned = service_ != wire::Orders::IN_SERVICE;
+  if (service_ == wire::Orders::UNCHANGED || cordoned == state_.cordoned()) return;
+  change([&](wire::Report& state) {
+    state.set_cordoned(cordoned);
+    state.set_safe_to_reboot(false);
+  });
+}
+
+bool State::set_hypervisor(const wire::Hypervisor& hypervisor) {
+  if (hypervisor.SerializeAsString() == state_.hypervisor().SerializeAsString()) return false;
+  *state_.mutable_hypervisor() = hypervisor;
+  std::ignore = machine_.save_state(state_);  // the next agent can find it out again
+  return true;
+}
+
+void State::note_empty() {
+  if (service_ != wire::Orders::DRAINING || !state_.cordoned() || state_.safe_to_reboot()) return;
+  if (change([](wire::Report& state) { state.set_safe_to_reboot(true); })) {
+    machine_.note(Machine::Level::kInfo, "safe_to_reboot", {});
+  }
+}
+
+}  // namespace ferry::host

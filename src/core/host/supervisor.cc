@@ -1,0 +1,237 @@
+#include "core/host/supervisor.h"
+
+#include "core/migration/side.h"
+
+namespace ferry::host {
+namespace {
+
+using migration::DestinationPhase;
+using migration::SourcePhase;
+using Kind = migration::GuestAnswer::Kind;
+using Status = wire::GuestStatus;
+
+bool has_run_here(const Status& status) {
+  return status.run() == Status::RUNNING || status.run() == Status::STOPPED ||
+         status.run() == Status::SHUT_DOWN;
+}
+
+bool can_run(const Status& status) {
+  return status.run() == Status::STOPPED || status.run() == Status::LOADED;
+}
+
+std::string explain(const Status& status) {
+  if (!status.refusal().empty()) return migration::printable(status.refusal());
+  return status.run() == Status::SHUT_DOWN ? "it has shut down"
+                                           : "it says that it is " + Status::Run_Name(status.run());
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const migration::DestinationRecord& inbound,
+                       const migration::SourceRecord& outbound, Status status)
+    : inbound_(inbound), outbound_(outbound), status_(std::move(status)) {}
+
+// Promise 1: Run is sent only while this says kRun. A source commits only while its Stop stands.
+Supervisor::Duty Supervisor::duty() const {
+  const SourcePhase out = outbound_.phase;
+  if (stop_wanted_ || out == SourcePhase::kCommitted || out == SourcePhase::kCompleted ||
+      out == SourcePhase::kKept || inbound_.orphaned) {
+    return Duty::kStop;
+  }
+  const DestinationPhase in = inbound_.phase;
+  const bool ours = in == DestinationPhase::kNone || in == DestinationPhase::kStarted ||
+                    in == DestinationPhase::kFinished || in == DestinationPhase::kCompleted;
+  return ours ? Duty::kRun : Duty::kWait;
+}
+
+void Supervisor::ask(migration::AskGuest asked, Reply reply) {
+  may_correct_ = true;
+  if (asked.request == Request::kResume) {
+    stop_wanted_ = false;
+    return pending(Request::kStop).reset();
+  }
+  if (asked.request == Request::kStop) stop_wanted_ = true;
+  if (asked.request == Request::kTrack) {
+    tracking_wanted_ = true;
+    tracking_withdrawn_ = false;
+  }
+  if (asked.request == Request::kLoad) state_to_load_ = std::move(asked.state);
+  pending(asked.request) = Pending{std::move(reply)};
+}
+
+void Supervisor::stop_tracking() {
+  tracking_wanted_ = false;
+  tracking_withdrawn_ = may_correct_ = true;
+  pending(Request::kTrack).reset();
+}
+
+void Supervisor::on_connected() {
+  FERRY_CHECK(link_ == Link::kConnecting);
+  link_ = Link::kIdle;
+}
+
+void Supervisor::on_disconnected(std::string reason) {
+  link_ = Link::kDown;
+  link_error_ = std::move(reason);
+  // The unanswered command may or may not have taken effect, so the guest is asked soon.
+  silent_ticks_ = std::max(silent_ticks_, kQueryTicks);
+  may_correct_ = true;
+}
+
+Result<> Supervisor::on_status(Status status) {
+  if (link_ != Link::kAwaitingAnswer) return fail("it spoke out of turn");
+  link_ = Link::kIdle;
+  link_error_.clear();
+  silent_ticks_ = 0;
+  std::string state = std::exchange(*status.mutable_state(), {});
+  if (unanswered_ == Command::kQuery) may_correct_ = true;
+  status_ = std::move(status);
+  if (unanswered_ == Command::kRun || !can_run(status_)) run_refusal_ = status_.refusal();
+  judge_answer(std::move(state));
+  return {};
+}
+
+// A request is done only if the status says so, whether or not the guest owns up to a refusal.
+void Supervisor::judge_answer(std::string state) {
+  const auto judge = [&](Request request, bool done, std::string text) {
+    if (!pending(request) || !pending(request)->sent) return;
+    done ? answer(request, Kind::kDone, std::move(text))
+         : answer(request, Kind::kRefused, explain(status_));
+  };
+  const bool refused = !status_.refusal().empty();
+  if (unanswered_ == Command::kStop) {
+    if (!refused && tracking_wanted_ && !status_.tracking()) {
+      status_.set_refusal("it no longer tracks its writes");
+    }
+    const bool stopped =
+        status_.refusal().empty() && status_.run() == Status::STOPPED && !state.empty();
+    judge(Request::kStop, stopped, std::move(state));
+  } else if (unanswered_ == Command::kTrack) {
+    judge(Request::kTrack, !refused && status_.tracking(), "");
+  } else if (unanswered_ == Command::kLoad) {
+    // One that runs without being told to has to be recorded as started all the same.
+    judge(Request::kLoad, status_.run() == Status::LOADED || has_run_here(status_), "");
+    state_to_load_ = std::string();
+  }
+}
+
+void Supervisor::answer(Request request, Kind kind, std::string text) {
+  std::optional<Pending>& asked = pending(request);
+  replies_.emplace_back(
+      [reply = asked->reply, answer = migration::GuestAnswer{request, kind, std::move(text)}] {
+        reply(answer);
+      });
+  if (kind != Kind::kOverdue) asked.reset();
+}
+
+// Write-protecting an image takes about 11 ms for each GiB, during which the guest runs.
+uint32_t Supervisor::extra_ticks_to_track() const {
+  constexpr uint64_t kPagesInATick = 4 * kGiB / kPageBytes;
+  return outbound_.spec().vm().pages() / kPagesInATick;
+}
+
+void Supervisor::tick() {
+  may_connect_ = may_correct_ = true;
+  ++silent_ticks_;
+  const bool wrong = (duty() == Duty::kRun && status_.run() != Status::RUNNING) ||
+                     (duty() == Duty::kStop && !stop_wanted_ && status_.run() == Status::RUNNING);
+  wrong_ticks_ = wrong ? wrong_ticks_ + 1 : 0;
+  for (const Request request : {Request::kTrack, Request::kStop, Request::kLoad}) {
+    std::optional<Pending>& asked = pending(request);
+    if (!asked) continue;
+    const uint32_t extra = request == Request::kTrack ? extra_ticks_to_track() : 0;
+    if (++asked->ticks % (kOverdueTicks + extra) == 0) {
+      answer(request, Kind::kOverdue, link_error_.empty() ? "it does not answer" : link_error_);
+    }
+  }
+}
+
+Supervisor::Work Supervisor::poll() {
+  if (pending(Request::kStart) && has_run_here(status_)) answer(Request::kStart, Kind::kDone, "");
+  if (outbound_.phase != SourcePhase::kOffered) {
+    tracking_wanted_ = sample_considered_ = false;
+    pending(Request::kTrack).reset();
+  }
+  if (inbound_.phase != DestinationPhase::kPrepared) pending(Request::kLoad).reset();
+
+  Work work{.replies = std::exchange(replies_, {})};
+  if (link_ == Link::kDown && std::exchange(may_connect_, false)) {
+    link_ = Link::kConnecting;
+    work.connect = true;
+  } else if (link_ == Link::kIdle) {
+    work.command = next_command();
+  }
+  if (work.command) {
+    link_ = Link::kAwaitingAnswer;
+    unanswered_ = work.command->command_case();
+  }
+  return work;
+}
+
+std::optional<wire::GuestCommand> Supervisor::next_command() {
+  wire::GuestCommand command;
+  const auto is_due = [&](Request request) {
+    if (pending(request)) pending(request)->sent = true;
+    return pending(request).has_value();
+  };
+  const auto needs = [&](bool correction) {
+    return correction && std::exchange(may_correct_, false);
+  };
+  // While a move is offered, the last agent may have asked for tracking that pre-copy relies on.
+  const bool tracks_in_vain =
+      status_.tracking() && (tracking_withdrawn_ || outbound_.phase != SourcePhase::kOffered);
+
+  if (is_due(Request::kStop) ||
+      needs(duty() == Duty::kStop && !stop_wanted_ && status_.run() == Status::RUNNING)) {
+    command.mutable_stop();
+  } else if (is_due(Request::kLoad)) {
+    command.mutable_load()->set_state(state_to_load_);
+  } else if (needs(duty() == Duty::kRun && can_run(status_))) {
+    command.mutable_run();
+  } else if (is_due(Request::kTrack)) {
+    command.mutable_track()->set_on(true);
+  } else if (needs(duty() == Duty::kRun && tracks_in_vain)) {
+    command.mutable_track()->set_on(false);
+  } else if (status_.samples_on_request() && outbound_.phase == SourcePhase::kOffered &&
+             !std::exchange(sample_considered_, true) &&
+             outbound_.spec().mode() == wire::POSTCOPY) {
+    command.mutable_sample();
+  } else if (silent_ticks_ >= kQueryTicks) {
+    command.mutable_query();
+  } else {
+    return std::nullopt;
+  }
+  return command;
+}
+
+wire::GuestCondition Supervisor::condition() const {
+  using Condition = wire::GuestCondition;
+  Condition condition;
+  condition.set_unmovable(migration::printable(status_.unmovable()));
+  condition.set_reboots(status_.reboots());
+  const auto set = [&](Condition::Trouble trouble, std::string_view reason) {
+    condition.set_trouble(trouble);
+    condition.set_reason(migration::printable(reason));
+  };
+  // A gap that lasts for less than a tick is a command on its way.
+  const bool lasting = wrong_ticks_ > 1;
+  const uint32_t extra = unanswered_ == Command::kTrack ? extra_ticks_to_track() : 0;
+  if (status_.run() == Status::SHUT_DOWN) {
+    set(Condition::SHUT_DOWN, "the guest shut itself down");
+  } else if (inbound_.orphaned) {
+    // Its vCPUs may be blocked on pages that will never come, and then it can't answer its Stop.
+  } else if (status_.hung()) {
+    set(Condition::UNRESPONSIVE, "the guest's hypervisor has stopped answering");
+  } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks + extra) {
+    set(Condition::UNRESPONSIVE,
+        link_error_.empty() ? "the guest does not answer its agent" : link_error_);
+  } else if (lasting && duty() == Duty::kRun && status_.run() != Status::RUNNING) {
+    set(Condition::STOPPED, run_refusal_.empty() ? "the guest has yet to run again"
+                                                 : "the guest won't run: " + run_refusal_);
+  } else if (lasting && duty() == Duty::kStop && status_.run() == Status::RUNNING) {
+    set(Condition::NOT_STOPPED, "the guest runs, though it has been handed over");
+  }
+  return condition;
+}
+
+}  // namespace ferry::host

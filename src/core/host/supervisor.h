@@ -1,0 +1,102 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "core/migration/effects.h"
+#include "core/migration/record.h"
+#include "wire/guest.pb.h"
+
+namespace ferry::host {
+
+// Keeps one guest's process doing what it should. It is level-triggered: it works out what should
+// be from the control block and the requests that stand, compares that with the guest's latest
+// status, and sends the one command that narrows the gap. So a lost command, a broken socket or an
+// agent's restart needs no code of its own.
+//
+// It counts ticks and reads no clock, so time in which the agent did not run is not held against
+// the guest. Every input is followed by poll(). Not thread-safe.
+class Supervisor {
+ public:
+  using Reply = std::function<void(const migration::GuestAnswer&)>;
+
+  struct Work {
+    bool connect = false;  // answered by on_connected() or on_disconnected()
+    std::optional<wire::GuestCommand> command;
+    std::vector<std::function<void()>> replies;  // to be run in order, outside any lock
+  };
+
+  // In ticks of kTickInterval.
+  static constexpr uint32_t kQueryTicks = 5;
+  static constexpr uint32_t kUnresponsiveTicks = 10;  // after a query was due
+  static constexpr uint32_t kOverdueTicks = 25;
+
+  // It starts connected, with the guest's answer to Attach. The records must outlive it.
+  Supervisor(const migration::DestinationRecord& inbound, const migration::SourceRecord& outbound,
+             wire::GuestStatus status);
+
+  void ask(migration::AskGuest request, Reply reply);
+  // Withdraws kTrack, for a move that does no pre-copy.
+  void stop_tracking();
+  void on_connected();
+  void on_disconnected(std::string reason);
+  // With its state inline, whatever the size. Fails if no command was unanswered.
+  Result<> on_status(wire::GuestStatus status);
+  void tick();
+  Work poll();
+
+  wire::GuestCondition condition() const;
+  // If so, it is sent Sample whenever a post-copy move is offered.
+  bool samples_on_request() const { return status_.samples_on_request(); }
+
+ private:
+  using Command = wire::GuestCommand::CommandCase;
+  using Request = migration::GuestRequest;
+
+  enum class Duty { kWait, kRun, kStop };
+  enum class Link { kDown, kConnecting, kIdle, kAwaitingAnswer };
+
+  // A request that has yet to be answered.
+  struct Pending {
+    Reply reply;
+    // Only a command sent after the request can answer it: an older Stop's state may be stale.
+    bool sent = false;
+    uint32_t ticks = 0;
+  };
+
+  Duty duty() const;
+  uint32_t extra_ticks_to_track() const;
+  std::optional<wire::GuestCommand> next_command();
+  void judge_answer(std::string state);
+  void answer(Request request, migration::GuestAnswer::Kind kind, std::string text);
+  std::optional<Pending>& pending(Request request) {
+    return pending_.at(static_cast<size_t>(request));
+  }
+
+  const migration::DestinationRecord& inbound_;
+  const migration::SourceRecord& outbound_;
+  wire::GuestStatus status_;
+
+  std::array<std::optional<Pending>, 5> pending_;  // by request
+  bool stop_wanted_ = false;
+  bool tracking_wanted_ = false;
+  bool tracking_withdrawn_ = false;
+  bool sample_considered_ = false;  // for the move that is now offered
+  std::string state_to_load_;
+
+  Link link_ = Link::kIdle;
+  Command unanswered_ = Command::COMMAND_NOT_SET;
+  std::string link_error_;
+  uint32_t silent_ticks_ = 0;  // since its last status
+  uint32_t wrong_ticks_ = 0;   // for which it has not been doing its duty
+  // A guest that hangs up or refuses is tried again only at the next tick.
+  bool may_connect_ = true;
+  bool may_correct_ = true;
+  std::string run_refusal_;
+  std::vector<std::function<void()>> replies_;
+};
+
+}  // namespace ferry::host

@@ -1,0 +1,171 @@
+#include "core/host/supervisor.h"
+
+#include <gmock/gmock.h>
+
+namespace ferry::host {
+namespace {
+
+using migration::DestinationPhase;
+using migration::GuestAnswer;
+using migration::GuestRequest;
+using migration::SourcePhase;
+using Command = wire::GuestCommand;
+using Condition = wire::GuestCondition;
+using Status = wire::GuestStatus;
+
+class SupervisorTest : public testing::Test {
+ protected:
+  static Status status(Status::Run run, const std::string& refusal = "") {
+    Status made;
+    made.set_run(run);
+    made.set_refusal(refusal);
+    if (run == Status::STOPPED) made.set_state("state");
+    return made;
+  }
+
+  void attach(Status::Run run) { supervisor.emplace(inbound, outbound, status(run)); }
+  void ask(GuestRequest request) {
+    supervisor->ask({request}, [this](const GuestAnswer& answer) { answers.push_back(answer); });
+  }
+  void says(Status::Run run, const std::string& refusal = "") {
+    ASSERT_TRUE(supervisor->on_status(status(run, refusal)));
+  }
+  void wait(uint32_t ticks) {
+    while (ticks-- > 0) supervisor->tick();
+  }
+  Command::CommandCase next() {
+    const Supervisor::Work work = supervisor->poll();
+    for (const auto& reply : work.replies) reply();
+    if (!work.connect) return work.command.value_or(Command()).command_case();
+    supervisor->on_connected();
+    return next();
+  }
+
+  migration::DestinationRecord inbound{};
+  migration::SourceRecord outbound{};
+  std::optional<Supervisor> supervisor;
+  std::vector<GuestAnswer> answers;
+};
+
+TEST_F(SupervisorTest, RunsAGuestThatItFindsStoppedAndSaysSoUntilItRuns) {
+  attach(Status::STOPPED);
+  for (int tries = 0; tries < 3; ++tries) {
+    EXPECT_EQ(next(), Command::kRun);
+    says(Status::STOPPED, "its disk is locked");
+    EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+    wait(1);
+  }
+  EXPECT_EQ(supervisor->condition().reason(), "the guest won't run: its disk is locked");
+  EXPECT_EQ(next(), Command::kRun);
+  says(Status::RUNNING);
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+}
+
+TEST_F(SupervisorTest, NeverRunsAGuestThatArrivedAndHasBeenHandedOn) {
+  inbound.phase = DestinationPhase::kFinished;
+  outbound.phase = SourcePhase::kCommitted;
+  attach(Status::STOPPED);
+  ask(GuestRequest::kStart);
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  EXPECT_EQ(answers.size(), 1);
+  wait(Supervisor::kQueryTicks);
+  EXPECT_EQ(next(), Command::kQuery);
+  says(Status::RUNNING);
+  EXPECT_EQ(next(), Command::kStop);
+}
+
+TEST_F(SupervisorTest, RunsALoadedGuestOnlyOnceTheStartIsRecorded) {
+  inbound.phase = DestinationPhase::kPrepared;
+  attach(Status::EMPTY);
+  ask(GuestRequest::kLoad);
+  EXPECT_EQ(next(), Command::kLoad);
+  supervisor->on_disconnected("its socket closed");
+  EXPECT_EQ(next(), Command::kLoad);
+  says(Status::LOADED);
+  wait(1);
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kDone);
+  inbound.phase = DestinationPhase::kStarted;
+  EXPECT_EQ(next(), Command::kRun);
+}
+
+TEST_F(SupervisorTest, TakesAStopThatLeavesTheGuestRunningAsARefusal) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kStop);
+  next();
+  says(Status::RUNNING);
+  next();
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kRefused);
+}
+
+TEST_F(SupervisorTest, UndoesAStopThatIsAnsweredAfterItWasWithdrawn) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kStop);
+  next();
+  wait(Supervisor::kOverdueTicks);
+  next();
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kOverdue);
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::UNRESPONSIVE);
+  ask(GuestRequest::kResume);
+  says(Status::STOPPED);
+  EXPECT_EQ(next(), Command::kRun);
+  EXPECT_EQ(answers.size(), 1);
+}
+
+TEST_F(SupervisorTest, DoesNotCommitOnTheAnswerToAnEarlierStop) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kStop);
+  next();
+  ask(GuestRequest::kResume);
+  ask(GuestRequest::kStop);
+  says(Status::STOPPED);
+  EXPECT_EQ(next(), Command::kStop);
+  EXPECT_THAT(answers, testing::IsEmpty());
+  says(Status::STOPPED);
+  next();
+  EXPECT_EQ(answers.at(0).text, "state");
+}
+
+TEST_F(SupervisorTest, DoesNotBlameAnOrphanForBeingUnableToStop) {
+  inbound.phase = DestinationPhase::kStarted;
+  inbound.orphaned = true;
+  attach(Status::RUNNING);
+  EXPECT_EQ(next(), Command::kStop);
+  wait(Supervisor::kOverdueTicks);
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+}
+
+TEST_F(SupervisorTest, GivesAGiantLongerToBeginTracking) {
+  wire::Orders::Migrate order;
+  order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);
+  outbound.begin(order);
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kTrack);
+  next();
+  wait(2 * Supervisor::kOverdueTicks);
+  next();
+  EXPECT_THAT(answers, testing::IsEmpty());
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+}
+
+TEST_F(SupervisorTest, RefusesAStopFromAGuestThatHasStoppedTrackingItsWrites) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kTrack);
+  EXPECT_EQ(next(), Command::kTrack);
+  Status tracking = status(Status::RUNNING);
+  tracking.set_tracking(true);
+  ASSERT_TRUE(supervisor->on_status(tracking));
+  ask(GuestRequest::kStop);
+  next();
+  says(Status::STOPPED);
+  next();
+  EXPECT_EQ(answers.at(1).text, "it no longer tracks its writes");
+}
+
+}  // namespace
+}  // namespace ferry::host

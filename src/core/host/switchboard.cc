@@ -1,0 +1,44 @@
+#include "core/host/switchboard.h"
+
+namespace ferry::host {
+
+Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
+  const std::lock_guard lock(mutex_);
+  const auto kept = kept_for_.find(hello.receiver());
+  if (kept != kept_for_.end()) kept->second();
+  const auto found = sources_.find(MigrationId(hello.migration()));
+  if (found != sources_.end()) return {.source = found->second};
+  return {.farewell = !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end()};
+}
+
+void Switchboard::add(const MigrationPtr& source) {
+  const std::lock_guard lock(mutex_);
+  sources_[MigrationId(source->spec().id())] = source;
+}
+
+void Switchboard::remove(const MigrationId& id) {
+  const std::lock_guard lock(mutex_);
+  sources_.erase(id);
+}
+
+void Switchboard::withhold_farewell(const VmId& vm) {
+  const std::lock_guard lock(mutex_);
+  withheld_.insert(vm);
+}
+
+void Switchboard::allow_farewell(const VmId& vm) {
+  const std::lock_guard lock(mutex_);
+  withheld_.extract(vm);
+}
+
+void Switchboard::keep_image_for(uint64_t receiver, std::function<void()> on_hello) {
+  const std::lock_guard lock(mutex_);
+  kept_for_[receiver] = std::move(on_hello);
+}
+
+void Switchboard::drop_image_for(uint64_t receiver) {
+  const std::lock_guard lock(mutex_);
+  kept_for_.erase(receiver);
+}
+
+}  // namespace ferry::host

@@ -1,0 +1,186 @@
+// A Host on a machine that only writes down what it is asked to do.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "base/scheduler.h"
+#include "core/host/host.h"
+
+namespace ferry::host {
+
+using Deeds = std::vector<std::string>;
+
+struct NotedMigration final : Migration {
+  NotedMigration(Deeds& deeds, const migration::Record& record, wire::Role role)
+      : Migration(record.spec(), role), deeds(deeds) {}
+
+  wire::MigrationReport report() override { return {}; }
+  void on_verdict(const wire::Orders::Verdict&) override { deeds.push_back("verdict"); }
+  void on_guest_died() override { deeds.push_back("guest died"); }
+  void allow_handover() override { deeds.push_back("allow handover"); }
+  void refuse(const std::string& reason) override { deeds.push_back("refuse: " + reason); }
+
+  Deeds& deeds;
+};
+
+struct NotedGuest final : Guest {
+  NotedGuest(Deeds& deeds, wire::VmSpec spec, Generation generation)
+      : Guest(std::move(spec), generation), deeds(deeds) {}
+
+  migration::DestinationRecord& inbound_record() const override { return inbound_block; }
+  migration::SourceRecord& outbound_record() const override { return outbound_block; }
+  void clear_copied() override {}
+  Result<> launch(const std::string&) override { return {}; }
+  void attach() override { deeds.push_back("attach"); }
+  void supervise() override {}
+  wire::GuestCondition supervised_condition() const override { return says; }
+  Result<> verify(OnVerified then) override {
+    on_verified = std::move(then);
+    return {};
+  }
+  void kill() override { deeds.push_back("kill"); }
+  bool save_epitaph(const wire::Outcome& outcome) override {
+    if (disk_is_full) return false;
+    saved_epitaph = outcome;
+    deeds.push_back("epitaph");
+    return true;
+  }
+  void erase_epitaph() override { saved_epitaph.Clear(); }
+  void erase() override { deeds.push_back("erase"); }
+  MigrationPtr make_outbound() override {
+    return std::make_shared<NotedMigration>(deeds, outbound_block, wire::SOURCE);
+  }
+  MigrationPtr make_inbound() override {
+    return std::make_shared<NotedMigration>(deeds, inbound_block, wire::DESTINATION);
+  }
+  void introduce_to(Migration&) override { deeds.push_back("introduce"); }
+
+  Deeds& deeds;
+  mutable migration::DestinationRecord inbound_block{};
+  mutable migration::SourceRecord outbound_block{};
+  wire::Outcome saved_epitaph;
+  wire::GuestCondition says;
+  bool disk_is_full = false;
+  OnVerified on_verified;
+};
+
+// The host is called "here", and has room for two guests.
+class Rig : public testing::Test, public Machine {
+ protected:
+  static constexpr uint64_t kGuestPages = 256;
+
+  Rig() { start_agent(); }
+
+  // With no guests: those that it is to find must be adopted.
+  void start_agent() {
+    ++life;
+    wire::Report description;
+    description.set_host("here");
+    description.set_memory_pages(2 * kGuestPages);
+    std::vector<wire::Outcome> outcomes;
+    for (const auto& [id, outcome] : saved_outcomes) outcomes.push_back(outcome);
+    host.emplace(*this, *State::open(*this, description, saved_state), outcomes);
+  }
+
+  void run_for(Duration length) {
+    bool over = false;
+    scheduler.after(length, [&over] { over = true; });
+    while (!over) scheduler.run_next();
+  }
+
+  static wire::VmSpec spec_of(const std::string& vm) {
+    wire::VmSpec spec;
+    spec.set_vm(vm);
+    spec.set_pages(kGuestPages);
+    spec.set_vcpus(1);
+    return spec;
+  }
+
+  // It has answered, and no deeds are on record.
+  std::shared_ptr<NotedGuest> create(const std::string& vm) {
+    wire::Orders orders;
+    *orders.add_create()->mutable_spec() = spec_of(vm);
+    host->obey(orders);
+    host->on_attached(newest);
+    deeds.clear();
+    return newest;
+  }
+
+  // The present agent finds a source that an earlier one left. It has yet to answer.
+  std::shared_ptr<NotedGuest> find(const NotedGuest& left) {
+    const auto guest = std::make_shared<NotedGuest>(deeds, left.spec(), left.generation());
+    static_cast<migration::Record&>(guest->outbound_block) = left.outbound_block;
+    guest->outbound_block.phase = left.outbound_block.phase.load();
+    host->adopt(guest, left.saved_epitaph);
+    return guest;
+  }
+
+  // Of the first generation of "vm".
+  static wire::Orders move(const std::string& id, wire::Role role) {
+    wire::Orders orders;
+    wire::Orders::Migrate& order = *orders.add_migrate();
+    order.set_ticket(std::string(migration::kMinTicketBytes, 't'));
+    wire::MigrationSpec& spec = *order.mutable_spec();
+    spec.set_id(id);
+    *spec.mutable_vm() = spec_of("vm");
+    spec.set_generation(1);
+    spec.set_source(role == wire::SOURCE ? "here" : "there");
+    spec.set_destination(role == wire::SOURCE ? "there" : "here");
+    return orders;
+  }
+
+  void end(const std::string& id, wire::Role role, wire::Outcome::Result result) {
+    wire::Outcome outcome;
+    outcome.set_id(id);
+    outcome.set_role(role);
+    outcome.set_result(result);
+    outcome.set_vm("vm");
+    outcome.set_generation(role == wire::SOURCE ? 1 : 2);
+    deeds.clear();
+    host->on_end(outcome);
+  }
+
+  void set_service(wire::Orders::Service service) {
+    wire::Orders orders;
+    orders.set_service(service);
+    host->obey(orders);
+  }
+
+  Time now() const override { return scheduler.now(); }
+  void after(Duration delay, std::function<void()> task) override {
+    scheduler.after(delay, [this, born = life, task = std::move(task)] {
+      if (born == life) task();
+    });
+  }
+  uint64_t random_name() override { return ++names; }
+  void publish(wire::Report) override { ++published; }
+  void note(Level, std::string_view, const LogFields&) override {}
+  bool save_state(const wire::Report& state) override {
+    if (!disk_is_full) saved_state = state;
+    return !disk_is_full;
+  }
+  void save_outcome(const wire::Outcome& outcome) override {
+    saved_outcomes[outcome.id()] = outcome;
+    deeds.push_back("outcome");
+  }
+  void erase_outcome(const std::string& id) override { saved_outcomes.erase(id); }
+  Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override {
+    return newest = std::make_shared<NotedGuest>(deeds, spec, generation);
+  }
+  Result<GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override {
+    return reserve(spec, generation);
+  }
+
+  Scheduler scheduler;
+  Deeds deeds;
+  uint64_t life = 0;
+  uint64_t names = 0;
+  int published = 0;
+  bool disk_is_full = false;
+  std::optional<wire::Report> saved_state;
+  std::map<std::string, wire::Outcome> saved_outcomes;
+  std::shared_ptr<NotedGuest> newest;
+  std::optional<Host> host;
+};
+
+}  // namespace ferry::host

@@ -1,0 +1,93 @@
+#include "core/migration/budget.h"
+
+#include <algorithm>
+
+namespace ferry::migration {
+namespace {
+
+constexpr Duration kSendingLately = 1s;
+constexpr Duration kHeardLately = 5s;  // longer than a rationed destination ever waits
+// Routes and links change, so a path that has not been used for this long is measured afresh.
+constexpr Duration kKnowledgeLifetime = 10min;
+
+}  // namespace
+
+void Budget::set_wall_clock_offset(Duration offset) {
+  const std::lock_guard held(mutex_);
+  wall_clock_offset_ = offset;
+}
+
+uint32_t Budget::rationed(Time now) const {
+  const auto is_active = [&](const Share* share) { return now < share->heard_at_ + kHeardLately; };
+  return std::max<uint32_t>(std::ranges::count_if(shares_, is_active), 1);
+}
+
+Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(std::move(path)) {
+  const std::lock_guard held(budget_.mutex_);
+  budget_.shares_.push_back(this);
+}
+
+Budget::Share::~Share() {
+  const std::lock_guard held(budget_.mutex_);
+  std::erase(budget_.shares_, this);
+  std::erase_if(budget_.paths_, [this](const auto& path) {
+    return path.second.recorded_at + kKnowledgeLifetime < sent_at_;
+  });
+}
+
+Budget::Share::Crowd Budget::Share::crowd(Time now) const {
+  const std::lock_guard held(budget_.mutex_);
+  Crowd crowd;
+  for (const Share* share : budget_.shares_) {
+    ++crowd.migrations;
+    if (share != this && share->sent_at_ + kSendingLately < now) continue;
+    ++crowd.sending;
+    if (share->path_ == path_) ++crowd.on_path;
+  }
+  return crowd;
+}
+
+Budget::Knowledge Budget::Share::recall(Time now) const {
+  const std::lock_guard held(budget_.mutex_);
+  const auto found = budget_.paths_.find(path_);
+  const bool known =
+      found != budget_.paths_.end() && now < found->second.recorded_at + kKnowledgeLifetime;
+  return known ? found->second.knowledge : Knowledge{};
+}
+
+void Budget::Share::record(const Knowledge& knowledge, Time now) {
+  const std::lock_guard held(budget_.mutex_);
+  sent_at_ = now;
+  budget_.paths_[path_] = {knowledge, now};
+}
+
+void Budget::Share::change_path(std::string path) {
+  const std::lock_guard held(budget_.mutex_);
+  path_ = std::move(path);
+}
+
+void Budget::Share::on_resumed(Time now) {
+  const std::lock_guard held(budget_.mutex_);
+  heard_at_ = now;
+  budget_.ration_.expect_crowd(budget_.shares_.size(), now);
+}
+
+void Budget::Share::on_sample(const LaneSample& sample, Time now) {
+  const std::lock_guard held(budget_.mutex_);
+  heard_at_ = now;
+  budget_.ration_.on_sample(sample, budget_.rationed(now), now);
+}
+
+std::optional<uint64_t> Budget::Share::ration(Time now) const {
+  const std::lock_guard held(budget_.mutex_);
+  const std::optional<double> rate = budget_.ration_.rate(now);
+  if (!rate) return std::nullopt;
+  return static_cast<uint64_t>(*rate) / budget_.rationed(now) + 1;
+}
+
+Time Budget::Share::next_beat(Duration period, Time now) const {
+  const std::lock_guard held(budget_.mutex_);
+  return now + period - (now.time_since_epoch() + budget_.wall_clock_offset_) % period;
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "core/migration/ration.h"
+
+namespace ferry::migration {
+
+// Whether the switches send the urgent lane's packets, which are marked DSCP EF, ahead of bulk.
+enum class Priorities { kDetect, kHonoured, kIgnored };
+
+// What the pacers of one host share, after the Congestion Manager (RFC 3124): how many of them are
+// sending, so that together they are as bold as one flow; what is known of the path to each
+// other host, so that no migration learns it again; and the ration. Losing it costs only time.
+// Thread-safe.
+class Budget {
+ public:
+  struct Knowledge {
+    Duration least_round_trip = Duration::max();
+    double capacity = 0;   // bytes a second, for all of this host's migrations on the path
+    Time suspected_until;  // the later, the more evidence of other traffic in the path's queue
+    bool has_priorities = false;
+  };
+
+  // One migration's place in the budget, for as long as it exists.
+  class Share {
+   public:
+    Share(Budget& budget, std::string path);
+    Share(const Share&) = delete;
+    ~Share();
+
+    struct Crowd {
+      uint32_t migrations = 0;  // that are leaving the host,
+      uint32_t sending = 0;     // those of them that have sent bulk lately,
+      uint32_t on_path = 0;     // and those of these that share this path. Each counts this one.
+    };
+    Crowd crowd(Time now) const;
+    Knowledge recall(Time now) const;
+    // Also counts this migration as sending.
+    void record(const Knowledge& knowledge, Time now);
+    void change_path(std::string path);
+
+    void on_resumed(Time now);
+    void on_sample(const LaneSample& sample, Time now);
+    // This migration's part of the host's ration, if there is one.
+    std::optional<uint64_t> ration(Time now) const;
+
+    Priorities priorities() const { return budget_.priorities_; }
+    // The next multiple of `period` on the wall clock, which all hosts roughly agree on.
+    Time next_beat(Duration period, Time now) const;
+
+   private:
+    friend class Budget;
+
+    Budget& budget_;
+    // Under the budget's lock:
+    std::string path_;
+    Time sent_at_ = Time::min();
+    Time heard_at_ = Time::min();
+  };
+
+  explicit Budget(Priorities priorities = Priorities::kDetect) : priorities_(priorities) {}
+
+  // How far the wall clock is ahead of the times that the pacers are given.
+  void set_wall_clock_offset(Duration offset);
+
+ private:
+  struct Entry {
+    Knowledge knowledge;
+    Time recorded_at;
+  };
+
+  // How many migrations the ration is divided among. Under the lock.
+  uint32_t rationed(Time now) const;
+
+  const Priorities priorities_;
+  mutable std::mutex mutex_;
+  std::vector<const Share*> shares_;
+  std::map<std::string, Entry> paths_;
+  Ration ration_;
+  Duration wall_clock_offset_{};
+};
+
+}  // namespace ferry::migration

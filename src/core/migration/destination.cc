@@ -1,0 +1,334 @@
+// The guest's fate on the destination: every change of phase is in this file.
+#include "core/migration/destination.h"
+
+#include "wire/guest_state.h"
+
+namespace ferry::migration {
+namespace {
+
+using Phase = DestinationPhase;
+using Message = wire::LaneMessage;
+
+constexpr size_t kMaxRangesListed = 1024;
+constexpr uint64_t kPageMapParts = 128;
+
+// A coarse picture, from a few words of each part, so that its cost is the same at any size.
+std::string sketch(const PageSet& held) {
+  constexpr uint64_t kSamples = 8;
+  const uint64_t pages = held.all().size();
+  const uint64_t parts = std::min(kPageMapParts, pages);
+  std::string map;
+  for (uint64_t part = 0; part < parts; ++part) {
+    const PageRange range{pages * part / parts, pages * (part + 1) / parts};
+    uint64_t seen = 0;
+    uint64_t present = 0;
+    const uint64_t stride = std::max<uint64_t>(range.size() / kSamples, 64);
+    for (uint64_t page = range.begin; page < range.end; page += stride) {
+      const PageRange sample{page, std::min(page + 64, range.end)};
+      seen += sample.size();
+      present += held.count(sample);
+    }
+    map.push_back(static_cast<char>(255 * present / std::max<uint64_t>(seen, 1)));
+  }
+  return map;
+}
+
+}  // namespace
+
+void Destination::prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
+                          uint64_t receiver, std::string_view secret) {
+  FERRY_CHECK(secret.size() == wire::kProofBytes);
+  record.begin(order);
+  record.secret.assign(secret);
+  record.bandwidth_mbit = order.spec().bandwidth_mbit();
+  record.receiver = receiver;
+  record.phase = Phase::kPrepared;
+}
+
+Destination::Destination(DestinationRecord& record, PageSet held, PageSet provisional,
+                         uint32_t bulk_lanes, const Settings& settings, Time now)
+    : Side(record, wire::DESTINATION, settings, now),
+      record_(record),
+      lanes_(1 + bulk_lanes),
+      gate_(std::move(held), std::move(provisional)),
+      puller_(spec(), gate_),
+      channel_(Down{now}),
+      resuming_(record.epoch > 0),
+      jitter_(record.receiver + record.epoch) {
+  FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
+  finder_.set_addresses(spec().source_address(), spec().source_fallback_address());
+  puller_.window().set_cap(record_.bandwidth_mbit, now);
+  // The last agent may have died between recording a step and taking it.
+  if (record_.orphaned && (phase() == Phase::kStarted || phase() == Phase::kRefused)) {
+    announce_orphan(now);
+  } else if (committed() && phase() != Phase::kLost) {
+    emit(AskGuest{GuestRequest::kStart});
+  }
+  if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(ReleaseMemory{});
+}
+
+// After a restart the source may have committed already, and would send the guest at once.
+void Destination::on_reserving() {
+  may_dial_early_ = spec().mode() == wire::WARM && epoch().value == 0 &&
+                    !settings().hold_points[static_cast<size_t>(HoldPoint::kPrepare)];
+}
+
+void Destination::on_prepared() {
+  prepared_ = true;
+  if (phase() == Phase::kPrepared) note("prepared");
+}
+
+bool Destination::committed() const {
+  return phase() != Phase::kPrepared && phase() != Phase::kRefused && phase() != Phase::kAborted;
+}
+
+std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (lane.is_probe()) {
+    finder_.on_probe_frame(lane, frame.message, now);
+    return std::nullopt;
+  }
+  if (!admit_frame(lane, frame, now)) return std::nullopt;
+  if (!frame.message.has_farewell()) on_source_answered(now);
+  // A heartbeat answers nothing: it comes even if all that we send is lost.
+  if (!frame.message.has_heartbeat()) {
+    finder_.on_heard(lane.index, now);
+    if (!frame.message.has_pong()) pinger_.on_answer(lane.index);
+  }
+  if (frame.message.has_heartbeat()) {
+    take_ration(frame.message.heartbeat().ration_bytes_per_s(), now);
+  } else if (frame.message.has_pages()) {
+    Result<Install> install = claim(frame);
+    if (install) {
+      take_ration(frame.message.pages().ration_bytes_per_s(), now);
+      return std::move(*install);
+    }
+    on_bad_frame(lane, install.error(), now);
+  } else if (const Result<> handled = on_message(frame.message, now); !handled) {
+    on_bad_frame(lane, handled.error(), now);
+  }
+  return std::nullopt;
+}
+
+Result<> Destination::on_message(const Message& message, Time now) {
+  switch (message.body_case()) {
+    case Message::kPong:
+      pinger_.on_pong(message.pong(), now);
+      return {};
+    case Message::kWelcome:
+      return on_welcome(message, now);
+    case Message::kMapPartTaken:
+      return send_map_part(now);
+    case Message::kProceed:
+      return on_proceed(message.proceed());
+    case Message::kAgain:
+      return on_again();
+    case Message::kStart:
+      return on_start(message.start());
+    case Message::kFarewell:
+      source_gone_ = message.farewell().reason();
+      return {};
+    default:
+      return fail("a message that no source sends");
+  }
+}
+
+Result<> Destination::on_start(const Message::Start& start) {
+  auto* arriving = std::get_if<Arriving>(&state_);
+  if (arriving == nullptr || phase() != Phase::kPrepared || source_gone_) return {};
+  std::string& state = arriving->bytes;
+  if (start.offset() < state.size()) return {};
+  if (start.offset() > state.size()) return fail("a gap in the guest's state");
+  const size_t size = state.size() + start.state().size();
+  if (size > wire::kMaxStateBytes || start.remaining() > wire::kMaxStateBytes - size) {
+    return fail("oversized guest state");
+  }
+  if (state.empty()) state.reserve(size + start.remaining());
+  state += start.state();
+  if (start.remaining() > 0) return {};
+  emit(AskGuest{GuestRequest::kLoad, std::move(state)});
+  state_ = Loading{size};
+  return {};
+}
+
+void Destination::on_guest_answer(const GuestAnswer& answer) {
+  if (answer.request == GuestRequest::kLoad) return on_load_answer(answer);
+  guest_started_ = guest_started_ || answer.kind == GuestAnswer::Kind::kDone;
+}
+
+// Promise 1: starting and refusing both leave kPrepared, and nothing returns to it. The guest runs
+// only once the start is recorded, so until then any failure can give it back to the source.
+void Destination::on_load_answer(const GuestAnswer& answer) {
+  if (!loading()) return;
+  if (answer.kind == GuestAnswer::Kind::kDone) {
+    record_.phase = Phase::kStarted;
+    emit(AskGuest{GuestRequest::kStart});
+    return note("started");
+  }
+  if (answer.kind == GuestAnswer::Kind::kOverdue) {
+    // Waiting for pages is not the guest's fault, and with no source nobody could take it back.
+    const bool faulted = std::exchange(std::get<Loading>(state_).faulted, false);
+    if (faulted || puller_.blocked_vcpus() > 0 || source_gone_) return;
+  }
+  refuse("the guest's state did not load: " + answer.text);
+}
+
+void Destination::refuse(std::string_view reason) {
+  if (phase() != Phase::kPrepared) return;
+  record_.reason.assign(printable(reason));
+  record_.phase = Phase::kRefused;
+}
+
+void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
+  if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
+  if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) {
+    if (!source_called_dead_) called_dead_at_ = advanced_at_;
+    source_called_dead_ = verdict.reason();
+  }
+  if (verdict.kind() == wire::Orders::Verdict::SUPERSEDED && record_.orphaned &&
+      phase() == Phase::kRefused) {
+    record_.phase = Phase::kAborted;
+  }
+}
+
+// A controller may be wrong, so its word ends the migration only if the source, were it alive,
+// would need nothing that is here: neither the guest's writes nor the refusal that gives it back.
+void Destination::heed_source_dead(Time now) {
+  refuse(*source_called_dead_);
+  if (phase() == Phase::kFinished) record_.phase = Phase::kCompleted;
+  if (phase() == Phase::kRefused && (!record_.may_be_committed || guest_died_)) {
+    record_.phase = Phase::kAborted;
+  }
+  const bool split = phase() == Phase::kStarted && gate_.held().missing() > 0;
+  const bool connected =
+      !std::holds_alternative<Down>(channel_) && !std::holds_alternative<Dialing>(channel_);
+  if (record_.orphaned || connected || !(split || phase() == Phase::kRefused)) return;
+
+  if (split) record_.reason.assign(printable(*source_called_dead_));
+  record_.orphaned = true;
+  announce_orphan(now);
+}
+
+void Destination::announce_orphan(Time now) {
+  const bool split = phase() == Phase::kStarted;
+  const std::string reason = word().reason();
+  note("orphaned", {{"result", split ? "lost" : "aborted"}, {"reason", reason}});
+  emit(Orphan{split ? describe(missing_pages(), wire::Outcome::LOST, reason, now)
+                    : describe({}, wire::Outcome::ABORTED, reason, now)});
+}
+
+void Destination::on_source_answered(Time now) {
+  // A frame that was already on its way does not show that the source outlived the verdict.
+  if (record_.orphaned || now - called_dead_at_ > settings().silence_limit)
+    source_called_dead_.reset();
+  if (!record_.orphaned) return;
+  record_.orphaned = false;
+  if (phase() == Phase::kStarted) emit(AskGuest{GuestRequest::kStart});
+  note("reopened");
+}
+
+void Destination::set_bandwidth(uint32_t mbit, Time now) {
+  record_.bandwidth_mbit = mbit;
+  puller_.window().set_cap(mbit, now);
+}
+
+void Destination::on_guest_died() {
+  refuse("the destination's guest died before it started");
+  guest_died_ = true;
+}
+
+void Destination::advance(Time now) {
+  advanced_at_ = now;
+  // A guest that won't take its state is better kept on the source, if there still is one.
+  if (phase() == Phase::kStarted && gate_.held().missing() == 0 &&
+      (guest_started_ || source_gone_)) {
+    record_.phase = Phase::kFinished;
+    emit(ReleaseMemory{});
+    note("finished",
+         {{"data_pages_arrived", record_.data_pages_arrived}, {"duplicate_pages", duplicates_}});
+  }
+  // Pages that are being installed may be the last, so the verdict waits for them.
+  if (gate_.idle()) conclude(now);
+  if (ended() || source_gone_) return;
+  give_way(now);
+  keep_channel(now);
+  pull(now);
+  watch_progress(now);
+}
+
+void Destination::conclude(Time now) {
+  if (guest_died_ && phase() == Phase::kStarted) {
+    return end({}, wire::Outcome::DIED, "the guest died before it had all arrived", now);
+  }
+  // A guest that has every page needs only to finish loading.
+  if (loading() && gate_.held().missing() == 0) return;
+  if (source_called_dead_ && !source_gone_) heed_source_dead(now);
+  if (source_gone_) refuse(*source_gone_);
+  if (phase() == Phase::kRefused && (source_gone_ || (record_.orphaned && guest_died_))) {
+    record_.phase = Phase::kAborted;
+  }
+  if (phase() == Phase::kFinished && (source_gone_ || guest_died_)) {
+    record_.phase = Phase::kCompleted;
+  }
+  if (phase() == Phase::kStarted && source_gone_) {  // promise 5
+    record_.reason.assign(printable(*source_gone_));
+    record_.phase = Phase::kLost;
+  }
+
+  if (phase() == Phase::kCompleted && source_gone_) record_.secret.assign("");
+
+  if (phase() == Phase::kCompleted) end({}, wire::Outcome::COMPLETED, "", now);
+  if (phase() == Phase::kAborted) end({}, wire::Outcome::ABORTED, word().reason(), now);
+  if (phase() == Phase::kLost) end(missing_pages(), wire::Outcome::LOST, word().reason(), now);
+}
+
+wire::Outcome Destination::missing_pages() const {
+  wire::Outcome outcome;
+  const PageSet& held = gate_.held().pages();
+  outcome.set_pages_missing(gate_.held().missing());
+  for (const PageRange& range : held.absent(held.all(), kMaxRangesListed)) {
+    outcome.add_missing_ranges(range.begin);
+    outcome.add_missing_ranges(range.size());
+  }
+  return outcome;
+}
+
+wire::Word Destination::word() const {
+  wire::Word word;
+  if (phase() == Phase::kStarted) word.set_stance(wire::STANCE_STARTED);
+  if (phase() == Phase::kFinished) {
+    word.set_stance(wire::STANCE_FINISHED);
+    word.set_proof(std::string(record_.secret.view()));
+  }
+  if (phase() == Phase::kRefused) word.set_stance(wire::STANCE_REFUSED);
+  word.set_reason(printable(record_.reason.view()));
+  return word;
+}
+
+wire::MigrationReport Destination::report(Time now) const {
+  wire::MigrationReport report = Side::report(now);
+  if (!committed()) {
+    report.set_state(phase() == Phase::kPrepared ? wire::PREPARING : wire::REFUSING);
+  } else if (phase() == Phase::kFinished || phase() == Phase::kCompleted) {
+    report.set_state(wire::FINISHING);
+  } else if (std::holds_alternative<Agreed>(channel_)) {
+    report.set_state(wire::TRANSFERRING);
+  } else {
+    report.set_state(has_lane(kUrgentLane) ? wire::RECONCILING : wire::PAUSED);
+  }
+  report.set_bandwidth_mbit(record_.bandwidth_mbit);
+  report.set_orphaned(record_.orphaned);
+  if (stuck_since_ && now - *stuck_since_ >= 1s) {
+    report.set_stuck_for_ms((now - *stuck_since_) / 1ms);
+    report.set_connects(has_lane(kUrgentLane) || finder_.stalls(now));
+    report.set_obstacle(obstacle(now));
+  }
+  report.set_pages_missing(gate_.held().missing());
+  report.set_blocked_vcpus(std::min(puller_.blocked_vcpus(), spec().vm().vcpus()));
+  const uint64_t stall_ns = record_.stall_ns + puller_.waiting(now).count();
+  report.set_stall_us(stall_ns / 1000 / spec().vm().vcpus());
+  report.set_page_map(
+      sketch(committed() || loading() ? gate_.held().pages() : gate_.provisional()));
+  return report;
+}
+
+}  // namespace ferry::migration

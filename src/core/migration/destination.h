@@ -1,0 +1,155 @@
+#pragma once
+
+#include <random>
+
+#include "core/migration/path_finder.h"
+#include "core/migration/pinger.h"
+#include "core/migration/puller.h"
+#include "core/migration/side.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+// The end that dials, pulls, and runs the guest. Built alike for a new migration and for one found
+// after a crash: the record and the two sets are all that it needs.
+class Destination final : public Side {
+ public:
+  Destination(DestinationRecord& record, PageSet held, PageSet provisional, uint32_t bulk_lanes,
+              const Settings& settings, Time now);
+
+  // Makes a new record. `receiver` is random and not zero, and `secret` is random.
+  static void prepare(DestinationRecord& record, const wire::Orders::Migrate& order,
+                      uint64_t receiver, std::string_view secret);
+
+  // The empty guest is up. A pre-copy may begin, though its memory is still being reserved.
+  void on_reserving();
+  // Its memory is reserved. Until then, the source is given no cause to hand the guest over.
+  void on_prepared();
+  // TCP has connected. Giving up during the handshake would waste it, so the wait starts afresh.
+  void on_lane_connected(LaneId lane, Time now);
+  // Whether this lane or probe is still worth dialling.
+  bool wants(LaneId lane) const;
+  void on_lane_up(LaneId lane, Time now);
+  void on_bytes(LaneId lane, Time now) override;
+  void on_lane_failed(LaneId lane, std::string_view reason, Time now) override;
+  void on_route(const wire::Orders::Route& route, Time now);
+  // If this gives an install, write its pages and then call on_installed or on_install_failed.
+  [[nodiscard]] std::optional<Install> on_frame(LaneId lane, const wire::Frame& frame, Time now);
+  void on_installed(const Install& install, Time now);
+  void on_install_failed(const Install& install, std::string_view reason, Time now);
+  void on_guest_answer(const GuestAnswer& answer) override;
+  void on_fault(PageIndex page, Time now);
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override;
+  // The operator has changed the cap. 0 = none.
+  void set_bandwidth(uint32_t mbit, Time now);
+  // Promises never to start the guest, unless it has started.
+  void refuse(std::string_view reason);
+
+  Time deadline() const override;
+  wire::MigrationReport report(Time now) const override;
+
+ private:
+  // The channel's states.
+  struct Down {
+    Time dial_at;
+  };
+  struct Dialing {
+    Time give_up_at;
+    bool connected = false;
+    uint64_t bytes = 0;  // spent on agreeing
+  };
+  struct SendingMap {
+    uint64_t bytes;
+    uint64_t sent_to = 0;
+  };
+  struct Agreed {
+    wire::Stance told;
+    Time lanes_due_at;
+    bool proceeding = false;
+    bool said_ready = false;
+  };
+
+  // The guest's state, which is not recorded: a new agent is sent it again.
+  struct Arriving {
+    std::string bytes;
+  };
+  struct Loading {
+    uint64_t size;
+    bool faulted = false;  // since the guest was last overdue
+  };
+
+  void advance(Time now) override;
+  void on_channel_closed(Time now) override;
+  bool committed() const override;
+  DestinationPhase phase() const { return record_.phase; }
+  bool loading() const {
+    return phase() == DestinationPhase::kPrepared && std::holds_alternative<Loading>(state_);
+  }
+  // The source is known to have committed, so its pages are final.
+  bool pulls_final_pages() const { return phase() == DestinationPhase::kStarted || loading(); }
+
+  // destination.cc: the guest's fate.
+  Result<> on_message(const wire::LaneMessage& message, Time now);
+  Result<> on_start(const wire::LaneMessage::Start& start);
+  void on_load_answer(const GuestAnswer& answer);
+  void heed_source_dead(Time now);
+  void announce_orphan(Time now);
+  void on_source_answered(Time now);
+  void conclude(Time now);
+  wire::Outcome missing_pages() const;
+  wire::Word word() const;
+
+  // destination_channel.cc: dialling and reconciling.
+  void keep_channel(Time now);
+  // `origin` has what only the caller knows: how the connection came about.
+  void say_hello(uint32_t lane, wire::Hello origin, Time now);
+  Result<> on_welcome(const wire::LaneMessage& message, Time now);
+  Result<> send_map_part(Time now);
+  void agree(uint64_t bytes, bool full_map, Time now);
+
+  // destination_paths.cc: pings and probes.
+  Pinger::Awaited awaited() const;
+  bool has_all_lanes() const;
+  void give_way(Time now);
+  void take_probe(const PathFinder::Choice& choice, Time now);
+  void watch_progress(Time now);
+  bool is_barred() const;
+  std::string obstacle(Time now) const;
+
+  // destination_transfer.cc: pages.
+  Result<> on_proceed(const wire::LaneMessage::Proceed& proceed);
+  Result<> on_again();
+  Result<Install> claim(const wire::Frame& frame);
+  void take_ration(uint64_t bytes_per_s, Time now);
+  void pull(Time now);
+  std::optional<uint32_t> choose_bulk_lane() const;
+  bool may_pull_bulk();
+  void note_progress(uint64_t arrived, Time now);
+
+  DestinationRecord& record_;
+  const uint32_t lanes_;
+  Gate gate_;
+  Puller puller_;
+  Pinger pinger_;
+  PathFinder finder_;
+  std::optional<Time> stuck_since_;
+  std::variant<Down, Dialing, SendingMap, Agreed> channel_;
+  std::variant<Arriving, Loading> state_;
+  wire::Stance hello_stance_ = wire::STANCE_PREPARED;
+  bool prepared_ = false;
+  bool may_dial_early_ = false;
+  bool resuming_;
+  std::optional<std::string> source_gone_;         // it said so itself, for this reason
+  std::optional<std::string> source_called_dead_;  // by a controller, since it last spoke
+  Time called_dead_at_;
+  bool guest_started_ = false;  // until then the source is not told that it may free its image
+  bool guest_died_ = false;
+  std::minstd_rand jitter_;
+  Time advanced_at_;
+  std::optional<Time> installed_at_;
+  Time told_at_;  // the last note that pages are being installed
+  uint64_t duplicates_ = 0;
+};
+
+}  // namespace ferry::migration

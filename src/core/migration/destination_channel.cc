@@ -1,0 +1,175 @@
+// The destination's channel: each attempt under a higher epoch, then reconciliation.
+#include "core/migration/destination.h"
+
+namespace ferry::migration {
+namespace {
+
+constexpr Duration kLeastRedialWait = 20ms;
+constexpr Duration kMostRedialWait = 120ms;
+constexpr size_t kRangesInMapPart = 2048;
+
+uint64_t wire_bytes(const wire::LaneMessage& message) {
+  return wire::kFrameHeaderBytes + message.ByteSizeLong();
+}
+
+}  // namespace
+
+void Destination::on_channel_closed(Time now) {
+  // A channel that worked is tried again at once; a failed attempt, after a moment. Never longer:
+  // promise 4 leaves no room for a growing back-off.
+  const bool failed_attempt = std::holds_alternative<Dialing>(channel_);
+  const Duration wait =
+      kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
+  channel_ = Down{failed_attempt ? now + wait : now};
+  resuming_ = resuming_ || !failed_attempt;
+  installed_at_.reset();
+  pinger_.restart();
+}
+
+void Destination::keep_channel(Time now) {
+  if (const auto* dialing = std::get_if<Dialing>(&channel_);
+      dialing && now >= dialing->give_up_at) {
+    // The source's machine was there, so the path is more likely overloaded than cut.
+    if (dialing->connected) expect_congestion(now);
+    close_channel("no answer", now);
+    channel_ = Down{now};
+  }
+  // Giving up comes before dialling: nothing would bring another poll once the channel is down.
+  if (const auto* agreed = std::get_if<Agreed>(&channel_);
+      agreed && now >= agreed->lanes_due_at && !is_congested(now)) {
+    for (uint32_t lane = 1; lane < lanes_; ++lane) {
+      if (!has_lane(lane)) close_channel("a bulk lane did not connect", now);
+    }
+  }
+  if (const auto* down = std::get_if<Down>(&channel_)) {
+    // The fence waits for installs in progress, so nothing checked before it lands after it.
+    if (now < down->dial_at || !gate_.idle()) return;
+    if (phase() == DestinationPhase::kPrepared && !may_dial_early_ &&
+        !(prepared_ && passes(HoldPoint::kPrepare))) {
+      return;
+    }
+    if (phase() == DestinationPhase::kFinished && !passes(HoldPoint::kFinish)) return;
+    if (resuming_ && !passes(HoldPoint::kPaused)) return;
+    puller_.abandon_fetches();
+    open_channel(Epoch(epoch().value + 1));
+    channel_ = Dialing{.give_up_at = now + settings().silence_limit};
+    if (const std::optional<PathFinder::Choice> choice = finder_.choice(now)) {
+      take_probe(*choice, now);
+    } else {
+      finder_.on_asked(now);
+      emit(Dial{{epoch(), kUrgentLane}, finder_.endpoint(path())});
+    }
+  }
+  if (auto* agreed = std::get_if<Agreed>(&channel_)) {
+    const wire::Word current = word();
+    if (current.stance() == agreed->told) return;
+    if (current.stance() == wire::STANCE_FINISHED && !passes(HoldPoint::kFinish)) return;
+    agreed->told = current.stance();
+    *send(kUrgentLane, now).message.mutable_word() = current;
+  }
+}
+
+void Destination::on_lane_connected(LaneId lane, Time now) {
+  if (lane.is_probe()) return finder_.on_probe_connected(lane, now);
+  if (!is_current(lane) || lane.index != kUrgentLane || has_lane(kUrgentLane)) return;
+  finder_.on_dial_connected(now);
+  channel_ = Dialing{.give_up_at = now + silence_limit(now), .connected = true};
+}
+
+void Destination::on_lane_up(LaneId lane, Time now) {
+  if (lane.is_probe()) return finder_.on_probe_up(lane, now);
+  if (!is_current(lane)) return;
+  if (lane.index == kUrgentLane) finder_.on_dial_done();
+  say_hello(lane.index, {}, now);
+}
+
+void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
+  attach_lane(lane, now);
+  wire::LaneMessage& message = send(lane, now).message;
+  wire::Hello& hello = *message.mutable_hello() = std::move(origin);
+  hello.set_version(wire::kProtocolVersion);
+  hello.set_migration(spec().id());
+  hello.set_vm(spec().vm().vm());
+  hello.set_ticket(std::string(record_.ticket.view()));
+  hello.set_receiver(record_.receiver);
+  hello.set_lock(wire::lock_for(record_.secret.view()));
+  hello.set_pages(image_pages());
+  hello.set_lane(lane);
+  hello.set_lanes(lanes_);
+  if (lane != kUrgentLane) return;
+
+  hello.set_fallback(path().fallback);
+  hello.set_small_segments(path().small_segments);
+  *hello.mutable_word() = word();
+  hello_stance_ = hello.word().stance();
+  *hello.mutable_ledger() = puller_.ledger();
+  const auto* arriving = std::get_if<Arriving>(&state_);
+  hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
+  if (pulls_final_pages()) {
+    if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
+  }
+  channel_ = Dialing{
+      .give_up_at = now + silence_limit(now), .connected = true, .bytes = wire_bytes(message)};
+}
+
+Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
+  const auto* dialing = std::get_if<Dialing>(&channel_);
+  if (dialing == nullptr) return fail("a second welcome");
+  const std::string& proofs = message.welcome().earlier_proofs();
+  if (proofs.size() > kMaxEarlierProofBytes) return fail("too many proofs");
+  if (phase() == DestinationPhase::kPrepared) record_.earlier_proofs.assign(proofs);
+  const uint64_t bytes = dialing->bytes + wire_bytes(message);
+  mark_established();
+  take_ration(message.welcome().ration_bytes_per_s(), now);
+  puller_.on_ledger_heard(message.welcome().agreed());
+  if (message.welcome().agreed()) {
+    agree(bytes, false, now);
+    return {};
+  }
+  channel_ = SendingMap{.bytes = bytes};
+  return send_map_part(now);
+}
+
+// One part a round trip, so that faults, which share the lane, are served all the while.
+Result<> Destination::send_map_part(Time now) {
+  auto* map = std::get_if<SendingMap>(&channel_);
+  if (map == nullptr) return fail("an answer to no map");
+  if (map->sent_to == image_pages()) {
+    agree(map->bytes, true, now);
+    return {};
+  }
+  const PageRanges held =
+      gate_.held().pages().present({map->sent_to, image_pages()}, kRangesInMapPart);
+  wire::LaneMessage& message = send(kUrgentLane, now).message;
+  map->sent_to = held.size() < kRangesInMapPart ? image_pages() : held.back().end;
+  message.mutable_map_part()->set_last(map->sent_to == image_pages());
+  encode_ranges(held, *message.mutable_map_part()->mutable_held());
+  map->bytes += wire_bytes(message) + wire::kFrameHeaderBytes;
+  return {};
+}
+
+void Destination::agree(uint64_t bytes, bool full_map, Time now) {
+  if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
+  channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 4 * settings().silence_limit};
+  for (uint32_t lane = 1; lane < lanes_; ++lane) {
+    emit(Dial{{epoch(), lane}, finder_.endpoint(path())});
+  }
+  if (phase() == DestinationPhase::kPrepared) pinger_.demand_proof();
+}
+
+// A time already passed is waiting on something else, whose arrival brings a poll.
+Time Destination::deadline() const {
+  Time first = Side::deadline();
+  const auto consider = [&](Time time) {
+    if (time > advanced_at_ && !ended()) first = std::min(first, time);
+  };
+  consider(pinger_.deadline());
+  consider(finder_.deadline(advanced_at_));
+  if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
+  if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
+  if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());
+  if (puller_.has_unasked_faults()) consider(puller_.window().urgent_ready_at());
+  return first;
+}
+
+}  // namespace ferry::migration

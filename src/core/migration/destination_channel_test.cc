@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "core/migration/testing/pair.h"
+
+namespace ferry::migration {
+namespace {
+
+// It is polled only when it has an input or has asked to be, as in the agent.
+TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
+  Time now{1000s};
+  Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, now);
+  destination.on_prepared();
+  destination.poll(now);
+  const LaneId urgent{Epoch(1)};
+  destination.on_lane_up(urgent, now);
+  wire::Frame welcome{urgent.epoch};
+  welcome.message.mutable_welcome()->set_agreed(true);
+  ASSERT_FALSE(destination.on_frame(urgent, welcome, now));
+  destination.poll(now);
+
+  while (destination.is_current(urgent)) {
+    now = destination.deadline();
+    destination.on_bytes(urgent, now);
+    destination.poll(now);
+  }
+  EXPECT_EQ(destination.epoch(), Epoch(2));
+  EXPECT_NE(destination.deadline(), Time::max());
+}
+
+TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
+  const Time now{1000s};
+  std::optional<Destination> destination;
+  const auto pauses_after_a_restart = [&] {
+    destination.emplace(record, PageSet(kPages), PageSet(kPages), 1, Settings{}, now);
+    return destination->report(now).pauses();
+  };
+  EXPECT_EQ(pauses_after_a_restart(), 0);
+  destination->on_prepared();
+  destination->poll(now);
+  const LaneId urgent{Epoch(1)};
+  destination->on_lane_up(urgent, now);
+  wire::Frame welcome{urgent.epoch};
+  welcome.message.mutable_welcome()->set_agreed(true);
+  ASSERT_FALSE(destination->on_frame(urgent, welcome, now));
+
+  EXPECT_EQ(pauses_after_a_restart(), 1);
+  EXPECT_EQ(pauses_after_a_restart(), 1);
+}
+
+}  // namespace
+}  // namespace ferry::migration

@@ -1,0 +1,123 @@
+// The destination's paths: noticing that the channel is stuck, and moving it to a path that works.
+#include "core/migration/destination.h"
+
+namespace ferry::migration {
+namespace {
+
+// What a move on the fallback network may use until the leader has given it a share of the caps.
+constexpr uint32_t kUngrantedFallbackMbit = 1;
+
+}  // namespace
+
+bool Destination::wants(LaneId lane) const {
+  return !ended() && (is_current(lane) || finder_.wants(lane));
+}
+
+void Destination::on_route(const wire::Orders::Route& route, Time now) {
+  const std::string dialled = finder_.endpoint(finder_.path()).address;
+  finder_.set_addresses(route.source_address(), route.source_fallback_address());
+  if (finder_.endpoint(finder_.path()).address != dialled) {
+    note("source_moved", {{"address", printable(finder_.endpoint(finder_.path()).address)}});
+    if (!has_lane(kUrgentLane)) close_channel("the source's address changed", now);
+  }
+  if (path().fallback && route.fallback_bulk_mbit() != 0) {
+    puller_.window().limit(route.fallback_bulk_mbit(), now);
+  }
+}
+
+void Destination::on_bytes(LaneId lane, Time now) {
+  Side::on_bytes(lane, now);
+  if (is_current(lane)) finder_.on_heard(lane.index, now);
+}
+
+void Destination::on_lane_failed(LaneId lane, std::string_view reason, Time now) {
+  if (lane.is_probe()) return finder_.on_probe_failed(lane, now);
+  if (is_current(lane) && !has_lane(kUrgentLane)) finder_.on_dial_failed();
+  Side::on_lane_failed(lane, reason, now);
+}
+
+Pinger::Awaited Destination::awaited() const {
+  const auto* agreed = std::get_if<Agreed>(&channel_);
+  if (puller_.pages_in_flight(kUrgentLane) > 0) return Pinger::Awaited::kFault;
+  if (puller_.awaits_answers()) return Pinger::Awaited::kBulk;
+  // Before the source says to proceed, it may be waiting for its turn, and owes us nothing.
+  const bool owed =
+      agreed == nullptr || !has_all_lanes() || !pinger_.proved() ||
+      (phase() == DestinationPhase::kPrepared ? agreed->said_ready && !loading()
+                                              : phase() != DestinationPhase::kStarted);
+  return owed ? Pinger::Awaited::kMessage : Pinger::Awaited::kNothing;
+}
+
+bool Destination::has_all_lanes() const {
+  for (uint32_t lane = 0; lane < lanes_; ++lane) {
+    if (!has_lane(lane)) return false;
+  }
+  return true;
+}
+
+// A probe has done better than the channel, which is fenced. The next epoch starts on the probe.
+void Destination::give_way(Time now) {
+  const PathFinder::Channel channel{
+      has_lane(kUrgentLane), is_congested(now),
+      phase() != DestinationPhase::kPrepared || record_.may_be_committed, pinger_.round_trip()};
+  for (Effect& effect : finder_.poll(channel, now)) {
+    emit(std::move(effect));
+  }
+  const std::optional<PathFinder::Choice> choice = finder_.choice(now);
+  if (!choice || (choice->planned && !gate_.idle())) return;
+  choice->planned ? retire_channel(now) : close_channel("a new connection answered first", now);
+  channel_ = Down{now};
+}
+
+void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
+  wire::Hello origin;
+  origin.set_planned(choice.planned);
+  origin.set_rerouted(choice.path == path() && !is_congested(now));
+  finder_.take(choice, now);
+  if (choice.path != path()) {
+    if (choice.path.fallback != path().fallback) {
+      puller_.window().limit(choice.path.fallback ? kUngrantedFallbackMbit : 0, now);
+    }
+    set_path(choice.path);
+  }
+  emit(PromoteProbe{choice.probe, {epoch(), kUrgentLane}});
+  say_hello(kUrgentLane, std::move(origin), now);
+}
+
+void Destination::watch_progress(Time now) {
+  const Pinger::Awaited owed = awaited();
+  pinger_.set_congested(is_congested(now));
+  if (has_lane(kUrgentLane) && !puller_.installs_urgent_answer()) {
+    if (auto ping = pinger_.poll(owed, finder_.unanswered(), now)) {
+      *send(kUrgentLane, now).message.mutable_ping() = std::move(*ping);
+      finder_.on_asked(now);
+    }
+  }
+  if (epoch() == Epoch(0) || (owed == Pinger::Awaited::kNothing && !is_barred())) {
+    stuck_since_.reset();
+  } else if (!stuck_since_) {
+    stuck_since_ = now;
+  }
+}
+
+// The source won't hand the guest over on this path.
+bool Destination::is_barred() const {
+  return phase() == DestinationPhase::kPrepared && !pulls_final_pages() && !may_hand_over();
+}
+
+// The likely cause of a lack of progress, for an operator.
+std::string Destination::obstacle(Time now) const {
+  if (is_barred()) {
+    return path().small_segments
+               ? "small packets cross the path and large ones vanish, which suggests a wrong MTU"
+               : "the main network is down, and no move may start over the fallback network";
+  }
+  if (finder_.stalls(now)) return "connections to the source open, and then nothing comes back";
+  if (has_lane(kUrgentLane) && !finder_.unanswered() && last_failure().empty()) {
+    return "the source answers pings, but does not send what it was asked for";
+  }
+  return printable("the connection to the source at " + finder_.endpoint(path()).address +
+                   " failed: " + (last_failure().empty() ? "no answer" : last_failure()));
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,176 @@
+// The destination's pages: asking for them, and taking the answers through the gate.
+#include "core/migration/destination.h"
+
+namespace ferry::migration {
+namespace {
+
+constexpr uint64_t kProgressSteps = 64;
+constexpr Duration kNoticeableGap = 100ms;
+constexpr Duration kLongestUntold = 1s;
+
+}  // namespace
+
+Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  if (agreed == nullptr || agreed->proceeding) return fail("told to proceed out of turn");
+  const Result<PageRanges> busy = decode_ranges(proceed.busy(), image_pages());
+  if (!busy) return fail(busy.error());
+  agreed->proceeding = true;
+  if (phase() != DestinationPhase::kPrepared) return {};
+  record_.may_be_committed = true;
+  pinger_.demand_proof();  // again, for we may have waited long for our turn
+  if (spec().mode() == wire::WARM && record_.data_pages == 0) note("warming");
+  record_.data_pages = std::clamp<uint64_t>(proceed.data_pages(), 1, image_pages());
+  puller_.on_busy_pages(*busy);
+  return {};
+}
+
+Result<> Destination::on_again() {
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  if (agreed == nullptr || !std::exchange(agreed->said_ready, false) || pulls_final_pages()) {
+    return fail("told to copy again out of turn");
+  }
+  puller_.begin_another_pass();
+  return {};
+}
+
+void Destination::on_fault(PageIndex page, Time now) {
+  if (ended() || page.value >= image_pages()) return;
+  // Loading a state may touch memory. A fault that comes before the state waits for it.
+  if (auto* load = std::get_if<Loading>(&state_)) load->faulted = true;
+  if (gate_.held().pages().contains(page)) {
+    emit(MapPages{{PageRange::of(page)}});
+  } else {
+    puller_.on_fault(page, now);
+  }
+}
+
+void Destination::take_ration(uint64_t bytes_per_s, Time now) {
+  puller_.window().on_ration(bytes_per_s, now);
+  if (bytes_per_s != 0) expect_congestion(now);
+}
+
+void Destination::pull(Time now) {
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  const bool final = pulls_final_pages();
+  if (final && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
+    while (now >= puller_.window().urgent_ready_at()) {
+      auto fetch = puller_.next_urgent();
+      if (!fetch) break;
+      puller_.window().on_asked_urgently(
+          count_pages(decode_ranges(fetch->ranges(), image_pages()).value()), now);
+      *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
+    }
+  }
+  if (loading() && settings().hold_points[static_cast<size_t>(HoldPoint::kPostcopy)]) return;
+  if (final && !passes(HoldPoint::kPostcopy)) return;
+  if (agreed == nullptr) return;
+  const bool proceeding = !final && phase() == DestinationPhase::kPrepared && agreed->proceeding;
+  if (!final && !proceeding) return;
+
+  while (const std::optional<uint32_t> lane = choose_bulk_lane()) {
+    if (!may_pull_bulk()) break;
+    auto fetch = final ? puller_.next_final(*lane, now) : puller_.next_warm(*lane, now);
+    if (!fetch) break;
+    if (!final) fetch->set_reserving(!prepared_);
+    *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
+  }
+  if (proceeding && prepared_ && puller_.warm_pass_done() && pinger_.proved() &&
+      !std::exchange(agreed->said_ready, true)) {
+    send(kUrgentLane, now).message.mutable_ready();
+  }
+}
+
+std::optional<uint32_t> Destination::choose_bulk_lane() const {
+  std::optional<uint32_t> emptiest;
+  uint64_t least = 0;
+  for (uint32_t lane = 1; lane < lanes_ && lane <= puller_.window().lanes(); ++lane) {
+    if (!has_lane(lane)) continue;
+    const uint64_t pages = puller_.pages_in_flight(lane);
+    if (!emptiest || pages < least) {
+      emptiest = lane;
+      least = pages;
+    }
+  }
+  return emptiest;
+}
+
+bool Destination::may_pull_bulk() {
+  const uint64_t expected =
+      record_.data_pages_arrived + gate_.pages_being_written() + puller_.window().in_flight();
+  return expected + wire::kMaxFramePages <= record_.data_pages / 2 || passes(HoldPoint::kHalf);
+}
+
+Result<Install> Destination::claim(const wire::Frame& frame) {
+  const wire::Pages& answer = frame.message.pages();
+  const Result<PageRanges> data = decode_ranges(answer.data(), image_pages());
+  const Result<PageRanges> zeros = decode_ranges(answer.zeros(), image_pages());
+  const Result<PageRanges> good = decode_ranges(answer.good(), image_pages());
+  const Result<PageRanges> stale = decode_ranges(answer.stale(), image_pages());
+  if (!data || !zeros || !good || !stale) return fail("pages outside the image");
+  if (count_pages(*data) * kPageBytes != frame.payload.size()) {
+    return fail("a payload of the wrong length");
+  }
+  const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data);
+  if (!kind) return fail(kind.error());
+  if (*kind == wire::Fetch::STALE) gate_.discard_copies(*stale);
+  puller_.on_review(*good);
+  if (*kind == wire::Fetch::FINAL) {
+    puller_.on_final(*data);
+    puller_.on_final(*zeros);
+  }
+  Install install = gate_.claim(*kind == wire::Fetch::PROVISIONAL, *data, *zeros, *good);
+  install.fetch = answer.fetch();
+  return install;
+}
+
+void Destination::on_installed(const Install& install, Time now) {
+  stuck_since_.reset();
+  forget_failure();
+  finder_.on_progress(now);
+  const uint64_t arrived = gate_.commit(install);
+  // After a whole pass, every page has arrived before.
+  note_progress(puller_.is_copying_again() ? 0 : arrived, now);
+  duplicates_ += install.duplicates;
+  auto [to_map, waited] = puller_.settle(install.fetch, now);
+  record_.stall_ns += waited.count();
+  if (!install.provisional) {
+    // Mapping now saves the guest a fault. Reviewed copies and a sparse image's zeros are too many
+    // to be worth it: they are mapped if touched.
+    for (const Install::Copy& copy : install.copies) to_map.push_back(copy.pages);
+    if (spec().vm().huge_pages()) {
+      to_map.insert(to_map.end(), install.zeros.begin(), install.zeros.end());
+    }
+  }
+  if (!to_map.empty()) emit(MapPages{std::move(to_map)});
+}
+
+// Out of memory. Before the start that ends the migration; after it, all we can do is ask again.
+void Destination::on_install_failed(const Install& install, std::string_view reason, Time now) {
+  gate_.abandon(install);
+  puller_.settle(install.fetch, now);
+  refuse(reason);
+  close_channel(reason, now);
+  channel_ = Down{now + settings().silence_limit};
+}
+
+void Destination::note_progress(uint64_t arrived, Time now) {
+  const bool after_gap = !installed_at_ || now - *installed_at_ >= kNoticeableGap;
+  // Pages that come for the second time are no step of progress, and must not go unsaid.
+  if (after_gap || now - told_at_ >= kLongestUntold) {
+    note("flowing");
+    told_at_ = now;
+  }
+  if (has_lane(kUrgentLane)) installed_at_ = now;
+
+  const uint64_t step = record_.data_pages / kProgressSteps + 1;
+  const uint64_t before = record_.data_pages_arrived;
+  record_.data_pages_arrived += arrived;
+  if (before / step != record_.data_pages_arrived / step) {
+    note("progress",
+         {{"data_pages", record_.data_pages}, {"data_pages_arrived", record_.data_pages_arrived}});
+    told_at_ = now;
+  }
+}
+
+}  // namespace ferry::migration

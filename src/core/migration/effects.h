@@ -1,0 +1,127 @@
+// What the protocol asks of the world. Whatever a step records is in the control block before its
+// effects are handed out, and an agent may die after any number of them.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/log.h"
+#include "core/migration/page_range.h"
+#include "core/migration/path.h"
+#include "wire/control.pb.h"
+#include "wire/lane.pb.h"
+
+namespace ferry::migration {
+
+constexpr uint32_t kUrgentLane = 0;
+constexpr uint32_t kMaxLanes = 9;
+
+struct LaneId {
+  Epoch epoch;
+  uint32_t index = kUrgentLane;
+
+  // A probe is no lane of any channel. It is named by a number that no epoch ever reaches.
+  static constexpr uint64_t kFirstProbe = uint64_t{1} << 63;
+  static LaneId probe(uint64_t number) { return {Epoch(kFirstProbe + number)}; }
+  bool is_probe() const { return epoch.value >= kFirstProbe; }
+
+  auto operator<=>(const LaneId&) const = default;
+};
+
+// Where a test may keep a migration waiting; docs/reference/agent.md has the table.
+enum class HoldPoint { kPrepare, kHandover, kPostcopy, kHalf, kPaused, kReconcile, kFinish };
+constexpr std::array<std::string_view, 7> kHoldPointNames = {
+    "prepare", "handover", "postcopy", "half", "paused", "reconcile", "finish"};
+
+struct Pace {
+  uint64_t bytes_per_s;
+  bool through_losses;  // they are not congestion, so TCP should not slow down for them
+};
+struct Send {
+  LaneId lane;
+  wire::LaneMessage message;
+  PageRanges payload;        // read from the image when the socket can take it
+  std::optional<Pace> pace;  // the lane's, from now on
+};
+// Connect to the source, and answer with on_lane_connected and then on_lane_up, or with
+// on_lane_failed.
+struct Dial {
+  LaneId lane;
+  Endpoint to;
+};
+// The same for a probe, whose frames are sent and handed in like a lane's.
+struct DialProbe {
+  LaneId probe;
+  Endpoint to;
+};
+struct CloseProbe {
+  LaneId probe;
+};
+// The probe's connection is this lane from now on.
+struct PromoteProbe {
+  LaneId probe;
+  LaneId lane;
+};
+// Stop dialling and sending for this epoch. Frames that still arrive are to be handed in.
+struct Fence {
+  Epoch epoch;
+  bool hang_up = true;  // if not, the peer ends the streams once it has the next epoch's hello
+};
+// What a side wants of its guest. The agent keeps at it through broken sockets, and reports back
+// with Side::on_guest_answer().
+enum class GuestRequest {
+  kTrack,   // source: keep the dirty bits until the migration ends
+  kStop,    // source: stop and give the state, and stay stopped until kResume
+  kResume,  // source: withdraws kStop. It has no answer
+  kLoad,    // destination: take the state, but don't run
+  kStart,   // destination: answered once the guest has been seen to run
+};
+struct AskGuest {
+  GuestRequest request;
+  std::string state;  // for kLoad
+};
+struct GuestAnswer {
+  enum class Kind {
+    kDone,
+    kRefused,
+    kOverdue,  // nothing yet. This is repeated every few seconds, and a real answer may follow
+  };
+  GuestRequest request;
+  Kind kind = Kind::kDone;
+  std::string text;  // the state if kStop is done; otherwise a reason, if any
+};
+// Let the guest see these pages, all of which are held.
+struct MapPages {
+  PageRanges pages;
+};
+// Every page is held: the guest needs no agent any more.
+struct ReleaseMemory {};
+struct Hold {
+  HoldPoint point;
+};
+struct Note {
+  std::string_view event;
+  Epoch epoch;  // when it happened; by the next poll a redial may have raised it
+  LogFields fields;
+};
+// The destination is orphaned: this outcome is to be reported, but the migration goes on dialling
+// and its guest is kept.
+struct Orphan {
+  wire::Outcome outcome;
+};
+// The last effect, after which no input may be given. The source leaves its lanes for the
+// destination to close, lest a lane's end overtake the farewell. The guest's process on this side
+// is to be killed if the source completed, or the destination did not.
+struct End {
+  wire::Outcome outcome;
+};
+
+using Effect = std::variant<Send, Dial, DialProbe, CloseProbe, PromoteProbe, Fence, AskGuest,
+                            MapPages, ReleaseMemory, Hold, Note, Orphan, End>;
+using Effects = std::vector<Effect>;
+
+}  // namespace ferry::migration

@@ -1,0 +1,31 @@
+#include "core/migration/orders.h"
+
+#include "base/ids.h"
+#include "core/migration/record.h"
+#include "wire/machine.h"
+#include "wire/vm.h"
+
+namespace ferry::migration {
+
+Result<> check_spec(const wire::VmSpec& spec) {
+  if (!is_valid_name(spec.vm())) return fail("the VM's id is not valid");
+  if (!is_valid_name(wire::name_of(spec))) return fail("the VM's name is not valid");
+  if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
+  if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
+  if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
+  return wire::check_machine(spec);
+}
+
+Result<> check_order(const wire::Orders::Migrate& order) {
+  const wire::MigrationSpec& spec = order.spec();
+  if (!is_valid_name(spec.id())) return fail("the migration's id is not valid");
+  if (spec.source() == spec.destination()) return fail("source and destination are the same");
+  if (!wire::Mode_IsValid(spec.mode())) return fail("the mode is unknown");
+  if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("the migration's description is too long");
+  if (order.ticket().size() < kMinTicketBytes || order.ticket().size() > kMaxTicketBytes) {
+    return fail("the ticket has the wrong length");
+  }
+  return check_spec(spec.vm());
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,354 @@
+#include "core/migration/pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.h"
+
+namespace ferry::migration {
+namespace {
+
+// Slower still, the gaps in an answer would look like silence. The ration spaces whole answers.
+constexpr double kLeastRate = 100e3;
+constexpr double kMostRate = 16e9;
+constexpr double kFirstRate = 100e6;
+constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
+
+// The delay target.
+constexpr Duration kLeastTarget = 80us;
+constexpr double kQueuedBytes = 12 * kKiB;  // for each host
+constexpr Duration kMostAllowance = 2ms;
+constexpr Duration kNoise = 400us;  // a busy host answers up to this much late
+
+// Growth, in each round.
+constexpr double kLeastStep = 0.001;
+constexpr double kRecoveryStep = 0.05;
+constexpr double kMostStep = 0.25;
+constexpr double kAcceleration = 1.1;
+constexpr double kGainPerSecond = 100e6;  // for each host
+constexpr double kMostAhead = 1.4;        // of what is delivered
+
+constexpr Duration kWindowAhead = 3ms;  // of the rate, for threads that are late
+constexpr Duration kTimeToDrain = 6ms;
+constexpr Duration kDrainInterval = 250ms;
+constexpr Duration kMemory = 3s;  // of a queue or a loss
+
+// How long a hint of other traffic is remembered. Over four at once, and the path is contested.
+constexpr Duration kSuspicion = 200ms;
+constexpr Duration kMostSuspicion = 5s;
+constexpr double kFloor = 0.55;  // of the capacity, which a competing pacer keeps
+constexpr double kBackOff = 0.7;
+constexpr double kHeavyLoss = 0.2;
+
+uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOneLane) + 1; }
+
+// Over about four rounds, or fewer if they are long.
+void smooth(double& average, double sample, const Round& round) {
+  average += (sample - average) * std::clamp(to_seconds(round.length) / 0.1, 0.25, 0.75);
+}
+
+}  // namespace
+
+// Where one host has many migrations, so will its neighbours on the uplink. After a pause they all
+// come back at once, to a link that may have lost most of its speed.
+void Pacer::start(Time now) {
+  crowd_ = share_.crowd(now);
+  path_ = share_.recall(now);
+  const double crowd = crowd_.migrations;
+  if (rate_ > 0) {
+    rate_ = kFirstRate / (crowd * crowd);
+    if (capacity_ > 0) rate_ = std::min(rate_, capacity_ / 2);
+    capacity_ = 0;
+  } else {
+    capacity_ = path_.capacity / crowd_.on_path;
+    rate_ = (path_.capacity > 0 ? path_.capacity / 2 : kFirstRate) / (crowd * crowd);
+  }
+  pace_ = rate_ = std::max(rate_, kLeastRate);
+  delivered_ = loss_ = 0;
+  slack_ = 0ns;
+  lanes_ = 1;
+  rounds_ = {};
+  window_.reset();
+  state_ = Startup{};
+}
+
+void Pacer::change_path(std::string path) {
+  share_.change_path(std::move(path));
+  capacity_ = 0;
+}
+
+void Pacer::on_sample(uint32_t lane, const LaneSample& sample, Time now) {
+  FERRY_CHECK(rate_ > 0);
+  share_.on_sample(sample, now);
+  const std::optional<Round> round = rounds_.add(lane, sample, now);
+  if (round) end_round(*round, now);
+}
+
+void Pacer::end_round(const Round& round, Time now) {
+  crowd_ = share_.crowd(now);
+  path_ = share_.recall(now);
+  path_.least_round_trip = std::min({path_.least_round_trip, round.quickest_ever, round.quickest});
+  round_trip_ = round.quickest;
+  if (delivered_ == 0) delivered_ = std::min(round.delivered(), pace_);
+  smooth(delivered_, round.delivered(), round);
+  capacity_ = std::max(capacity_, std::min(delivered_, rate_));
+
+  if (const std::optional<uint64_t> ration = share_.ration(now)) {
+    // The ration does the work meanwhile, and hands over at a rate that it has proved.
+    pace_ = rate_ = static_cast<double>(*ration);
+    capacity_ = loss_ = 0;
+    window_.reset();
+    state_ = Startup{};
+  } else {
+    judge_losses(round, now);
+    state_ = std::visit([&](auto state) { return next(state, round, now); }, state_);
+  }
+  rate_ = std::clamp(rate_, kLeastRate, kMostRate);
+  pace_ = std::clamp(pace_, kLeastRate, rate_);
+  // Changing the number of lanes upsets the rate for a moment, so it lags each way.
+  lanes_ = std::clamp(lanes_, lanes_for(rate_ / 1.15), lanes_for(rate_ * 1.05));
+
+  path_.capacity = capacity_ * crowd_.on_path;
+  share_.record(path_, now);
+}
+
+// A latecomer has never seen the path empty, and takes a full queue for its length. So heavy loss
+// counts as overload with or without a queue, and in every state.
+void Pacer::judge_losses(const Round& round, Time now) {
+  const auto lost = static_cast<double>(round.lost_bytes);
+  const double share = lost / (lost + static_cast<double>(round.delivered_bytes));
+  smooth(loss_, share, round);
+  if (round.lost_bytes == 0) return;
+  if (loss_ < kHeavyLoss && !has_queue(round)) {
+    if (std::holds_alternative<Steady>(state_) || std::holds_alternative<Startup>(state_)) {
+      lossy_until_ = now + kMemory;
+    }
+    return;
+  }
+  if (loss_ < kHeavyLoss || share < kHeavyLoss) return;
+  lossy_until_ = now;
+  capacity_ = std::min(capacity_, delivered_);
+  rate_ = std::clamp(round.delivered(), rate_ / 4, rate_) * kBackOff;
+  if (std::holds_alternative<Startup>(state_) || std::holds_alternative<Steady>(state_)) {
+    state_ = Steady{kLeastStep};
+  }
+}
+
+// A long path jitters even when it is empty, and its faults are slow anyway. A slow flow can't help
+// a queue of a few of its own pages, and by tolerating more than a fast one it wins its share back.
+Duration Pacer::target() const {
+  const double own_bytes = std::max(kQueuedBytes, kFirstRate / 2 * to_seconds(jitter()));
+  const Duration own = from_seconds(own_bytes / (rate_ * crowd_.sending));
+  return std::max(kLeastTarget, jitter() + std::min(own, std::max(kMostAllowance, 4 * jitter())));
+}
+
+Duration Pacer::jitter() const { return std::min(path_.least_round_trip * 3 / 2, kMostAllowance); }
+
+Duration Pacer::queue(const Round& round) const {
+  return round.is_fading ? 0ns : round.quickest - path_.least_round_trip;
+}
+
+// A busy host raises the average round trip. Only a real queue delays the quickest packet too.
+bool Pacer::has_queue(const Round& round) const { return queue(round) > target() + kNoise; }
+
+// A long path's jitter brings queues that come and go by themselves.
+bool Pacer::is_short_path() const { return path_.least_round_trip < kNoise; }
+
+bool Pacer::has_priorities() const {
+  const Priorities setting = share_.priorities();
+  return setting == Priorities::kDetect ? path_.has_priorities : setting == Priorities::kHonoured;
+}
+
+// A rate that is not being used proves nothing about the link. What is short may be the window.
+void Pacer::grow(double step, const Round& round) {
+  const double most = kMostAhead * std::max(delivered_, round.delivered());
+  rate_ = std::max(rate_, std::min(delivered_, round.delivered()) / 2);  // a backlog may show more
+  if (rate_ * (1 + step) > most) slack_ = std::min<Duration>(slack_ + 500us, 20ms);
+  pace_ = rate_ = std::clamp(most, rate_, rate_ * (1 + step));
+}
+
+Pacer::State Pacer::next(Startup, const Round& round, Time now) {
+  if (has_queue(round)) return meet_queue(round, now);
+  grow(kMostStep, round);
+  return Startup{};
+}
+
+Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
+  if (has_queue(round)) return meet_queue(round, now);
+  if (now >= path_.suspected_until) window_.reset();
+
+  // The average shows the least hint of a queue, but may be noise, or still fading after a stall.
+  // So it can only keep the rate just under a capacity that a real queue has lately confirmed.
+  const bool is_fading = round.is_fading || round.average > round.quickest + target() + kNoise;
+  const Duration hint = is_fading ? queue(round) : round.average - path_.least_round_trip;
+  if (hint > target() && delivered_ > 0.95 * capacity_ && now < capacity_met_at_ + kMemory / 2) {
+    const double dip = to_seconds(std::min(hint, kNoise)) / to_seconds(kTimeToDrain);
+    rate_ *= 1 - dip / 4;
+    pace_ = rate_ * (1 - dip);
+    return Steady{kLeastStep};
+  }
+
+  // Every host gains the same in a second, which evens out their shares. A slow flow hears late:
+  // if a crowd of them overshoots by a step for a whole round, the queue must still be short.
+  const double seconds = to_seconds(round.length);
+  const double equal_gain = kGainPerSecond * seconds / (rate_ * crowd_.sending);
+  const double recovery = delivered_ < 0.75 * capacity_ ? 1 : equal_gain;
+  double step = std::max(steady.step, std::min(recovery, kRecoveryStep));
+  step = std::min(step, to_seconds(kMostAllowance) / seconds);
+  // But it has few rounds, so on an idle path its steps are not tiny.
+  grow(std::max(step, std::min(seconds / (hint < target() / 3 ? 2 : 16), kMostStep)), round);
+  return Steady{std::min(steady.step * kAcceleration, kMostStep)};
+}
+
+Pacer::State Pacer::meet_queue(const Round& round, Time now) {
+  slack_ = 0ns;
+  if (has_priorities() || is_contested(now)) return begin_competing(round, now);
+  return begin_drain(round, now);
+}
+
+Pacer::Drain Pacer::begin_drain(const Round& round, Time now) {
+  pace_ = rate_ * (1 - std::min(to_seconds(queue(round)) / to_seconds(kTimeToDrain), 0.5));
+  const auto* steady = std::get_if<Steady>(&state_);
+  return {.began_at = now - round.length,
+          .cut_at = now,
+          .yielding_since = now,
+          .queue = queue(round),
+          .delivered_bytes = static_cast<double>(round.delivered_bytes),
+          .step_before = steady != nullptr ? steady->step : kRecoveryStep};
+}
+
+Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
+  drain.delivered_bytes += static_cast<double>(round.delivered_bytes);
+  // While our own queue stands the link is full, so what is delivered is our true share of it.
+  const double link = drain.delivered_bytes / to_seconds(now - drain.began_at);
+  // A link that delivers the backlog faster than we had been sending only had a hiccup. One answer
+  // more than usual in a round shows nothing.
+  const double excess = (round.delivered() - 1.1 * rate_) * to_seconds(round.length);
+  drain.was_hiccup |= round.delivered() > 1.3 * rate_ && excess > 3 * kQueuedBytes;
+  if (!has_queue(round)) return end_drain(drain, link, now);
+  const bool can_yield_more = pace_ > kLeastRate;
+  if (can_yield_more && pace_ > 0.9 * link) drain.yielding_since = now;
+  const Duration shrunk = std::exchange(drain.queue, queue(round)) - queue(round);
+  drain.lasted = true;
+  const Time sent_at = now - round.length - round.quickest;  // the round's first packets
+  drain.grew |= sent_at >= drain.cut_at && queue(round) > 4 * jitter() &&
+                -shrunk > std::max(kNoise, target()) / 8;
+  if (shrunk > std::min(queue(round), round.length) / 8) {
+    drain.futile_rounds = 0;
+    return drain;
+  }
+  if (can_yield_more && pace_ > 0.65 * link) {
+    // A link that delivers far less than even the lower pace has slowed down.
+    if (delivered_ < pace_ / 2) capacity_ = delivered_;
+    pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
+  } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds == 2) {
+    // On a long path slower migrations tolerate a longer queue than we do, and are no strangers for
+    // that.
+    if (queue(round) < 4 * jitter()) return end_drain(drain, link, now);
+    suspect(window_ ? kMostSuspicion : 6 * kSuspicion, now);
+    return begin_competing(round, now);
+  }
+  return drain;
+}
+
+Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
+  // A short burst ends before a drain can fail, but it leaves two signs: a queue that grew while we
+  // yielded, or a link that carried nearly our whole rate meanwhile. A large step of ours leaves
+  // them too, so they don't count after one.
+  const bool carried_our_rate = drain.lasted && link > 0.9 * rate_ && is_short_path();
+  if (is_contested(now)) {
+    suspect(-4 * kSuspicion, now);
+  } else if (drain.step_before < kRecoveryStep && (drain.grew || carried_our_rate)) {
+    suspect(kSuspicion / crowd_.on_path, now);
+  }
+  if (drain.was_hiccup) {
+    pace_ = rate_;
+    capacity_met_at_ = {};
+    return {drain.step_before};
+  }
+  // Two rounds are too few to measure the link by.
+  if (!drain.lasted) link = 1.01 * std::max(link, delivered_);
+  rate_ = std::clamp(link, pace_, std::max(rate_, pace_));
+  capacity_ = std::max(rate_, 0.9 * capacity_);
+  capacity_met_at_ = now;
+  pace_ = rate_ *= 0.99;
+  return {kLeastStep};
+}
+
+// Suspicion is kept as the time at which it will have faded.
+void Pacer::suspect(Duration more, Time now) {
+  path_.suspected_until =
+      std::min(std::max(path_.suspected_until, now) + more, now + kMostSuspicion);
+}
+
+bool Pacer::is_contested(Time now) const { return path_.suspected_until > now + 4 * kSuspicion; }
+
+// The window outlasts the gaps between bursts, as TCP's does. Were each host to test the queue in
+// its own time, each would take the others for other traffic.
+Pacer::Compete Pacer::begin_competing(const Round& round, Time now) {
+  if (!window_) window_.emplace(std::min(rate_, 2 * delivered_) / 2 * to_seconds(round.quickest));
+  follow_window(round);
+  // Draining costs us our share, so it is done more seldom once it has failed again.
+  const bool is_sure =
+      path_.suspected_until > now + kMostSuspicion / 2 || round.length > kDrainInterval / 8;
+  return {.since = now,
+          .drain_at = share_.next_beat(kDrainInterval * (is_sure ? 4 : 1), now),
+          .delivered_before = delivered_};
+}
+
+Pacer::State Pacer::next(Compete compete, const Round& round, Time now) {
+  judge_priorities(round, compete, now);
+  compete.delivered_bytes += static_cast<double>(round.delivered_bytes);
+  if (!has_priorities()) {
+    if (queue(round) <= target()) {
+      // A queue that went although we had hardly yielded was a burst.
+      const double sent = compete.delivered_bytes / to_seconds(now - compete.since);
+      if (sent > kBackOff * compete.delivered_before && is_short_path()) suspect(kSuspicion, now);
+      return Steady{kRecoveryStep};
+    }
+    if (now >= compete.drain_at) return begin_drain(round, now);
+  }
+  window_->on_round(round, crowd_.sending, window_->rate(round) < 2 * delivered_, now);
+  follow_window(round);
+  return compete;
+}
+
+void Pacer::follow_window(const Round& round) {
+  window_->raise_to(capacity_ * kFloor * to_seconds(round.quickest));
+  pace_ = rate_ =
+      std::min(window_->rate(round), kMostAhead * std::max(delivered_, round.delivered()));
+}
+
+// TCP's average takes a while to show a queue, so only one that has stood for long can tell.
+void Pacer::judge_priorities(const Round& round, const Compete& compete, Time now) {
+  constexpr int kVotesNeeded = 16;
+  if (!round.urgent_average || !has_queue(round) || now - compete.since < kDrainInterval / 2)
+    return;
+  const bool overtook = *round.urgent_average - path_.least_round_trip < queue(round) / 4;
+  priority_votes_ = std::clamp(priority_votes_ + (overtook ? 1 : -1), -kVotesNeeded, kVotesNeeded);
+  if (std::abs(priority_votes_) == kVotesNeeded) path_.has_priorities = overtook;
+}
+
+// One lane's own TCP may have less than a fair share for seconds after a loss. Two seldom both do.
+uint32_t Pacer::lanes(uint32_t lanes_up) const {
+  return std::min(std::max(lanes_, window_ && crowd_.sending == 1 ? 2U : 1U), lanes_up);
+}
+
+uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
+  return static_cast<uint64_t>(pace_) / lanes(lanes_up);
+}
+
+// Until the rate is borne out, it is the window that keeps a crowd from flooding the link.
+uint64_t Pacer::window_pages() const {
+  const bool competes = window_.has_value();
+  const Duration empty = delivered_ > 0 ? path_.least_round_trip : 0ns;
+  const Duration ahead = kWindowAhead + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
+  return static_cast<uint64_t>(std::min(rate_, 2 * delivered_) * to_seconds(ahead)) / kPageBytes;
+}
+
+std::string_view Pacer::state_name() const {
+  constexpr std::array<std::string_view, 4> kNames = {"startup", "steady", "drain", "compete"};
+  return kNames.at(state_.index());
+}
+
+}  // namespace ferry::migration

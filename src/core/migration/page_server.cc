@@ -1,0 +1,143 @@
+#include "core/migration/page_server.h"
+
+#include "wire/frame.h"
+
+namespace ferry::migration {
+namespace {
+
+constexpr size_t kMaxUnsettled = 1024;
+constexpr size_t kRangesInReview = 4096;
+constexpr size_t kRangesInStaleList = 16384;
+
+}  // namespace
+
+PageServer::PageServer(SourceMemory& memory, PageSet copied)
+    : memory_(memory), copied_(std::move(copied)), mirror_(PageSet(copied_.all().size())) {}
+
+Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& answer) {
+  for (const uint64_t id : fetch.settled()) settle(id);
+  if (unsettled_.size() >= kMaxUnsettled) return fail("too many fetches at once");
+  const Result<PageRanges> asked = decode_ranges(fetch.ranges(), copied_.all().size());
+  if (!asked) return asked;
+  if (asked->empty()) return fail("an empty fetch");
+  answer.set_fetch(fetch.id());
+
+  if (fetch.kind() == wire::Fetch::STALE) {
+    list_stale(asked->front(), answer);
+    return PageRanges{};
+  }
+  if (fetch.kind() == wire::Fetch::REVIEW) {
+    const PageRange range = asked->front();
+    PageRanges good =
+        find_runs(range, [this](uint64_t i) { return clean_word(i); }, kRangesInReview);
+    answer.set_reviewed_to(good.size() < kRangesInReview ? range.end : good.back().end);
+    encode_ranges(good, *answer.mutable_good());
+    unsettled_[fetch.id()] = std::move(good);
+    return PageRanges{};
+  }
+
+  if (count_pages(*asked) > wire::kMaxFramePages) return fail("an oversized fetch");
+  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
+  PageRanges data;
+  PageRanges zeros;
+  read(*asked, fetch, data, zeros);
+  encode_ranges(data, *answer.mutable_data());
+  encode_ranges(zeros, *answer.mutable_zeros());
+  if (!provisional) {
+    zeros.insert(zeros.end(), data.begin(), data.end());
+    unsettled_[fetch.id()] = std::move(zeros);
+  }
+  return data;
+}
+
+void PageServer::list_stale(PageRange range, wire::Pages& answer) const {
+  const auto is_stale = [this](uint64_t i) { return copied_.word(i) & memory_.dirty_word(i); };
+  const PageRanges stale = find_runs(range, is_stale, kRangesInStaleList);
+  answer.set_reviewed_to(stale.size() < kRangesInStaleList ? range.end : stale.back().end);
+  encode_ranges(stale, *answer.mutable_stale());
+}
+
+void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRanges& data,
+                      PageRanges& zeros) {
+  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
+  const bool again = provisional && fetch.again();
+  // The destination has no older copy of these pages, so none can pass for clean. But the answer
+  // to a repeated fetch is thrown away, and its pages must stay dirty if they have been written.
+  const bool may_clear = again && is_first_of_its_id(fetch.id());
+  for (const PageRange& range : asked) {
+    if (may_clear) memory_.clear_dirty(range);
+    if (provisional) begin_copy(range);
+    for (uint64_t page = range.begin; page < range.end;) {
+      uint64_t end = memory_.zeros_end(PageIndex(page));
+      if (end == page) {
+        append_range(data, {page, ++end});
+      } else {
+        // A lone range's zeros run on to the end of their hole, so a sparse image takes few
+        // fetches.
+        if (asked.size() > 1 || again) end = std::min(end, range.end);
+        if (provisional && end > range.end) {
+          begin_copy({range.end, end});
+          end = std::clamp(memory_.zeros_end(PageIndex(range.end)), range.end, end);
+        }
+        append_range(zeros, {page, end});
+      }
+      page = end;
+    }
+  }
+}
+
+// False also for an id too old to be remembered, which only costs its pages another copy.
+bool PageServer::is_first_of_its_id(uint64_t fetch) {
+  if (fetched_again_.size() == kMaxUnsettled && fetch < *fetched_again_.begin()) return false;
+  if (!fetched_again_.insert(fetch).second) return false;
+  if (fetched_again_.size() > kMaxUnsettled) fetched_again_.erase(fetched_again_.begin());
+  return true;
+}
+
+// In the first pass a page's dirty bit is cleared once, before its first read. So whichever of its
+// copies the destination has, that copy is good unless the bit is set again.
+void PageServer::begin_copy(PageRange range) {
+  for (const PageRange& run : copied_.absent(range)) {
+    memory_.clear_dirty(run);
+    copied_.insert(run);
+  }
+}
+
+uint64_t PageServer::clean_word(uint64_t index) const {
+  return copied_.word(index) & ~memory_.dirty_word(index);
+}
+
+void PageServer::settle(uint64_t fetch) {
+  const auto entry = unsettled_.extract(fetch);
+  if (entry.empty()) return;
+  for (const PageRange& range : entry.mapped()) mirror_.insert(range);
+}
+
+bool PageServer::reconcile(const wire::Ledger& ledger) {
+  for (const uint64_t id : ledger.unanswered()) unsettled_.erase(id);
+  while (!unsettled_.empty() && unsettled_.begin()->first < ledger.next_fetch()) {
+    settle(unsettled_.begin()->first);
+  }
+  unsettled_.clear();
+  fetched_again_.clear();
+  if (mirror_.tally() == Tally{ledger.held_count(), ledger.held_digest()}) return true;
+  mirror_ = TalliedSet(PageSet(copied_.all().size()));
+  return false;
+}
+
+Result<> PageServer::take_map_part(const wire::LaneMessage::MapPart& part) {
+  const Result<PageRanges> held = decode_ranges(part.held(), copied_.all().size());
+  if (!held) return fail(held.error());
+  for (const PageRange& range : *held) mirror_.insert(range);
+  return {};
+}
+
+PageServer::Copies PageServer::count_copies() const {
+  Copies copies{.copied = copied_.count(copied_.all())};
+  for (uint64_t i = 0; i < words_for(image_pages()); ++i) {
+    copies.clean += std::popcount(clean_word(i));
+  }
+  return copies;
+}
+
+}  // namespace ferry::migration

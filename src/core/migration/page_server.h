@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/migration/page_set.h"
+#include "core/migration/source_memory.h"
+#include "wire/lane.pb.h"
+
+namespace ferry::migration {
+
+// The source's answers, and its mirror of what the destination holds.
+class PageServer {
+ public:
+  // `copied` lives in the control block: the pages that the warm pass has read.
+  PageServer(SourceMemory& memory, PageSet copied);
+
+  // Fills in the answer, and gives the pages of its payload.
+  Result<PageRanges> answer(const wire::Fetch& fetch, wire::Pages& answer);
+
+  // Settles the last channel's answers. True if the mirror now equals the destination's set.
+  bool reconcile(const wire::Ledger& ledger);
+  Result<> take_map_part(const wire::LaneMessage::MapPart& part);
+
+  struct Copies {
+    uint64_t copied = 0;
+    uint64_t clean = 0;  // of those
+  };
+  // Takes about a nanosecond for 64 pages.
+  Copies count_copies() const;
+
+  uint64_t image_pages() const { return copied_.all().size(); }
+  uint64_t missing() const { return mirror_.missing(); }
+
+ private:
+  void list_stale(PageRange range, wire::Pages& answer) const;
+  void read(const PageRanges& asked, const wire::Fetch& fetch, PageRanges& data, PageRanges& zeros);
+  bool is_first_of_its_id(uint64_t fetch);
+  void begin_copy(PageRange range);
+  uint64_t clean_word(uint64_t index) const;
+  void settle(uint64_t fetch);
+
+  SourceMemory& memory_;
+  PageSet copied_;
+  TalliedSet mirror_;
+  std::map<uint64_t, PageRanges> unsettled_;
+  // The newest ids of this channel's fetches that were marked `again`.
+  std::set<uint64_t> fetched_again_;
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,276 @@
+#include "core/migration/puller.h"
+
+#include "base/check.h"
+#include "core/migration/orders.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+namespace {
+
+using wire::Fetch;
+
+bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
+  return std::ranges::all_of(ranges, [&](const PageRange& range) {
+    uint64_t covered = 0;
+    for (const PageRange& bound : bounds) {
+      const PageRange both{std::max(range.begin, bound.begin), std::min(range.end, bound.end)};
+      if (!both.empty()) covered += both.size();
+    }
+    return covered >= range.size();
+  });
+}
+
+}  // namespace
+
+Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
+    : gate_(gate),
+      image_pages_(spec.vm().pages()),
+      window_(spec.bandwidth_mbit(), std::hash<std::string>{}(spec.id())),
+      final_order_(FetchOrder::busy_first({}, image_pages_)),
+      warm_(spec.mode() == wire::WARM),
+      reviewed_to_(warm_ ? 0 : image_pages_) {}
+
+void Puller::on_busy_pages(const PageRanges& busy) {
+  final_order_ = FetchOrder::busy_first(busy, image_pages_);
+  if (warm_) warm_order_ = FetchOrder::busy_last(busy, image_pages_);
+  warm_order_exhausted_ = false;
+}
+
+// The source clears a dirty bit again only for a fetch marked `again`. That is safe because the
+// page then has no copy here, and none can arrive but that fetch's own: no page is in two fetches
+// at once, and the first pass's answers, whose zeros may run on into other pages, are all in.
+void Puller::begin_another_pass() {
+  FERRY_CHECK(warm_pass_done());
+  if (!warm_order_) return;
+  again_ = true;
+  listed_to_ = 0;
+  warm_order_->rewind();
+  warm_order_exhausted_ = false;
+}
+
+void Puller::on_fault(PageIndex page, Time now) {
+  auto wait = waits_.find(page);
+  if (wait == waits_.end()) {
+    // Only a guest that misbehaves has more. Bulk transfer will get to its pages.
+    if (waits_.size() >= 2 * kMaxVcpus) return;
+    const PageRange ask_for = final_order_.on_fault(page, gate_.held().pages());
+    wait = waits_.emplace(page, Wait{.since = now, .ask_for = ask_for}).first;
+  }
+  ++wait->second.vcpus;
+}
+
+Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages) {
+  Fetch fetch;
+  fetch.set_id(next_fetch_++);
+  fetch.set_kind(kind);
+  encode_ranges(pages, *fetch.mutable_ranges());
+  fetch.mutable_settled()->Add(settled_.begin(), settled_.end());
+  settled_.clear();
+  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages)});
+  return fetch;
+}
+
+// Even a page that is on its way in bulk is asked for again here: that queue may be long or stuck.
+std::optional<Fetch> Puller::next_urgent() {
+  if (questions_.size() >= kMaxFetchesInFlight) return std::nullopt;
+  PageRanges pages;
+  uint64_t count = 0;
+  for (auto& [page, wait] : waits_) {
+    if (wait.fetch) continue;
+    const uint64_t covered = pages.empty() ? 0 : pages.back().end;
+    const PageRange more{std::max(wait.ask_for.begin, covered),
+                         std::max(wait.ask_for.end, covered)};
+    if (count + more.size() > wire::kMaxFramePages) break;
+    append_range(pages, more);
+    count += more.size();
+    wait.fetch = next_fetch_;
+  }
+  if (pages.empty()) return std::nullopt;
+  return ask(Fetch::FINAL, kUrgentLane, std::move(pages));
+}
+
+std::optional<Fetch> Puller::next_bulk(Fetch::Kind kind, FetchOrder& order, const PageSet& have,
+                                       uint32_t lane, Time now) {
+  const uint64_t allowance = window_.allowance(now);
+  if (allowance == 0 || questions_.size() >= kMaxFetchesInFlight / 2) return std::nullopt;
+  PageRanges pages = order.take(allowance, have);
+  if (pages.empty() && window_.in_flight() == 0) {
+    order.rewind();
+    pages = order.take(allowance, have);
+    if (kind == Fetch::PROVISIONAL) warm_order_exhausted_ = pages.empty();
+  }
+  if (pages.empty()) return std::nullopt;
+  window_.on_asked(count_pages(pages), now);
+  return ask(kind, lane, std::move(pages));
+}
+
+std::optional<Fetch> Puller::next_warm(uint32_t on_lane, Time now) {
+  if (!warm_order_ || warm_order_exhausted_) return std::nullopt;
+  if (awaits(Fetch::STALE)) return std::nullopt;
+  if (listed_to_ < image_pages_) return ask(Fetch::STALE, on_lane, {{listed_to_, image_pages_}});
+  auto fetch = next_bulk(Fetch::PROVISIONAL, *warm_order_, gate_.provisional(), on_lane, now);
+  if (fetch) fetch->set_again(again_);
+  return fetch;
+}
+
+std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
+  if (reviewed_to_ == image_pages_) {
+    return next_bulk(Fetch::FINAL, final_order_, gate_.held().pages(), on_lane, now);
+  }
+  // The last warm copies must be in before they are judged.
+  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::STALE) || awaits(Fetch::REVIEW))
+    return std::nullopt;
+  return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}});
+}
+
+bool Puller::awaits(Fetch::Kind kind) const {
+  return std::ranges::any_of(questions_,
+                             [&](const auto& entry) { return entry.second.kind == kind; });
+}
+
+Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageRanges& data) {
+  const auto found = questions_.find(answer.fetch());
+  if (found == questions_.end() || found->second.answered) {
+    return fail("pages that nobody asked for");
+  }
+  Question& question = found->second;
+  const uint64_t asked_pages = count_pages(question.pages);
+  const uint64_t data_pages = count_pages(data);
+  if (question.kind == Fetch::REVIEW) {
+    if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
+      return fail("a review that goes nowhere");
+    }
+    reviewed_to_ = answer.reviewed_to();
+  } else if (question.kind == Fetch::STALE) {
+    if (answer.reviewed_to() <= listed_to_ || answer.reviewed_to() > image_pages_ ||
+        !data.empty() || !answer.zeros().empty() || !answer.good().empty()) {
+      return fail("a bad list of stale copies");
+    }
+    listed_to_ = answer.reviewed_to();
+  } else if (data_pages > asked_pages || !lie_within(data, question.pages) ||
+             !answer.good().empty()) {
+    return fail("more than was asked for");
+  } else if (question.lane != kUrgentLane) {
+    window_.on_answered(asked_pages, data_pages);
+    window_.on_advice(answer.window_pages(), answer.lanes());
+  }
+  question.answered = true;
+  return question.kind;
+}
+
+void Puller::on_review(const PageRanges& good) {
+  const auto lacking = [this](uint64_t i) {
+    return ~gate_.held().pages().word(i) & ~gate_.provisional().word(i);
+  };
+  for (const PageRange& range : good) {
+    for (const PageRange& run : find_runs(range, lacking)) credited_.push_back(run);
+  }
+}
+
+void Puller::on_final(const PageRanges& pages) {
+  if (!warm_ || !awaits(Fetch::PROVISIONAL)) return;
+  credited_.insert(credited_.end(), pages.begin(), pages.end());
+}
+
+void Puller::forget(const Question& question) {
+  if (question.lane == kUrgentLane) return;
+  if (question.kind == Fetch::FINAL) final_order_.forget(question.pages);
+  if (question.kind == Fetch::PROVISIONAL && warm_order_) warm_order_->forget(question.pages);
+}
+
+Puller::Unblocked Puller::settle(uint64_t fetch, Time now) {
+  const auto question = questions_.extract(fetch);
+  FERRY_CHECK(!question.empty());
+  forget(question.mapped());
+  if (question.mapped().kind != Fetch::PROVISIONAL && question.mapped().kind != Fetch::STALE)
+    settled_.push_back(fetch);
+
+  Unblocked unblocked;
+  for (auto entry = waits_.begin(); entry != waits_.end();) {
+    auto& [page, wait] = *entry;
+    if (gate_.held().pages().contains(page)) {
+      unblocked.pages.push_back(PageRange::of(page));
+      unblocked.waited += (now - wait.since) * wait.vcpus;
+      entry = waits_.erase(entry);
+    } else {
+      if (wait.fetch == fetch) wait.fetch.reset();
+      ++entry;
+    }
+  }
+  return unblocked;
+}
+
+void Puller::abandon_fetches() {
+  for (const auto& [id, question] : questions_) {
+    FERRY_CHECK(!question.answered);
+    forget(question);
+    // Beyond this the digests will differ, and the full map puts it right.
+    if (unanswered_.size() < 2 * kMaxFetchesInFlight) unanswered_.push_back(id);
+  }
+  questions_.clear();
+  settled_.clear();
+  for (auto& [page, wait] : waits_) wait.fetch.reset();
+  final_order_.rewind();
+  if (warm_order_) warm_order_->rewind();
+  window_.restart();
+}
+
+wire::Ledger Puller::ledger() const {
+  wire::Ledger ledger;
+  ledger.set_next_fetch(next_fetch_);
+  ledger.mutable_unanswered()->Add(unanswered_.begin(), unanswered_.end());
+  Tally tally = gate_.held().tally();
+  PageRanges credited = credited_;
+  std::ranges::sort(credited, {}, &PageRange::begin);
+  uint64_t counted_to = 0;
+  for (const PageRange& range : credited) {
+    if (range.end <= counted_to) continue;
+    const PageRange fresh{std::max(range.begin, counted_to), range.end};
+    for (const PageRange& run : gate_.held().pages().absent(fresh)) tally.add(run);
+    counted_to = range.end;
+  }
+  ledger.set_held_count(tally.count);
+  ledger.set_held_digest(tally.digest);
+  return ledger;
+}
+
+void Puller::on_ledger_heard(bool agreed) {
+  unanswered_.clear();
+  if (!agreed) credited_.clear();
+}
+
+bool Puller::installs_urgent_answer() const {
+  return std::ranges::any_of(questions_, [](const auto& entry) {
+    return entry.second.lane == kUrgentLane && entry.second.answered;
+  });
+}
+
+bool Puller::warm_pass_done() const {
+  return !warm_ || (warm_order_exhausted_ && questions_.empty());
+}
+
+bool Puller::has_unasked_faults() const {
+  return std::ranges::any_of(waits_, [](const auto& entry) { return !entry.second.fetch; });
+}
+
+uint32_t Puller::blocked_vcpus() const {
+  uint32_t vcpus = 0;
+  for (const auto& [page, wait] : waits_) vcpus += wait.vcpus;
+  return vcpus;
+}
+
+Duration Puller::waiting(Time now) const {
+  Duration waited{};
+  for (const auto& [page, wait] : waits_) waited += (now - wait.since) * wait.vcpus;
+  return waited;
+}
+
+uint64_t Puller::pages_in_flight(uint32_t lane) const {
+  uint64_t pages = 0;
+  for (const auto& [id, question] : questions_) {
+    if (question.lane == lane && !question.answered) pages += count_pages(question.pages);
+  }
+  return pages;
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/migration/effects.h"
+#include "core/migration/fetch_order.h"
+#include "core/migration/gate.h"
+#include "core/migration/window.h"
+
+namespace ferry::migration {
+
+constexpr size_t kMaxFetchesInFlight = 128;
+
+// The destination's questions: what it has asked for, what it asks next, and the ledger by which
+// the source learns which answers arrived. None of it needs to survive a crash.
+class Puller {
+ public:
+  Puller(const wire::MigrationSpec& spec, const Gate& gate);
+
+  void on_busy_pages(const PageRanges& busy);
+  // Only once the warm pass is done: lists the stale copies, and then fetches them again.
+  void begin_another_pass();
+  bool is_copying_again() const { return again_; }
+  // A vCPU waits for a page that is not held.
+  void on_fault(PageIndex page, Time now);
+
+  // Whether a vCPU waits for a page that has not been asked for.
+  bool has_unasked_faults() const;
+
+  // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
+  std::optional<wire::Fetch> next_urgent();
+  std::optional<wire::Fetch> next_warm(uint32_t on_lane, Time now);
+  std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
+
+  // The kind of a fetch that awaits this answer, which it then no longer does.
+  Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data);
+
+  // The pages that an accepted review calls good.
+  void on_review(const PageRanges& good);
+  // The pages of an accepted answer that are no warm copies.
+  void on_final(const PageRanges& pages);
+
+  struct Unblocked {
+    PageRanges pages;
+    Duration waited{};  // summed over vCPUs
+  };
+  // The answer to this fetch has passed the gate.
+  Unblocked settle(uint64_t fetch, Time now);
+
+  // The channel is gone. Requires that no accepted answer is unsettled.
+  void abandon_fetches();
+  wire::Ledger ledger() const;
+  void on_ledger_heard(bool agreed);
+
+  bool awaits_answers() const { return !questions_.empty(); }
+  // An answer from the urgent lane is being installed, so that lane is not being read.
+  bool installs_urgent_answer() const;
+  bool warm_pass_done() const;
+  uint32_t blocked_vcpus() const;
+  // The waits that are not over yet, summed over vCPUs.
+  Duration waiting(Time now) const;
+  uint64_t pages_in_flight(uint32_t lane) const;
+  const Window& window() const { return window_; }
+  Window& window() { return window_; }
+
+ private:
+  struct Question {
+    wire::Fetch::Kind kind;
+    uint32_t lane;
+    PageRanges pages;
+    bool answered = false;
+  };
+  struct Wait {
+    Time since;
+    PageRange ask_for;
+    uint32_t vcpus = 0;
+    std::optional<uint64_t> fetch;
+  };
+
+  wire::Fetch ask(wire::Fetch::Kind kind, uint32_t lane, PageRanges pages);
+  std::optional<wire::Fetch> next_bulk(wire::Fetch::Kind kind, FetchOrder& order,
+                                       const PageSet& have, uint32_t lane, Time now);
+  bool awaits(wire::Fetch::Kind kind) const;
+  void forget(const Question& question);
+
+  const Gate& gate_;
+  const uint64_t image_pages_;
+  Window window_;
+  FetchOrder final_order_;
+  std::optional<FetchOrder> warm_order_;
+  const bool warm_;
+  bool warm_order_exhausted_ = false;
+  bool again_ = false;
+  uint64_t listed_to_ = image_pages_;  // in this pass, stale copies below this have been discarded
+  uint64_t reviewed_to_;               // warm copies below this have been judged
+  std::map<PageIndex, Wait> waits_;
+  std::map<uint64_t, Question> questions_;
+  uint64_t next_fetch_ = 0;
+  std::vector<uint64_t> settled_;
+  std::vector<uint64_t> unanswered_;
+  // Called good by a review, though their copies never came; or dropped at the gate, where a warm
+  // copy was being written. The source's mirror has them, so the ledger counts them too; they are
+  // fetched like any other.
+  PageRanges credited_;
+};
+
+}  // namespace ferry::migration

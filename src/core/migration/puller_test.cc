@@ -1,0 +1,95 @@
+#include "core/migration/puller.h"
+
+#include <gtest/gtest.h>
+
+#include "core/migration/page_server.h"
+#include "core/migration/testing/pair.h"
+
+namespace ferry::migration {
+namespace {
+
+// The model guest can't show this, since each of its pages belongs to one vCPU.
+TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
+  constexpr uint64_t kPages = 100;
+  const PageIndex page(7);
+  const PageRanges just_it = {PageRange::of(page)};
+  const Time start{1000s};
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages).spec(), gate);
+
+  puller.on_fault(page, start);
+  const std::optional<wire::Fetch> fetch = puller.next_urgent();
+  ASSERT_TRUE(fetch);
+  puller.on_fault(page, start);
+  EXPECT_FALSE(puller.next_urgent());
+  EXPECT_EQ(puller.blocked_vcpus(), 2U);
+
+  wire::Pages answer;
+  answer.set_fetch(fetch->id());
+  ASSERT_TRUE(puller.accept_answer(answer, just_it));
+  gate.commit(gate.claim(false, just_it, {}, {}));
+  const Puller::Unblocked unblocked = puller.settle(fetch->id(), start + 1ms);
+  EXPECT_EQ(unblocked.pages, just_it);
+  EXPECT_EQ(unblocked.waited, 2ms);
+  EXPECT_EQ(puller.blocked_vcpus(), 0U);
+}
+
+TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
+  constexpr uint64_t kPages = 100;
+  testing::ModelMemory memory(kPages);
+  PageSet copied(kPages);
+  copied.insert({10, 20});
+  PageServer server(memory, std::move(copied));
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  memory.dirty.erase({0, kPages});
+
+  const wire::Fetch review = puller.next_final(1, Time()).value();
+  wire::Pages answer;
+  ASSERT_TRUE(server.answer(review, answer));
+  ASSERT_TRUE(puller.accept_answer(answer, {}));
+  const PageRanges good = decode_ranges(answer.good(), kPages).value();
+  ASSERT_EQ(good, (PageRanges{{10, 20}}));
+  puller.on_review(good);
+  gate.commit(gate.claim(false, {}, {}, good));
+  puller.settle(review.id(), Time());
+
+  EXPECT_EQ(gate.held().missing(), kPages);
+  EXPECT_TRUE(server.reconcile(puller.ledger()));
+}
+
+TEST(Ledger, AgreesAfterAFaultsAnswerMetAWarmCopyAtTheGate) {
+  constexpr uint64_t kPages = 100;
+  testing::ModelMemory memory(kPages);
+  PageServer server(memory, PageSet(kPages));
+  Gate gate{PageSet(kPages), PageSet(kPages)};
+  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  puller.on_busy_pages({});
+  const auto claim = [&](const wire::Fetch& fetch) {
+    wire::Pages answer;
+    const PageRanges data = server.answer(fetch, answer).value();
+    const PageRanges zeros = decode_ranges(answer.zeros(), kPages).value();
+    const bool warm = puller.accept_answer(answer, data).value() == wire::Fetch::PROVISIONAL;
+    if (!warm) puller.on_final(data);
+    if (!warm) puller.on_final(zeros);
+    return gate.claim(warm, data, zeros, {});
+  };
+
+  const wire::Fetch warm = puller.next_warm(1, Time(1000s)).value();
+  const Install slow = claim(warm);
+  const PageIndex page(decode_ranges(warm.ranges(), kPages)->front().begin);
+  puller.on_fault(page, Time());
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const wire::Fetch urgent = puller.next_urgent().value();
+    gate.commit(claim(urgent));
+    puller.settle(urgent.id(), Time());
+  }
+  gate.commit(slow);
+  puller.settle(warm.id(), Time());
+
+  EXPECT_FALSE(gate.held().pages().contains(page));
+  EXPECT_TRUE(server.reconcile(puller.ledger()));
+}
+
+}  // namespace
+}  // namespace ferry::migration

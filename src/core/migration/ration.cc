@@ -1,0 +1,84 @@
+#include "core/migration/ration.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ferry::migration {
+namespace {
+
+constexpr uint32_t kLeastCrowd = 4;
+constexpr double kFirstRate = 128 * kKiB;
+constexpr double kLeastRate = 3 * kPageBytes;
+// For each migration. Above this it hears often enough for its own pacer to do the work.
+constexpr double kAmpleRate = 1e6;
+constexpr Duration kLifetime = 4s;  // without a loss
+
+constexpr Duration kShortestPeriod = 20ms;
+constexpr double kLeastPeriodBytes = 4 * kPageBytes;
+constexpr Duration kQueue = 1ms;
+constexpr double kHeavyLoss = 0.2;
+constexpr double kToleratedLoss = 0.1;
+constexpr double kBackOff = 0.8;
+// Every host gains the same each second, which evens out their shares. After a while with no loss
+// it grows by a share in each period, as in TCP's slow start, to find a link that has recovered.
+constexpr double kGainPerSecond = 32 * kKiB;
+constexpr Duration kLongCalm = 1s;
+constexpr double kSlowStart = 1.5;
+constexpr double kMostAhead = 3;  // of what is delivered
+// Losses are reported late, and those of one flood must not be answered twice.
+constexpr Duration kBetweenCuts = 200ms;
+
+}  // namespace
+
+void Ration::expect_crowd(uint32_t migrations, Time now) {
+  if (migrations < kLeastCrowd || rate(now)) return;
+  rationed_ = Rationed{kFirstRate, now + kLifetime};
+  period_.reset();
+  lost_at_ = {};
+}
+
+std::optional<double> Ration::rate(Time now) const {
+  return rationed_ && now < rationed_->until ? std::optional(rationed_->rate) : std::nullopt;
+}
+
+void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
+  if (!period_) period_ = Period{now};
+  const auto lost = static_cast<double>(sample.lost_bytes);
+  period_->delivered_bytes += static_cast<double>(sample.delivered_bytes);
+  period_->lost_bytes += lost;
+  if (sample.average > sample.quickest_ever + kQueue) period_->lost_in_a_queue += lost;
+  if (now - period_->began_at < kShortestPeriod) return;
+  const bool is_sparse = period_->delivered_bytes + period_->lost_bytes < kLeastPeriodBytes;
+  if (is_sparse && now - period_->began_at < kLongCalm / 2) return;
+  end_period(*std::exchange(period_, Period{now}), migrations, now);
+}
+
+// Light loss with no queue is a bad cable, which sending less would not mend.
+void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
+  const double sent = period.delivered_bytes + period.lost_bytes;
+  const double seconds = to_seconds(now - period.began_at);
+  const double delivered = period.delivered_bytes / seconds;
+  const bool is_heavy = period.lost_bytes > kHeavyLoss * sent;
+  heavy_periods_ = is_heavy ? heavy_periods_ + 1 : 0;
+  const bool overloaded = heavy_periods_ >= 2 || period.lost_in_a_queue > kToleratedLoss * sent;
+  if (overloaded || period.lost_in_a_queue > 0) lost_at_ = now;
+  if (!rate(now)) {
+    if (heavy_periods_ < 2) return;
+    rationed_ = Rationed{delivered, now + kLifetime};
+  }
+  rationed_->until = std::max(rationed_->until, lost_at_ + kLifetime);
+  if (overloaded) {
+    if (now < cut_at_ + kBetweenCuts) return;
+    cut_at_ = now;
+    const double rate = std::clamp(delivered, rationed_->rate / 2, rationed_->rate) * kBackOff;
+    rationed_ = Rationed{std::max(rate, kLeastRate), now + kLifetime};
+  } else if (period.lost_in_a_queue == 0) {
+    double& rate = rationed_->rate;
+    const double wanted =
+        now > lost_at_ + kLongCalm ? rate * kSlowStart : rate + kGainPerSecond * seconds;
+    rate = std::clamp(kMostAhead * delivered, rate, wanted);
+  }
+  if (rationed_->rate > kAmpleRate * migrations) rationed_.reset();
+}
+
+}  // namespace ferry::migration

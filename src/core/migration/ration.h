@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "core/migration/rounds.h"
+
+namespace ferry::migration {
+
+// All that one host may send while its network is overloaded, as when a rebooted switch comes back
+// with a fraction of its uplink. Even one fault at a time from each guest is then too much, and a
+// single migration hears too seldom to find its share. So the host finds one rate from all of its
+// lanes' losses, and each destination spaces its fetches, faults included, to an equal part of it.
+// This is Swift's pacing below one packet a round trip, done for the whole host.
+class Ration {
+ public:
+  // This many migrations are resuming together, on a link that may have lost most of its speed.
+  void expect_crowd(uint32_t migrations, Time now);
+  void on_sample(const LaneSample& sample, uint32_t migrations, Time now);
+  // Bytes a second for the host, or nothing while there is no overload.
+  std::optional<double> rate(Time now) const;
+
+ private:
+  struct Rationed {
+    double rate;
+    Time until;
+  };
+  struct Period {
+    Time began_at;
+    double delivered_bytes = 0;
+    double lost_bytes = 0;
+    double lost_in_a_queue = 0;
+  };
+
+  void end_period(const Period& period, uint32_t migrations, Time now);
+
+  std::optional<Rationed> rationed_;
+  std::optional<Period> period_;
+  Time lost_at_;
+  Time cut_at_;
+  uint32_t heavy_periods_ = 0;  // in a row
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,41 @@
+#include "core/migration/record.h"
+
+namespace ferry::migration {
+
+void Record::begin(const wire::Orders::Migrate& order) {
+  stored_spec.assign(order.spec().SerializeAsString());
+  ticket.assign(order.ticket());
+  receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = established = 0;
+  peer_trusted_on = {};
+  earlier_proofs.assign("");
+}
+
+Result<> Record::check_peer_dates(const Validity& validity, Duration today) const {
+  if (validity.covers(today)) return {};
+  if (peer_trusted_on != Duration{} && validity.covers(peer_trusted_on)) return {};
+  return fail(today < validity.from
+                  ? "the peer's certificate is not valid yet; is this host's clock behind?"
+                  : "the peer's certificate has expired, unless this host's clock is ahead");
+}
+
+void Record::trust_peer(const Validity& validity, Duration today) {
+  if (validity.covers(today)) peer_trusted_on = today;
+}
+
+wire::MigrationSpec Record::spec() const {
+  wire::MigrationSpec spec;
+  spec.ParseFromString(std::string(stored_spec.view()));
+  return spec;
+}
+
+std::string DestinationRecord::proofs() const {
+  const DestinationPhase now = phase;
+  // A guest stays on its host with no phase only if its migration has completed.
+  const bool finished = now == DestinationPhase::kFinished || now == DestinationPhase::kCompleted ||
+                        now == DestinationPhase::kNone;
+  std::string all(earlier_proofs.view());
+  if (finished) all += secret.view();
+  return all.substr(all.size() - std::min(all.size(), kMaxEarlierProofBytes));
+}
+
+}  // namespace ferry::migration

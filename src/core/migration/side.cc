@@ -1,0 +1,219 @@
+#include "core/migration/side.h"
+
+#include <algorithm>
+
+namespace ferry::migration {
+namespace {
+
+constexpr Duration kCongestionRemembered = 5s;
+// It leaves 4 s of promise 4 for the redial.
+constexpr Duration kCongestedSilenceLimit = 6s;
+
+}  // namespace
+
+std::string printable(std::string_view text) {
+  std::string kept(text.substr(0, kMaxReasonBytes));
+  std::ranges::replace_if(kept, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return kept;
+}
+
+Side::Side(Record& record, wire::Role role, const Settings& settings, Time now)
+    : record_(record),
+      spec_(record.spec()),
+      role_(role),
+      settings_(settings),
+      paused_since_(now),
+      polled_at_(now) {
+  // The last agent took its channel with it.
+  count_pause();
+}
+
+void Side::count_pause() {
+  if (!record_.established) return;
+  record_.established = false;
+  ++record_.pauses;
+}
+
+void Side::on_bytes(LaneId lane, Time now) {
+  if (is_current(lane) && has_lane(lane.index)) lanes_[lane.index]->heard_at = now;
+}
+
+void Side::on_lane_failed(LaneId lane, std::string_view reason, Time now) {
+  if (is_current(lane)) close_channel(reason, now);
+}
+
+void Side::on_bad_frame(LaneId lane, std::string_view reason, Time now) {
+  note("bad_frame", {{"reason", reason}});
+  on_lane_failed(lane, reason, now);
+}
+
+void Side::release(HoldPoint point) { released_.set(static_cast<size_t>(point)); }
+
+bool Side::passes(HoldPoint point) {
+  const auto bit = static_cast<size_t>(point);
+  if (!settings_.hold_points[bit] || released_[bit]) return true;
+  if (!reached_[bit]) emit(Hold{point});
+  reached_.set(bit);
+  return false;
+}
+
+Effects Side::poll(Time now) {
+  if (open_) watch_lanes(now);
+  if (!ended_) advance(now);
+  polled_at_ = now;
+  return std::exchange(effects_, {});
+}
+
+void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
+
+// A crowd's heartbeats alone can fill a thin link.
+Duration Side::heartbeat_interval() const {
+  return settings_.silence_limit / (is_congested(polled_at_) ? 2 : 6);
+}
+
+// Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
+// redial would only add to the load.
+Duration Side::silence_limit(Time since) const {
+  return std::max(settings_.silence_limit, is_congested(since) ? kCongestedSilenceLimit : 0ns);
+}
+
+// A bulk lane is the likelier to lose packets on a full link, and while the urgent one works,
+// waiting for it stalls nobody.
+Time Side::give_up_at(uint32_t lane) const {
+  const Time heard_at = lanes_[lane]->heard_at;
+  const Duration least = settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
+  return heard_at + std::max(least, silence_limit(heard_at));
+}
+
+void Side::watch_lanes(Time now) {
+  // If we were not running ourselves, the peer's frames may be waiting unread.
+  const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval();
+  for (uint32_t index = 0; index < kMaxLanes; ++index) {
+    std::optional<Lane>& lane = lanes_[index];
+    if (!lane) continue;
+    if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
+    if (now >= give_up_at(index)) return close_channel("silence", now);
+    if (now - lane->sent_at >= heartbeat_interval()) {
+      send(index, now).message.mutable_heartbeat()->set_ration_bytes_per_s(ration(now));
+    }
+  }
+}
+
+Time Side::deadline() const {
+  Time first = Time::max();
+  if (!open_) return first;
+  for (uint32_t index = 0; index < kMaxLanes; ++index) {
+    if (!lanes_[index]) continue;
+    first = std::min({first, give_up_at(index), lanes_[index]->sent_at + heartbeat_interval()});
+  }
+  return first;
+}
+
+bool Side::admit_frame(LaneId lane, const wire::Frame& frame, Time now) {
+  if (frame.epoch != lane.epoch) {
+    on_bad_frame(lane, "another epoch's frame", now);
+    return false;
+  }
+  if (!is_current(lane)) {
+    count_stale_frame(lane.epoch);
+    return false;
+  }
+  Side::on_bytes(lane, now);
+  return true;
+}
+
+void Side::count_stale_frame(Epoch frame_epoch) {
+  ++record_.stale_frames;
+  note("stale_frame", {{"frame_epoch", frame_epoch}});
+}
+
+void Side::open_channel(Epoch next) {
+  FERRY_CHECK(!open_ && next > epoch());
+  record_.epoch = next.value;
+  lanes_ = {};
+  open_ = true;
+}
+
+void Side::attach_lane(uint32_t index, Time now) { lanes_.at(index) = Lane{now, now}; }
+
+void Side::mark_established() {
+  paused_since_.reset();
+  record_.established = true;
+}
+
+void Side::close_channel(std::string_view reason, Time now) {
+  if (!std::exchange(open_, false)) return;
+  emit(Fence{epoch()});
+  last_failure_ = reason;
+  if (!paused_since_) {
+    paused_since_ = now;
+    count_pause();
+    note("paused", {{"reason", reason}, {"committed", committed()}});
+  }
+  on_channel_closed(now);
+}
+
+void Side::retire_channel(Time now) {
+  if (!std::exchange(open_, false)) return;
+  emit(Fence{epoch(), role_ == wire::SOURCE});
+  on_channel_closed(now);
+}
+
+void Side::set_path(Path path) {
+  if (std::exchange(path_, path) == path) return;
+  congested_until_ = {};
+  note("switched",
+       {{"network", path.fallback ? "fallback" : "main"}, {"small_segments", path.small_segments}});
+}
+
+bool Side::may_hand_over() const {
+  return !path_.small_segments && (!path_.fallback || spec_.start_over_fallback());
+}
+
+Send& Side::send(uint32_t lane, Time now) {
+  FERRY_CHECK(has_lane(lane));
+  lanes_[lane]->sent_at = now;
+  return std::get<Send>(effects_.emplace_back(Send{.lane = {epoch(), lane}}));
+}
+
+wire::Outcome Side::describe(wire::Outcome outcome, wire::Outcome::Result result,
+                             std::string_view reason, Time now) const {
+  outcome.set_id(spec_.id());
+  outcome.set_result(result);
+  outcome.set_vm(spec_.vm().vm());
+  outcome.set_generation(spec_.generation() + (role_ == wire::DESTINATION ? 1 : 0));
+  *outcome.mutable_migration() = spec_;
+  outcome.set_role(role_);
+  outcome.set_reason(std::string(reason));
+  *outcome.mutable_last_report() = report(now);
+  return outcome;
+}
+
+void Side::end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason,
+               Time now) {
+  outcome = describe(std::move(outcome), result, reason, now);
+  outcome.mutable_last_report()->clear_orphaned();
+  open_ = false;
+  record_.established = false;
+  ended_ = true;
+  emit(End{std::move(outcome)});
+}
+
+wire::MigrationReport Side::report(Time now) const {
+  wire::MigrationReport report;
+  *report.mutable_spec() = spec_;
+  report.set_role(role_);
+  report.set_committed(committed());
+  report.set_epoch(record_.epoch);
+  report.set_data_pages(record_.data_pages);
+  report.set_data_pages_arrived(record_.data_pages_arrived);
+  report.set_congested(is_congested(now));
+  report.set_fallback(path_.fallback);
+  report.set_small_segments(path_.small_segments);
+  report.set_pauses(record_.pauses);
+  report.set_stale_frames(record_.stale_frames);
+  if (paused_since_) report.set_paused_for_ms(std::max<Duration>(now - *paused_since_, 1ms) / 1ms);
+  return report;
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <optional>
+#include <utility>
+
+#include "base/units.h"
+#include "core/migration/effects.h"
+#include "core/migration/record.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+using HoldPoints = std::bitset<kHoldPointNames.size()>;
+
+struct Settings {
+  Duration silence_limit = 1500ms;
+  HoldPoints hold_points;
+  size_t state_part_bytes = 256 * kKiB;
+};
+
+// A reason that came from outside, made short and safe to pass on.
+std::string printable(std::string_view text);
+
+// What a source and a destination have in common: one channel of lanes under one epoch, kept alive
+// by heartbeats. Every input is followed by poll(), which gives what is to be done.
+// Not thread-safe.
+class Side {
+ public:
+  Side(const Side&) = delete;
+  virtual ~Side() = default;
+
+  // Part of a frame has arrived, so the lane is slow and not silent.
+  virtual void on_bytes(LaneId lane, Time now);
+  virtual void on_lane_failed(LaneId lane, std::string_view reason, Time now);
+  // The peer broke the protocol. It costs this channel and nothing else.
+  void on_bad_frame(LaneId lane, std::string_view reason, Time now);
+  // A frame came on a lane that was fenced.
+  void count_stale_frame(Epoch frame_epoch);
+  void release(HoldPoint point);
+  virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
+  virtual void on_guest_answer(const GuestAnswer& answer) = 0;
+  virtual void on_guest_died() = 0;
+
+  Effects poll(Time now);
+  // When poll() is next needed, if nothing else happens.
+  virtual Time deadline() const;
+
+  virtual wire::MigrationReport report(Time now) const;
+  const wire::MigrationSpec& spec() const { return spec_; }
+  Epoch epoch() const { return Epoch(record_.epoch); }
+  bool is_current(LaneId lane) const { return open_ && lane.epoch == epoch(); }
+  // The path has lately been overloaded, so a late answer is no sign that it is broken.
+  bool is_congested(Time now) const { return now < congested_until_; }
+  Path path() const { return path_; }
+  bool ended() const { return ended_; }
+
+ protected:
+  Side(Record& record, wire::Role role, const Settings& settings, Time now);
+
+  // Does whatever the state now allows.
+  virtual void advance(Time now) = 0;
+  // What the source tells the destination of an overloaded path; see ration.h.
+  virtual uint64_t ration(Time /*now*/) { return 0; }
+  // The channel has been fenced.
+  virtual void on_channel_closed(Time now) = 0;
+
+  // Promise 3: true only if the frame has the current epoch, and came on a lane of that epoch. A
+  // frame on an older lane is counted. One whose epoch is not its lane's closes the channel.
+  bool admit_frame(LaneId lane, const wire::Frame& frame, Time now);
+
+  // Records the epoch, which must be higher than any before, and starts a channel with no lanes.
+  void open_channel(Epoch epoch);
+  void attach_lane(uint32_t index, Time now);
+  void expect_congestion(Time now);
+  // For a wait that began at this time.
+  Duration silence_limit(Time since) const;
+  // From here on, losing the channel counts as a pause.
+  void mark_established();
+  void close_channel(std::string_view reason, Time now);
+  // Fences a channel that works, for one on a better path. It is a pause only if that one fails.
+  void retire_channel(Time now);
+  // Why the last channel closed, unless pages have arrived since.
+  const std::string& last_failure() const { return last_failure_; }
+  void forget_failure() { last_failure_.clear(); }
+  void set_path(Path path);
+  // A guest is handed over only on the best path, since it is safe where it is.
+  bool may_hand_over() const;
+  bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
+
+  // The message is filled in through the result, which is valid until the next effect.
+  Send& send(uint32_t lane, Time now);
+  void emit(Effect effect) { effects_.push_back(std::move(effect)); }
+  void note(std::string_view event, LogFields fields = {}) {
+    emit(Note{event, epoch(), std::move(fields)});
+  }
+  // False while a test holds the migration here.
+  bool passes(HoldPoint point);
+  // Fills in what every outcome of this side says.
+  wire::Outcome describe(wire::Outcome outcome, wire::Outcome::Result result,
+                         std::string_view reason, Time now) const;
+  void end(wire::Outcome outcome, wire::Outcome::Result result, std::string_view reason, Time now);
+
+  virtual bool committed() const = 0;
+  const Settings& settings() const { return settings_; }
+  uint64_t image_pages() const { return spec_.vm().pages(); }
+
+ private:
+  struct Lane {
+    Time heard_at;
+    Time sent_at;
+  };
+
+  Duration heartbeat_interval() const;
+  Time give_up_at(uint32_t lane) const;
+  void watch_lanes(Time now);
+  void count_pause();
+
+  Record& record_;
+  const wire::MigrationSpec spec_;
+  const wire::Role role_;
+  const Settings settings_;
+  bool open_ = false;
+  bool ended_ = false;
+  Path path_;
+  std::string last_failure_;
+  std::array<std::optional<Lane>, kMaxLanes> lanes_;
+  std::optional<Time> paused_since_;
+  Time polled_at_;
+  Time congested_until_;
+  HoldPoints reached_;
+  HoldPoints released_;
+  Effects effects_;
+};
+
+}  // namespace ferry::migration

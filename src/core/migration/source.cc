@@ -1,0 +1,214 @@
+// The guest's fate on the source: every change of phase is in this file.
+#include "core/migration/source.h"
+
+#include "wire/guest_state.h"
+
+namespace ferry::migration {
+namespace {
+
+using Phase = SourcePhase;
+
+// Write-protecting takes about 11 ms a GiB, so a larger guest is given longer to begin tracking.
+constexpr uint64_t kPagesProtectedInTime = 128 * kGiB / kPageBytes;
+
+}  // namespace
+
+void Source::offer(SourceRecord& record, const wire::Orders::Migrate& order,
+                   std::string_view earlier_proofs) {
+  record.phase = Phase::kNone;
+  record.begin(order);
+  record.earlier_proofs.assign(earlier_proofs);
+  record.lock.assign("");
+  record.phase = Phase::kOffered;
+}
+
+void Source::reopen(SourceRecord& record) {
+  FERRY_CHECK(record.phase == Phase::kKept);
+  record.phase = Phase::kCommitted;
+}
+
+wire::LaneMessage Source::farewell(std::string_view reason) {
+  wire::LaneMessage message;
+  message.mutable_farewell()->set_reason(std::string(reason));
+  return message;
+}
+
+Source::Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const Settings& settings,
+               Time now, Budget* budget)
+    : Side(record, wire::SOURCE, settings, now),
+      record_(record),
+      memory_(memory),
+      server_(memory, std::move(copied)),
+      pacer_(budget != nullptr ? *budget : own_budget_, spec().destination()) {
+  FERRY_CHECK(phase() != Phase::kNone);
+  // The last agent may have died between stopping the guest and committing.
+  if (phase() == Phase::kOffered) emit(AskGuest{GuestRequest::kResume});
+}
+
+bool Source::committed() const { return phase() != Phase::kOffered && phase() != Phase::kAborted; }
+
+void Source::abort(std::string_view reason) {
+  if (phase() != Phase::kOffered) return;
+  reason_ = reason;
+  record_.phase = Phase::kAborted;
+}
+
+// Promise 2: the only way to kCompleted, and so the only way for a migration to free the image.
+Result<> Source::complete(std::string_view proof) {
+  if (!wire::opens(proof, record_.lock.view())) return fail("a completion without its proof");
+  if (phase() == Phase::kCommitted) record_.phase = Phase::kCompleted;
+  return {};
+}
+
+// Promise 1: the refusal below is the only way back from kCommitted. It comes from the very control
+// block that we committed to, which check_hello has seen to.
+Result<> Source::on_word(const wire::Word& word) {
+  if (word.stance() == wire::STANCE_PREPARED) return {};
+  if (word.stance() == wire::STANCE_REFUSED) {
+    if (heard_started_) return fail("a refusal after the start");
+    if (phase() == Phase::kOffered || phase() == Phase::kCommitted) {
+      reason_ = "the destination refused: " + printable(word.reason());
+      record_.phase = Phase::kAborted;
+    }
+    return {};
+  }
+  if (!committed()) return fail("a start before the commit");
+  heard_started_ = true;
+  return word.stance() == wire::STANCE_FINISHED ? complete(word.proof()) : Result<>();
+}
+
+void Source::on_verdict(const wire::Orders::Verdict& verdict) {
+  using Verdict = wire::Orders::Verdict;
+  if (verdict.kind() == Verdict::ABORT || verdict.kind() == Verdict::DESTINATION_DEAD) {
+    abort(verdict.reason());
+  }
+  if (phase() != Phase::kCommitted) return;
+  if (verdict.kind() == Verdict::COMPLETED && !complete(verdict.proof())) note("false_proof");
+  if (verdict.kind() == Verdict::DESTINATION_DEAD) {
+    reason_ = verdict.reason();
+    record_.phase = Phase::kKept;
+  }
+}
+
+void Source::on_guest_answer(const GuestAnswer& answer) {
+  const bool is_stop = answer.request == GuestRequest::kStop;
+  const bool awaited = is_stop ? std::exchange(stopping_, false) : precopy_.is_syncing();
+  if (!awaited || phase() != Phase::kOffered) return;
+  if (!is_stop && answer.kind == GuestAnswer::Kind::kOverdue &&
+      ++overdue_syncs_ <= image_pages() / kPagesProtectedInTime) {
+    return;
+  }
+  if (answer.kind != GuestAnswer::Kind::kDone) {
+    abort((is_stop ? "the guest did not stop: " : "the guest can't track its writes: ") +
+          printable(answer.text));
+  } else if (is_stop) {
+    commit(answer.text);
+  } else {
+    precopy_.on_synced();
+  }
+}
+
+// Promise 1: only a guest that has said that it is stopped gets here.
+void Source::commit(const std::string& state) {
+  if (state.size() > wire::kMaxStateBytes) return abort("the guest's state is too large");
+  const auto* agreed = std::get_if<Agreed>(&channel_);
+  if (agreed == nullptr || !agreed->proceeding) return emit(AskGuest{GuestRequest::kResume});
+  memory_.save_state(state);
+  record_.phase = Phase::kCommitted;
+  note("committed");
+}
+
+bool Source::lanes_are_up() const {
+  for (uint32_t lane = 0; lane < lanes_; ++lane) {
+    if (!has_lane(lane)) return false;
+  }
+  return std::holds_alternative<Agreed>(channel_);
+}
+
+bool Source::precopy_is_over(Agreed& agreed, Time now) {
+  using Pass = Precopy::Pass;
+  Pass pass = agreed.proceeding && destination_has_room_ ? Pass::kMayEndEarly : Pass::kUnderWay;
+  if (agreed.ready) pass = Pass::kDone;
+  const Precopy::Step step = precopy_.next(pass, now);
+  if (step == Precopy::Step::kSync) emit(AskGuest{GuestRequest::kTrack});
+  if (step == Precopy::Step::kAnotherPass) {
+    agreed.ready = false;
+    send(kUrgentLane, now).message.mutable_again();
+    note("another_pass", {{"passes", precopy_.passes()}, {"dirty_pages", precopy_.dirty_pages()}});
+  }
+  return step == Precopy::Step::kHandOver;
+}
+
+void Source::hand_over(Time now) {
+  if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && may_hand_over() && !stopping_) {
+    auto& agreed = std::get<Agreed>(channel_);
+    const bool hybrid = spec().mode() == wire::WARM;
+    const bool may_stop = hybrid ? precopy_is_over(agreed, now) : agreed.ready;
+    if ((!hybrid || precopy_.is_tracking()) && !std::exchange(agreed.proceeding, true)) {
+      record_.data_pages = memory_.data_pages();
+      auto& proceed = *send(kUrgentLane, now).message.mutable_proceed();
+      proceed.set_data_pages(record_.data_pages);
+      encode_ranges(memory_.busy_pages(wire::kMaxBusyRanges), *proceed.mutable_busy());
+    } else if (may_stop) {
+      stopping_ = true;
+      emit(AskGuest{GuestRequest::kStop});
+    }
+  }
+  if (phase() == Phase::kCommitted && !heard_started_ && passes(HoldPoint::kHandover) &&
+      std::holds_alternative<Agreed>(channel_) && !std::exchange(start_sent_, true)) {
+    send_state(now);
+  }
+}
+
+// Only what the destination lacks, so that a large state gets across a path that keeps breaking.
+void Source::send_state(Time now) {
+  const std::string_view state = memory_.saved_state();
+  if (!state.empty() && state_bytes_held_ >= state.size()) return;
+  size_t offset = state.empty() ? 0 : state_bytes_held_;
+  do {
+    const std::string_view part = state.substr(offset, settings().state_part_bytes);
+    auto& start = *send(kUrgentLane, now).message.mutable_start();
+    start.set_state(part.data(), part.size());
+    start.set_offset(offset);
+    offset += part.size();
+    start.set_remaining(state.size() - offset);
+  } while (offset < state.size());
+}
+
+void Source::advance(Time now) {
+  if (const Result<> welcomed = welcome(now); !welcomed) {
+    on_bad_frame({epoch(), kUrgentLane}, welcomed.error(), now);
+  }
+  const auto leave = [&](wire::Outcome::Result result, std::string_view reason) {
+    if (has_lane(kUrgentLane)) send(kUrgentLane, now).message = farewell(reason);
+    end({}, result, reason, now);
+  };
+  if (phase() == Phase::kCompleted) return leave(wire::Outcome::COMPLETED, "");
+  if (guest_died_) return leave(wire::Outcome::DIED, "the source's guest died");
+  if (phase() == Phase::kAborted) {
+    emit(AskGuest{GuestRequest::kResume});
+    return leave(wire::Outcome::ABORTED, reason_);
+  }
+  // No farewell: should that destination be alive after all, it must destroy nothing.
+  if (phase() == Phase::kKept) return end({}, wire::Outcome::LOST, reason_, now);
+  hand_over(now);
+}
+
+wire::MigrationReport Source::report(Time now) const {
+  wire::MigrationReport report = Side::report(now);
+  if (!committed()) {
+    report.set_state(wire::PREPARING);
+  } else if (std::holds_alternative<Down>(channel_)) {
+    report.set_state(wire::PAUSED);
+  } else if (!std::holds_alternative<Agreed>(channel_)) {
+    report.set_state(wire::RECONCILING);
+  } else {
+    report.set_state(heard_started_ ? wire::TRANSFERRING : wire::HANDOVER);
+  }
+  report.set_ready(lanes_are_up() && may_hand_over());
+  report.set_released(allowed_);
+  report.set_pages_missing(phase() == Phase::kCompleted ? 0 : server_.missing());
+  return report;
+}
+
+}  // namespace ferry::migration

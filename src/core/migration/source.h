@@ -1,0 +1,99 @@
+#pragma once
+
+#include "core/migration/pacer.h"
+#include "core/migration/page_server.h"
+#include "core/migration/precopy.h"
+#include "core/migration/side.h"
+#include "wire/frame.h"
+
+namespace ferry::migration {
+
+// The end that listens, hands the guest over, and serves its pages. Built alike for a new migration
+// and for one found after a crash.
+class Source final : public Side {
+ public:
+  // `budget` is shared by the migrations that leave one host. Without it, this is the only one.
+  Source(SourceRecord& record, PageSet copied, SourceMemory& memory, const Settings& settings,
+         Time now, Budget* budget = nullptr);
+
+  // Makes a new record. The set of copied pages must be empty by now.
+  static void offer(SourceRecord& record, const wire::Orders::Migrate& order,
+                    std::string_view earlier_proofs = {});
+  // The control block that a kept image was committed to has spoken, so it was not dead after all.
+  static void reopen(SourceRecord& record);
+  // What an agent answers to a hello for a migration that it is sure not to have.
+  static wire::LaneMessage farewell(std::string_view reason);
+
+  // Is this hello from a control block other than the one we know? It is refused like any bad
+  // hello, but is owed a farewell: nothing else would end that side.
+  bool is_second_block(const wire::Hello& hello) const;
+  // A new connection's first frame. On success it is that lane of the migration: a stale one if its
+  // epoch is old, to be drained like any other.
+  Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);
+  // `sample` is what TCP has learned of that lane since the last one.
+  void on_frame(LaneId lane, const wire::Frame& frame, Time now,
+                const std::optional<LaneSample>& sample = {});
+  // The order no longer says to wait.
+  void allow_handover() { allowed_ = true; }
+  void on_guest_answer(const GuestAnswer& answer) override;
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override { guest_died_ = true; }
+
+  wire::MigrationReport report(Time now) const override;
+
+ private:
+  // The channel's states.
+  struct Down {};
+  struct Greeted {
+    wire::Hello hello;
+  };
+  struct TakingMap {};
+  struct Agreed {
+    bool proceeding = false;
+    bool ready = false;  // the destination has answered that, so it was alive just now
+  };
+
+  void advance(Time now) override;
+  void on_channel_closed(Time now) override;
+  bool committed() const override;
+  SourcePhase phase() const { return record_.phase; }
+
+  // source.cc: the guest's fate.
+  Result<> on_word(const wire::Word& word);
+  Result<> complete(std::string_view proof);
+  void abort(std::string_view reason);
+  void commit(const std::string& state);
+  bool precopy_is_over(Agreed& agreed, Time now);
+  void hand_over(Time now);
+  void send_state(Time now);
+  bool lanes_are_up() const;
+
+  // source_channel.cc: hellos, reconciling and serving.
+  Result<> check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const;
+  Result<> welcome(Time now);
+  Result<> on_message(const wire::LaneMessage& message, Time now);
+  uint64_t ration(Time now) override;
+  Result<> serve(uint32_t lane, const wire::Fetch& fetch, Time now);
+
+  SourceRecord& record_;
+  SourceMemory& memory_;
+  PageServer server_;
+  Precopy precopy_{server_, memory_};
+  Budget own_budget_;
+  Pacer pacer_;
+  std::variant<Down, Greeted, TakingMap, Agreed> channel_;
+  uint32_t lanes_ = 0;
+  bool resuming_ = false;
+  bool allowed_ = false;
+  bool stopping_ = false;
+  bool pacing_ = false;  // on this channel
+  bool destination_has_room_ = false;
+  uint64_t overdue_syncs_ = 0;
+  bool start_sent_ = false;        // on this channel
+  uint64_t state_bytes_held_ = 0;  // by the destination, when this channel began
+  bool heard_started_ = false;
+  bool guest_died_ = false;
+  std::string reason_;
+};
+
+}  // namespace ferry::migration

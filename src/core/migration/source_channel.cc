@@ -1,0 +1,176 @@
+// The source's channel: who may open one, reconciliation, and serving fetches.
+#include "core/migration/source.h"
+
+namespace ferry::migration {
+namespace {
+
+// More than a century of redials. A peer that leapt to the last epoch could never dial again.
+constexpr uint64_t kMaxEpochLeap = uint64_t{1} << 36;
+
+bool equal_in_constant_time(std::string_view a, std::string_view b) {
+  if (a.size() != b.size()) return false;
+  int difference = 0;
+  for (size_t i = 0; i < a.size(); ++i) difference |= a[i] ^ b[i];
+  return difference == 0;
+}
+
+}  // namespace
+
+bool Source::is_second_block(const wire::Hello& hello) const {
+  return record_.receiver != 0 && hello.receiver() != record_.receiver &&
+         equal_in_constant_time(hello.ticket(), record_.ticket.view());
+}
+
+Result<> Source::check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const {
+  if (peer.value != spec().destination()) return fail("not this migration's destination");
+  if (!equal_in_constant_time(hello.ticket(), record_.ticket.view())) return fail("wrong ticket");
+  if (hello.receiver() == 0 || is_second_block(hello)) {
+    return fail("not the control block that was prepared");
+  }
+  if (epoch.value == 0 || LaneId{epoch}.is_probe() || epoch.value > record_.epoch + kMaxEpochLeap) {
+    return fail("an impossible epoch");
+  }
+  if (hello.lanes() < 2 || hello.lanes() > kMaxLanes || hello.lane() >= hello.lanes()) {
+    return fail("an impossible lane");
+  }
+  return {};
+}
+
+Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wire::Hello& hello,
+                                Time now) {
+  if (const Result<> checked = check_hello(peer, hello_epoch, hello); !checked) {
+    return fail(checked.error());
+  }
+  if (hello.version() != wire::kProtocolVersion) {
+    const std::string reason = "unknown protocol version " + std::to_string(hello.version());
+    abort(reason);
+    return fail(reason);
+  }
+  if (hello.lock().size() != wire::kLockBytes) return fail("a hello with no lock");
+  // A smaller image would be whole, and give its proof, with pages of this one still unsent.
+  if (hello.pages() != image_pages()) {
+    abort("the destination was told another size of guest");
+    return fail("an image of another size");
+  }
+  const LaneId lane{hello_epoch, hello.lane()};
+  if (hello_epoch > epoch()) {
+    // Promise 3: a higher epoch displaces even a channel that looks healthy.
+    hello.planned() ? retire_channel(now) : close_channel("the destination dialled again", now);
+    resuming_ = record_.receiver != 0;
+    if (!resuming_) record_.lock.assign(hello.lock());
+    record_.receiver = hello.receiver();
+    open_channel(hello_epoch);
+    lanes_ = hello.lanes();
+  } else if (!is_current(lane)) {
+    count_stale_frame(hello_epoch);
+    return lane;
+  } else if (has_lane(lane.index)) {
+    return fail("a repeated hello");
+  }
+  attach_lane(lane.index, now);
+  if (lane.index == kUrgentLane) {
+    if (hello.fallback() != path().fallback) {
+      pacer_.change_path(spec().destination() + (hello.fallback() ? "/fallback" : ""));
+    }
+    set_path({hello.fallback(), hello.small_segments()});
+    channel_ = Greeted{hello};
+  }
+  if (lanes_are_up()) note("connected");
+  return lane;
+}
+
+void Source::on_channel_closed(Time /*now*/) {
+  channel_ = Down{};
+  start_sent_ = false;
+  pacing_ = false;
+}
+
+Result<> Source::welcome(Time now) {
+  auto* greeted = std::get_if<Greeted>(&channel_);
+  if (greeted == nullptr || (resuming_ && !passes(HoldPoint::kReconcile))) return {};
+  const wire::Hello hello = std::move(greeted->hello);
+  if (const Result<> heard = on_word(hello.word()); !heard) return heard;
+  if (phase() != SourcePhase::kOffered && phase() != SourcePhase::kCommitted) return {};
+
+  state_bytes_held_ = hello.state_bytes_held();
+  const bool agreed = server_.reconcile(hello.ledger());
+  if (agreed) {
+    channel_ = Agreed{};
+  } else {
+    channel_ = TakingMap{};
+  }
+  mark_established();
+  // After an outage the link may be much slower. After a hung stream it is the link that it was.
+  if (record_.data_pages > 0 && !hello.rerouted()) pacer_.expect_resume(now);
+  auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
+  answer.set_agreed(agreed);
+  answer.set_ration_bytes_per_s(ration(now));
+  if (!heard_started_) answer.set_earlier_proofs(std::string(record_.earlier_proofs.view()));
+  return hello.has_blocked() ? serve(kUrgentLane, hello.blocked(), now) : Result<>{};
+}
+
+void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
+                      const std::optional<LaneSample>& sample) {
+  if (!admit_frame(lane, frame, now)) return;
+  if (sample && pacing_) pacer_.on_sample(lane.index, *sample, now);
+  if (frame.message.has_heartbeat()) return;
+  if (frame.message.has_ping()) {
+    send(lane.index, now).message = pong_for(frame.message.ping());
+    return;
+  }
+  Result<> handled = fail("a message before the welcome");
+  if (std::holds_alternative<Agreed>(channel_) || std::holds_alternative<TakingMap>(channel_)) {
+    handled = frame.message.has_fetch() ? serve(lane.index, frame.message.fetch(), now)
+                                        : on_message(frame.message, now);
+  }
+  if (!handled) on_bad_frame(lane, handled.error(), now);
+}
+
+Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
+  auto* agreed = std::get_if<Agreed>(&channel_);
+  if (message.has_word()) return on_word(message.word());
+  if (message.has_ready() && agreed != nullptr && agreed->proceeding) {
+    agreed->ready = true;
+    return {};
+  }
+  if (message.has_map_part() && agreed == nullptr) {
+    if (const Result<> taken = server_.take_map_part(message.map_part()); !taken) return taken;
+    if (message.map_part().last()) channel_ = Agreed{};
+    send(kUrgentLane, now).message.mutable_map_part_taken();
+    return {};
+  }
+  return fail("a message out of turn");
+}
+
+uint64_t Source::ration(Time now) {
+  const std::optional<uint64_t> ration = pacer_.ration(now);
+  if (ration) expect_congestion(now);
+  return ration.value_or(0);
+}
+
+Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
+  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
+  const bool precopy = provisional || fetch.kind() == wire::Fetch::STALE;
+  if (precopy ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
+    return fail("a fetch before the handover");
+  }
+  if (provisional && !fetch.reserving()) destination_has_room_ = true;
+  wire::Pages answer;
+  Result<PageRanges> payload = server_.answer(fetch, answer);
+  if (!payload) return fail(payload.error());
+  record_.data_pages_arrived =
+      std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
+  Send& sent = send(lane, now);
+  if (!std::exchange(pacing_, true)) pacer_.start(now);
+  answer.set_ration_bytes_per_s(ration(now));
+  if (lane != kUrgentLane) {
+    answer.set_window_pages(pacer_.window_pages());
+    answer.set_lanes(pacer_.lanes(lanes_ - 1));
+    sent.pace = {pacer_.lane_rate(lanes_ - 1), pacer_.is_lossy(now)};
+  }
+  *sent.message.mutable_pages() = std::move(answer);
+  sent.payload = std::move(*payload);
+  return {};
+}
+
+}  // namespace ferry::migration

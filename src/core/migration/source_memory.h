@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "core/migration/page_range.h"
+
+namespace ferry::migration {
+
+// All that the protocol may ask about an outgoing guest's memory.
+class SourceMemory {
+ public:
+  virtual ~SourceMemory() = default;
+
+  // The end of a run of zero pages that starts here, or the page itself if it is not zero. The run
+  // need not be the longest.
+  virtual uint64_t zeros_end(PageIndex page) const = 0;
+
+  // 64 pages' bits: written since they were last cleared.
+  virtual uint64_t dirty_word(uint64_t index) const = 0;
+  // A write that a later read of these pages might miss sets its bit again.
+  virtual void clear_dirty(PageRange range) = 0;
+
+  // The state of the guest's vCPUs and devices at the commit. It outlives the agent.
+  virtual void save_state(std::string_view state) = 0;
+  virtual std::string_view saved_state() const = 0;
+
+  // Hints, which may be wrong.
+  virtual uint64_t data_pages() const = 0;
+  virtual PageRanges busy_pages(size_t most_ranges) const = 0;
+};
+
+}  // namespace ferry::migration

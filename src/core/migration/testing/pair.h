@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "core/migration/destination.h"
+#include "core/migration/source.h"
+
+namespace ferry::migration::testing {
+
+// A source's image with one byte for each page; 0 is a page of zeros.
+class ModelMemory final : public SourceMemory {
+ public:
+  explicit ModelMemory(uint64_t size);
+
+  uint64_t zeros_end(PageIndex page) const override;
+  uint64_t dirty_word(uint64_t index) const override { return dirty.word(index); }
+  void clear_dirty(PageRange range) override { dirty.erase(range); }
+  void save_state(std::string_view saved) override { state = saved; }
+  std::string_view saved_state() const override { return state; }
+  uint64_t data_pages() const override { return pages.size(); }
+  PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
+
+  std::vector<uint8_t> pages;
+  PageSet dirty;
+  std::string state;
+};
+
+// A frame on its way.
+struct Packet {
+  LaneId lane;
+  wire::Role to;
+  wire::LaneMessage message;
+  std::vector<uint8_t> pages;
+
+  std::string encode() const;
+};
+
+// A real Source and a real Destination, with a network and a guest that do only as they are told.
+class Pair {
+ public:
+  static constexpr uint64_t kReceiver = 77;
+
+  static wire::Orders::Migrate order_for(uint64_t pages, wire::Mode mode = wire::POSTCOPY);
+  // Unless it `is_reserved`, the test calls the destination's on_prepared() itself.
+  explicit Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes = 1,
+                bool is_reserved = true);
+
+  // Lets both sides act on whatever they were given directly.
+  void poll();
+  // Delivers the oldest packet that goes the same way on the same lane as this one.
+  void deliver(size_t index = 0);
+  void receive(LaneId lane, wire::Role to, std::string_view bytes);
+  // Time passes, and no packet arrives.
+  void wait(Duration duration);
+  // Time passes and packets arrive, until the next is one that `stop_at` wants. False if none came.
+  bool run_until(const std::function<bool(const Packet&)>& stop_at, Duration limit = 30s);
+  void run(Duration limit = 30s);
+  // A new agent takes over from the record. The other side is not told.
+  void restart(wire::Role role);
+
+  // The guest reads a page wherever it runs, and then writes it if a value is given.
+  void touch(uint64_t page, std::optional<uint8_t> value = {});
+  bool destination_has_it_all() const { return image_ == truth_; }
+
+  // What has arrived and happened since the last call, a line each, bulk and heartbeats aside.
+  std::string take_transcript() { return std::exchange(transcript_, {}); }
+
+  std::optional<Source> source;
+  std::optional<Destination> destination;
+  std::deque<Packet> packets;
+  std::function<bool(const Packet&)> loses = [](const Packet&) { return false; };
+  bool dials_connect = true;
+  bool guests_answer = true;
+  std::string state = "state";  // what the guest says when it stops
+  std::string loaded_state;
+  Time now{1000s};
+
+  std::optional<wire::Outcome> source_outcome;
+  std::optional<wire::Outcome> destination_outcome;
+  bool runs_on_source = true;
+  bool runs_on_destination = false;
+  bool ran_on_both = false;
+  bool saw_a_wrong_page = false;
+  SourceRecord source_record{};
+  DestinationRecord destination_record{};
+
+ private:
+  PageSet view(std::vector<uint64_t>& words) const { return {words, truth_.size()}; }
+  void build(wire::Role role);
+  void carry_out(wire::Role role, Effect& effect);
+  void post(wire::Role role, Send& send);
+  void greet(LaneId lane, const wire::Frame& frame);
+  void install(const Install& install, std::span<const std::byte> payload);
+  void map(PageRange range);
+  void tell(wire::Role role, std::string_view what);
+
+  const uint32_t bulk_lanes_;
+  const bool is_reserved_;
+  ModelMemory memory_;
+  std::vector<uint8_t> truth_;  // the guest's last write to each page
+  std::vector<uint8_t> image_;  // the destination's
+  std::vector<uint64_t> copied_;
+  std::vector<uint64_t> held_;
+  std::vector<uint64_t> provisional_;
+  PageSet mapped_;
+  std::set<LaneId> greeted_;
+  std::set<LaneId> closed_;  // by the death of an agent, or a refusal
+  std::vector<LaneId> dials_;
+  std::vector<GuestRequest> asked_of_source_;
+  std::vector<GuestRequest> asked_of_destination_;
+  std::string transcript_;
+};
+
+}  // namespace ferry::migration::testing

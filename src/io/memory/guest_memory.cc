@@ -1,0 +1,60 @@
+#include "io/memory/guest_memory.h"
+
+#include "wire/frame.h"
+
+namespace ferry::memory {
+namespace {
+
+Result<std::unique_ptr<GuestMemory>> join(Result<Image> image, Result<PageLog> page_log,
+                                          Result<ControlBlock> block) {
+  if (!image) return fail(image.error());
+  if (!page_log) return fail(page_log.error());
+  if (!block) return fail(block.error());
+  return std::make_unique<GuestMemory>(std::move(*image), std::move(*page_log), std::move(*block));
+}
+
+}  // namespace
+
+GuestMemory::GuestMemory(Image image, PageLog page_log, ControlBlock control_block)
+    : image_(std::move(image)),
+      page_log_(std::move(page_log)),
+      control_block_(std::move(control_block)),
+      heat_(image_.pages()) {}
+
+Result<std::unique_ptr<GuestMemory>> GuestMemory::create(const wire::VmSpec& spec,
+                                                         const std::filesystem::path& huge_dir) {
+  return join(Image::create(spec, huge_dir), PageLog::create(spec.pages()),
+              ControlBlock::create(spec.pages()));
+}
+
+Result<std::unique_ptr<GuestMemory>> GuestMemory::adopt(const wire::VmSpec& spec, Fd image,
+                                                        Fd page_log, int control_block) {
+  return join(Image::adopt(std::move(image), spec),
+              PageLog::adopt(std::move(page_log), spec.pages()),
+              ControlBlock::adopt(control_block, spec.pages()));
+}
+
+bool GuestMemory::lacks_accessed_bits() {
+  if (heat_.has_seen_single_pages()) return false;
+  heat_.sample(accessed_words());
+  // Even coarse bits help a guest whose busy pages lie together.
+  return !heat_.has_seen_single_pages() && heat_.busiest(1).empty();
+}
+
+void GuestMemory::rank_pages() {
+  heat_.sample(accessed_words());
+  set_busy_pages(heat_.busiest(wire::kMaxBusyRanges));
+}
+
+void GuestMemory::set_busy_pages(migration::PageRanges busy) {
+  const std::lock_guard lock(mutex_);
+  busy_.swap(busy);
+}
+
+migration::PageRanges GuestMemory::busy_pages(size_t most_ranges) const {
+  const std::lock_guard lock(mutex_);
+  return {busy_.begin(),
+          busy_.begin() + static_cast<ptrdiff_t>(std::min(most_ranges, busy_.size()))};
+}
+
+}  // namespace ferry::memory

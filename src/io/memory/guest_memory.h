@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+
+#include "core/migration/source_memory.h"
+#include "io/memory/control_block.h"
+#include "io/memory/heat.h"
+#include "io/memory/image.h"
+#include "io/memory/page_log.h"
+
+namespace ferry::memory {
+
+// The three files that an agent shares with a guest.
+class GuestMemory final : public migration::SourceMemory {
+ public:
+  static Result<std::unique_ptr<GuestMemory>> create(const wire::VmSpec& spec,
+                                                     const std::filesystem::path& huge_dir);
+  static Result<std::unique_ptr<GuestMemory>> adopt(const wire::VmSpec& spec, Fd image, Fd page_log,
+                                                    int control_block);
+  GuestMemory(Image image, PageLog page_log, ControlBlock control_block);
+
+  const Image& image() const { return image_; }
+  const PageLog& page_log() const { return page_log_; }
+  const ControlBlock& control_block() const { return control_block_; }
+
+  // Called often while the guest runs, to learn its busy pages. Thread-safe, as are the next four.
+  void watch(Time now) { heat_.watch(accessed_words(), now); }
+  // They are no guide to its busy pages, because they are coarse or absent. Slow.
+  bool lacks_accessed_bits();
+  // Sets its busy pages from its accessed bits. Slow.
+  void rank_pages();
+  // What busy_pages() is to answer, which a page thread has no time to work out.
+  void set_busy_pages(migration::PageRanges busy);
+  // Slow: looks at every page, to answer data_pages().
+  void survey() { data_pages_ = image_.survey(); }
+
+  uint64_t zeros_end(PageIndex page) const override { return image_.zeros_end(page); }
+  uint64_t dirty_word(uint64_t index) const override { return page_log_.dirty_word(index); }
+  void clear_dirty(PageRange range) override { page_log_.clear_dirty(range); }
+  void save_state(std::string_view state) override { control_block_.save_state(state); }
+  std::string_view saved_state() const override { return control_block_.saved_state(); }
+  uint64_t data_pages() const override { return data_pages_; }
+  migration::PageRanges busy_pages(size_t most_ranges) const override;
+
+ private:
+  Heat::TakeWord accessed_words() const {
+    return std::bind_front(&PageLog::take_accessed_word, &page_log_);
+  }
+
+  Image image_;
+  PageLog page_log_;
+  ControlBlock control_block_;
+  Heat heat_;
+  mutable std::mutex mutex_;
+  migration::PageRanges busy_;
+  std::atomic<uint64_t> data_pages_ = 0;
+};
+
+}  // namespace ferry::memory

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <mutex>
+
+#include "base/units.h"
+#include "core/migration/page_set.h"
+
+namespace ferry::memory {
+
+// Which pages a guest keeps coming back to, learned from its accessed or dirty bits: for each page,
+// in how many samples it was seen, up to seven. Thread-safe.
+class Heat {
+ public:
+  explicit Heat(uint64_t pages);
+
+  // Gives 64 pages' bits, and clears them.
+  using TakeWord = std::function<uint64_t(uint64_t index)>;
+
+  // Takes a sample, unless the last is too recent.
+  void watch(const TakeWord& take, Time now);
+  void sample(const TakeWord& take);
+  // Busiest first; none if this guest's past says nothing about its future.
+  migration::PageRanges busiest(size_t most_ranges);
+  // False if the bits have only ever come all together, or not at all.
+  bool has_seen_single_pages();
+
+ private:
+  struct Counts {
+    uint64_t ones, twos, fours;  // three bits of 64 pages' counters
+    uint64_t latest;             // seen in the last sample
+
+    uint64_t seen() const { return ones | twos | fours; }
+  };
+
+  const uint64_t pages_;
+  std::mutex mutex_;
+  std::unique_ptr<Counts[], decltype(&std::free)> counts_;  // a large one is zeroed lazily
+  Time sampled_at_;
+  uint32_t samples_since_halving_ = 0;
+  // How many pages were seen again, and how many would have been by chance; both fade.
+  double repeats_ = 0;
+  double chance_repeats_ = 0;
+  uint64_t pages_seen_ = 0;
+  bool has_seen_single_pages_ = false;
+};
+
+}  // namespace ferry::memory

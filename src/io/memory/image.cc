@@ -1,0 +1,146 @@
+#include "io/memory/image.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/units.h"
+
+namespace ferry::memory {
+namespace {
+
+off_t offset_of(uint64_t page) { return static_cast<off_t>(page * kPageBytes); }
+
+bool is_zero(std::span<const std::byte> bytes) {
+  static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  return std::memcmp(bytes.data(), kZeros.data(), bytes.size()) == 0;
+}
+
+}  // namespace
+
+Result<Image> Image::create(const wire::VmSpec& spec, const std::filesystem::path& huge_dir) {
+  const uint64_t bytes = spec.pages() * kPageBytes;
+  if (spec.huge_pages() && !huge_dir.empty()) {
+    Result<SharedFile> huge = SharedFile::create_in(huge_dir, bytes);
+    if (huge) return Image(std::move(*huge), spec);
+    log_warning("no_huge_pages", {{"vm", spec.vm()}, {"reason", huge.error()}});
+  }
+  Result<SharedFile> file = SharedFile::create("ferry-image", bytes);
+  if (!file) return fail(file.error());
+  return Image(std::move(*file), spec);
+}
+
+Result<Image> Image::adopt(Fd fd, const wire::VmSpec& spec) {
+  Result<SharedFile> file = SharedFile::map(std::move(fd), spec.pages() * kPageBytes);
+  if (!file) return fail(file.error());
+  return Image(std::move(*file), spec);
+}
+
+std::span<std::byte> Image::writable_bytes(PageRange range) const {
+  FERRY_CHECK(range.begin <= range.end && range.end <= pages_);
+  return {file_.data() + range.begin * kPageBytes, range.size() * kPageBytes};
+}
+
+std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
+
+// A huge page at a time, as each call holds a lock that all of our threads may need.
+Result<> Image::reserve_huge_pages(PageRange range) const {
+  for (uint64_t i = range.begin / kHugePagePages; i * kHugePagePages < range.end; ++i) {
+    if (has_no_hole_[i]) continue;
+    const auto slice = writable_bytes(huge_page_at(i * kHugePagePages));
+    if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
+      return fail("no room: the host is out of memory for the image");
+    }
+    has_no_hole_[i] = true;
+  }
+  return {};
+}
+
+Result<> Image::reserve(uint64_t share, uint64_t shares,
+                        const std::function<void()>& between) const {
+  for (uint64_t page = share * kHugePagePages; dense_ && page < pages_;
+       page += shares * kHugePagePages) {
+    if (const Result<> room = reserve_huge_pages(huge_page_at(page)); !room) return room;
+    between();
+  }
+  return {};
+}
+
+Result<> Image::write(const migration::Install& install, std::span<const std::byte> payload) const {
+  for (const auto& [range, payload_page] : install.copies) {
+    const auto source = payload.subspan(payload_page * kPageBytes, range.size() * kPageBytes);
+    if (dense_) {
+      if (const Result<> room = reserve_huge_pages(range); !room) return room;
+      std::memcpy(writable_bytes(range).data(), source.data(), source.size());
+    } else if (::pwrite(fd(), source.data(), source.size(), offset_of(range.begin)) !=
+               std::ssize(source)) {
+      return fail("no room: the host is out of memory for a page");
+    }
+  }
+  // A warm copy may be there, or half of one, so zeros are written like any other bytes.
+  for (const PageRange& range : install.zeros) {
+    if (dense_) {
+      if (const Result<> room = reserve_huge_pages(range); !room) return room;
+      std::ranges::fill(writable_bytes(range), std::byte{0});
+    } else if (::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(range.begin),
+                           offset_of(range.size())) != 0) {
+      return fail_with_errno("can't make a hole");
+    }
+  }
+  if (damaged()) return fail("the image is damaged");
+  return {};
+}
+
+uint64_t Image::zeros_end(PageIndex page) const {
+  if (!dense_ || !has_no_hole_[page.value / kHugePagePages]) {
+    const off_t data = ::lseek(fd(), offset_of(page.value), SEEK_DATA);
+    // The end of a truncated file looks like a hole, and must not be served as zeros.
+    if (data < 0 && errno == ENXIO && !truncated()) return pages_;
+    if (data > offset_of(page.value)) return std::min(pages_, data / kPageBytes);
+  }
+  return page.value + (is_zero(bytes(PageRange::of(page))) && !damaged() ? 1 : 0);
+}
+
+bool Image::truncated() const {
+  struct stat status{};
+  return ::fstat(fd(), &status) == 0 && status.st_size < offset_of(pages_);
+}
+
+void Image::repair() const {
+  if (damaged() && !truncated() && file_.map_again()) guard_.reset();
+}
+
+uint64_t Image::survey() const {
+  if (!dense_) {
+    struct stat status{};
+    ::fstat(fd(), &status);
+    return status.st_blocks * 512 / kPageBytes;
+  }
+  uint64_t count = 0;
+  for (uint64_t first = 0; first < pages_; first += kHugePagePages) {
+    const PageRange range = huge_page_at(first);
+    std::atomic<bool>& has_no_hole = has_no_hole_[first / kHugePagePages];
+    has_no_hole = false;
+    // This maps the huge page here, which a lane would otherwise wait for.
+    if (zeros_end(PageIndex(first)) > range.end) continue;
+    std::array<unsigned char, kHugePagePages> present{};
+    ::mincore(writable_bytes(range).data(), range.size() * kPageBytes, present.data());
+    uint64_t holes = 0;
+    for (uint64_t page = first; page < range.end; ++page) {
+      if ((present[page - first] & 1) == 0) {
+        ++holes;
+      } else if (!is_zero(bytes({page, page + 1}).first(64))) {
+        ++count;
+      }
+    }
+    has_no_hole = holes == 0;
+  }
+  return count;
+}
+
+}  // namespace ferry::memory

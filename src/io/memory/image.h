@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+
+#include "core/migration/gate.h"
+#include "io/memory/bus_guard.h"
+#include "io/memory/shared_file.h"
+#include "wire/control.pb.h"
+
+namespace ferry::memory {
+
+using migration::PageRange;
+
+constexpr uint64_t kHugePagePages = 512;
+
+// A guest's memory, as opaque bytes. A dense image (huge_pages) is given all of its memory, and a
+// sparse one keeps its holes. We never read a hole through our mapping: that would allocate it, or
+// fail if the tmpfs is full. Thread-safe.
+class Image {
+ public:
+  // An empty `huge_dir`, or one that fails, gives small pages.
+  static Result<Image> create(const wire::VmSpec& spec, const std::filesystem::path& huge_dir);
+  static Result<Image> adopt(Fd fd, const wire::VmSpec& spec);
+
+  int fd() const { return file_.fd(); }
+  uint64_t pages() const { return pages_; }
+
+  // Takes and maps the memory of a dense image, so that no write has to wait for it or finds none,
+  // ours or the guest's. The kernel clears it, which can take seconds for each GiB, so several
+  // threads may each take a share. `between` is called after each huge page.
+  Result<> reserve(uint64_t share, uint64_t shares, const std::function<void()>& between) const;
+  // The only writer. The gate has made sure that the guest can't see these pages yet.
+  Result<> write(const migration::Install& install, std::span<const std::byte> payload) const;
+
+  std::span<const std::byte> bytes(PageRange range) const;
+  // As SourceMemory::zeros_end.
+  uint64_t zeros_end(PageIndex page) const;
+  // Slow: looks at every page, and gives about how many are not zeros. It speeds up zeros_end().
+  uint64_t survey() const;
+
+  // Once this is set, what bytes() gave is worthless, and must not be sent.
+  const std::atomic<bool>& damaged() const { return guard_.tripped(); }
+  // Undoes the damage, if the file is whole. No earlier read may still count for anything.
+  void repair() const;
+  // The guest has destroyed its own memory.
+  bool truncated() const;
+
+ private:
+  Image(SharedFile file, const wire::VmSpec& spec)
+      : file_(std::move(file)),
+        pages_(spec.pages()),
+        dense_(spec.huge_pages()),
+        has_no_hole_(dense_ ? (pages_ + kHugePagePages - 1) / kHugePagePages : 0),
+        guard_(writable_bytes({0, pages_})) {}
+  std::span<std::byte> writable_bytes(PageRange range) const;
+  Result<> reserve_huge_pages(PageRange range) const;
+  PageRange huge_page_at(uint64_t first) const {
+    return {first, std::min(first + kHugePagePages, pages_)};
+  }
+
+  SharedFile file_;
+  uint64_t pages_;
+  bool dense_;
+  mutable std::vector<std::atomic<bool>> has_no_hole_;  // for each huge page, as far as we know
+  BusGuard guard_;
+};
+
+}  // namespace ferry::memory

@@ -1,0 +1,90 @@
+#include "io/memory/image.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/units.h"
+
+namespace ferry::memory {
+namespace {
+
+constexpr uint64_t kPages = 100;
+
+wire::VmSpec spec_of(bool dense) {
+  wire::VmSpec spec;
+  spec.set_pages(kPages);
+  spec.set_huge_pages(dense);
+  return spec;
+}
+
+std::vector<std::byte> payload_of(std::initializer_list<int> fillings) {
+  std::vector<std::byte> payload;
+  for (const int filling : fillings) payload.insert(payload.end(), kPageBytes, std::byte(filling));
+  return payload;
+}
+
+class DenseOrSparseImage : public ::testing::TestWithParam<bool> {
+ protected:
+  int last_byte_of(uint64_t page) const { return int(image.bytes({page, page + 1}).back()); }
+
+  Image image = Image::create(spec_of(GetParam()), {}).value();
+};
+
+TEST_P(DenseOrSparseImage, WritesOnlyThePartsOfAPayloadThatWereClaimed) {
+  ASSERT_TRUE(image.write({.copies = {{{10, 11}, 0}, {{12, 14}, 2}}}, payload_of({1, 2, 3, 4})));
+  EXPECT_EQ(last_byte_of(10), 1);
+  EXPECT_EQ(last_byte_of(11), 0);
+  EXPECT_EQ(last_byte_of(13), 4);
+  EXPECT_EQ(last_byte_of(14), 0);
+}
+
+TEST_P(DenseOrSparseImage, ZerosReplaceAWarmCopy) {
+  ASSERT_TRUE(image.write({.copies = {{{98, 100}, 0}}}, payload_of({7, 7})));
+  ASSERT_TRUE(image.write({.zeros = {{99, 100}}}, {}));
+  EXPECT_EQ(last_byte_of(98), 7);
+  EXPECT_EQ(last_byte_of(99), 0);
+}
+
+TEST_P(DenseOrSparseImage, APageWithOneByteIsNotZeros) {
+  ASSERT_EQ(::pwrite(image.fd(), "x", 1, 51 * kPageBytes - 1), 1);
+  EXPECT_EQ(image.zeros_end(PageIndex(50)), 50);
+  EXPECT_EQ(image.zeros_end(PageIndex(49)), 50);
+  EXPECT_GT(image.zeros_end(PageIndex(51)), 51);
+  EXPECT_EQ(image.zeros_end(PageIndex(99)), kPages);
+}
+
+TEST_P(DenseOrSparseImage, LookingForZerosFillsNoHole) {
+  ASSERT_EQ(::pwrite(image.fd(), "x", 1, 50 * kPageBytes), 1);
+  EXPECT_EQ(image.survey(), 1);
+  for (uint64_t page = 0; page < kPages; ++page) image.zeros_end(PageIndex(page));
+  struct stat status{};
+  ASSERT_EQ(::fstat(image.fd(), &status), 0);
+  EXPECT_EQ(status.st_blocks * 512, kPageBytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DenseOrSparseImage, ::testing::Bool());
+
+TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
+  const Image image = Image::create(spec_of(true), "/dev/shm").value();
+  ASSERT_TRUE(image.reserve(0, 1, [] {}));
+  ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
+  EXPECT_FALSE(image.write({.copies = {{{6, 7}, 0}}}, payload_of({1})));
+  image.repair();
+  EXPECT_TRUE(image.damaged());
+  ASSERT_EQ(::pwrite(image.fd(), "x", 1, kPages * kPageBytes - 1), 1);
+  image.repair();
+  EXPECT_FALSE(image.damaged());
+  EXPECT_EQ(char(image.bytes({0, kPages}).back()), 'x');
+}
+
+TEST(Image, OneThatIsTruncatedIsNeitherZerosNorWritten) {
+  const Image image = Image::create(spec_of(true), "/dev/shm").value();
+  ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
+  EXPECT_TRUE(image.truncated());
+  EXPECT_EQ(image.zeros_end(PageIndex(5)), 5);
+  EXPECT_FALSE(image.write({.copies = {{{6, 7}, 0}}}, payload_of({1})));
+}
+
+}  // namespace
+}  // namespace ferry::memory

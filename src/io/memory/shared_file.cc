@@ -1,0 +1,74 @@
+#include "io/memory/shared_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "base/check.h"
+
+namespace ferry::memory {
+namespace {
+
+std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
+
+}  // namespace
+
+Result<SharedFile> SharedFile::create(const char* name, uint64_t bytes) {
+  Fd fd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0 ||
+      ::fcntl(fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    return fail_with_errno(std::string("can't make ") + name);
+  }
+  return map(std::move(fd), bytes);
+}
+
+Result<SharedFile> SharedFile::create_in(const std::filesystem::path& folder, uint64_t bytes) {
+  Fd fd(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0) {
+    return fail_with_errno("can't make a file in " + folder.string());
+  }
+  return map(std::move(fd), bytes);
+}
+
+Result<SharedFile> SharedFile::map(Fd fd, uint64_t bytes) {
+  struct stat status{};
+  if (::fstat(fd.get(), &status) != 0 || static_cast<uint64_t>(status.st_size) != bytes) {
+    return fail("a shared file has the wrong size");
+  }
+  void* data =
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd.get(), 0);
+  if (data == MAP_FAILED) return fail_with_errno("can't map a shared file");
+  ::madvise(data, bytes, MADV_DONTDUMP);
+  return SharedFile(std::move(fd), static_cast<std::byte*>(data), bytes);
+}
+
+Result<> SharedFile::map_again() const {
+  const uint64_t bytes = mapping_.get_deleter().bytes;
+  // Safe: exactly the addresses that this object owns.
+  const int flags = MAP_SHARED | MAP_NORESERVE | MAP_FIXED;
+  if (::mmap(data(), bytes, PROT_READ | PROT_WRITE, flags, fd(), 0) == MAP_FAILED) {
+    return fail_with_errno("can't map a shared file");
+  }
+  ::madvise(data(), bytes, MADV_DONTDUMP);
+  return {};
+}
+
+std::span<uint64_t> SharedFile::words(uint64_t offset_bytes, uint64_t count) const {
+  FERRY_CHECK(offset_bytes % 8 == 0 && offset_bytes + count * 8 <= mapping_.get_deleter().bytes);
+  return {reinterpret_cast<uint64_t*>(data() + offset_bytes), count};
+}
+
+void SharedFile::Unmap::operator()(std::byte* data) const { ::munmap(data, bytes); }
+
+Result<Fd> reopen(int fd, int flags) {
+  Fd opened(::open(path_of(fd).c_str(), flags | O_CLOEXEC));
+  if (!opened) return fail_with_errno("can't reopen a shared file");
+  return opened;
+}
+
+std::string describe(int fd) {
+  std::error_code gives_nothing;
+  return std::filesystem::read_symlink(path_of(fd), gives_nothing);
+}
+
+}  // namespace ferry::memory

@@ -1,0 +1,149 @@
+#include "io/memory/write_tracker.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "core/migration/page_set.h"
+
+namespace ferry::memory {
+namespace {
+
+// From Linux 6.7's <linux/userfaultfd.h> and <linux/fs.h>. Debian 12's headers are older.
+constexpr uint64_t kFeatureWpUnpopulated = 1 << 13;
+constexpr uint64_t kFeatureWpAsync = 1 << 15;
+constexpr uint64_t kScanProtectsMatches = 1 << 0;
+constexpr uint64_t kScanNeedsWpAsync = 1 << 1;
+constexpr uint64_t kPageIsWritten = 1 << 1;
+
+struct PageRegion {
+  uint64_t start;
+  uint64_t end;
+  uint64_t categories;
+};
+
+struct ScanRequest {
+  uint64_t size = sizeof(ScanRequest);
+  uint64_t flags;
+  uint64_t start;
+  uint64_t end;
+  uint64_t walk_end;
+  uint64_t regions;
+  uint64_t most_regions;
+  uint64_t most_pages;
+  uint64_t category_inverted;
+  uint64_t category_mask;
+  uint64_t category_anyof_mask;
+  uint64_t return_mask;
+};
+
+constexpr unsigned long kPagemapScan = _IOWR('f', 16, ScanRequest);
+
+// Each call holds the process's mapping lock, which the guest's other threads may be waiting for.
+constexpr uint64_t kBytesPerCall = 64 * kMiB;
+
+void set_bits(std::span<uint64_t> bits, migration::PageRange range) {
+  migration::for_each_word(range, [&](uint64_t i, uint64_t mask) {
+    // Whoever clears a bit after this look reads the page later still, and so sees the write.
+    const std::atomic_ref word(bits[i]);
+    if ((word.load() & mask) != mask) word.fetch_or(mask);
+  });
+}
+
+Fd open_userfaultfd() {
+  // No fault is ever delivered, so the kernel's own writes need no privilege either.
+  return Fd(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+}
+
+Result<> ask_for_tracking(const Fd& userfaultfd) {
+  uffdio_api api{
+      .api = UFFD_API,
+      .features = UFFD_FEATURE_WP_HUGETLBFS_SHMEM | kFeatureWpUnpopulated | kFeatureWpAsync};
+  if (::ioctl(userfaultfd.get(), UFFDIO_API, &api) == 0) return {};
+  return fail("this kernel can't track a guest's writes: that takes Linux 6.7");
+}
+
+}  // namespace
+
+WriteTracker::WriteTracker(Fd userfaultfd, Fd pagemap, uint64_t address, uint64_t pages)
+    : userfaultfd_(std::move(userfaultfd)),
+      pagemap_(std::move(pagemap)),
+      address_(address),
+      pages_(pages) {}
+
+Result<> WriteTracker::check_kernel() { return ask_for_tracking(open_userfaultfd()); }
+
+Result<WriteTracker> WriteTracker::for_this_process(std::span<std::byte> mapping) {
+  return for_process(open_userfaultfd(), Fd(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)),
+                     reinterpret_cast<uint64_t>(mapping.data()), mapping.size() / kPageBytes);
+}
+
+Result<WriteTracker> WriteTracker::for_process(Fd userfaultfd, Fd pagemap, uint64_t address,
+                                               uint64_t pages) {
+  if (const Result<> agreed = ask_for_tracking(userfaultfd); !agreed) return fail(agreed.error());
+  if (!pagemap) return fail("the guest's writes can't be tracked without its pagemap in /proc");
+  return WriteTracker(std::move(userfaultfd), std::move(pagemap), address, pages);
+}
+
+Result<> WriteTracker::start(std::span<uint64_t> dirty) {
+  if (tracking_) return {};
+  collect(dirty);
+  const uint64_t end = address_ + pages_ * kPageBytes;
+  uffdio_register all{.range = {address_, end - address_}, .mode = UFFDIO_REGISTER_MODE_WP};
+  if (::ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &all) != 0) {
+    return fail_with_errno("can't track the guest's writes");
+  }
+  tracking_ = true;
+  // Unlike a scan, this splits each huge mapping.
+  for (uint64_t at = address_; at < end; at += kBytesPerCall) {
+    uffdio_writeprotect part{.range = {at, std::min(kBytesPerCall, end - at)},
+                             .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+    if (::ioctl(userfaultfd_.get(), UFFDIO_WRITEPROTECT, &part) != 0) {
+      Failure failure = fail_with_errno("can't write-protect the guest's memory");
+      stop();
+      return failure;
+    }
+  }
+  return {};
+}
+
+void WriteTracker::collect(std::span<uint64_t> dirty) {
+  FERRY_CHECK(dirty.size() >= migration::words_for(pages_));
+  if (!tracking_ || !scan(dirty)) set_bits(dirty, {0, pages_});
+}
+
+bool WriteTracker::scan(std::span<uint64_t> dirty) const {
+  std::array<PageRegion, 512> regions;  // NOLINT(*-member-init): the kernel fills it
+  const uint64_t end = address_ + pages_ * kPageBytes;
+  for (uint64_t at = address_; at < end;) {
+    ScanRequest request{.flags = kScanProtectsMatches | kScanNeedsWpAsync,
+                        .start = at,
+                        .end = std::min(at + kBytesPerCall, end),
+                        .regions = reinterpret_cast<uint64_t>(regions.data()),
+                        .most_regions = regions.size(),
+                        .category_mask = kPageIsWritten,
+                        .return_mask = kPageIsWritten};
+    const int found = ::ioctl(pagemap_.get(), kPagemapScan, &request);
+    if (found < 0 || request.walk_end <= at) return false;
+    for (const PageRegion& region : std::span(regions).first(found)) {
+      set_bits(dirty,
+               {(region.start - address_) / kPageBytes, (region.end - address_) / kPageBytes});
+    }
+    at = request.walk_end;
+  }
+  return true;
+}
+
+void WriteTracker::stop() {
+  if (!std::exchange(tracking_, false)) return;
+  uffdio_range all{address_, pages_ * kPageBytes};
+  ::ioctl(userfaultfd_.get(), UFFDIO_UNREGISTER, &all);
+}
+
+}  // namespace ferry::memory

@@ -1,0 +1,93 @@
+#include "io/memory/write_tracker.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/units.h"
+#include "core/migration/page_set.h"
+#include "io/memory/shared_file.h"
+
+namespace ferry::memory {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint64_t kPages = 40'000;  // more than one call's worth
+constexpr uint64_t kBytes = kPages * kPageBytes;
+
+class WriteTrackerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!tracker_) GTEST_SKIP() << tracker_.error();
+  }
+
+  std::byte* page(uint64_t index) const { return file_.data() + index * kPageBytes; }
+
+  void start() {
+    ASSERT_TRUE(tracker_->start(dirty_));
+    std::ranges::fill(dirty_, 0);
+  }
+
+  std::vector<uint64_t> take_dirty() {
+    tracker_->collect(dirty_);
+    std::vector<uint64_t> pages;
+    for (uint64_t index = 0; index < kPages; ++index) {
+      if ((dirty_[index / 64] >> (index % 64) & 1) != 0) pages.push_back(index);
+    }
+    std::ranges::fill(dirty_, 0);
+    return pages;
+  }
+
+  SharedFile file_ = SharedFile::create("image", kBytes).value();
+  std::array<uint64_t, migration::words_for(kPages)> dirty_{};
+  Result<WriteTracker> tracker_ = WriteTracker::for_this_process({file_.data(), kBytes});
+};
+
+TEST_F(WriteTrackerTest, SeesWritesToHolesAndByTheKernelButNoReads) {
+  *page(5) = std::byte{1};
+  start();
+  EXPECT_THAT(take_dirty(), IsEmpty());
+  *page(5) = std::atomic_ref(*page(6)).load();
+  *page(kPages - 1) = std::byte{1};
+  ASSERT_EQ(::pread(file_.fd(), page(700), 8, 0), 8);
+  EXPECT_THAT(take_dirty(), ElementsAre(5, 700, kPages - 1));
+  EXPECT_THAT(take_dirty(), IsEmpty());
+}
+
+TEST_F(WriteTrackerTest, SeesAWriteWhosePageWasUnmappedSince) {
+  start();
+  *page(9) = std::byte{1};
+  ASSERT_EQ(::madvise(page(0), 1024 * kPageBytes, MADV_DONTNEED), 0);
+  EXPECT_THAT(take_dirty(), ElementsAre(9));
+}
+
+TEST_F(WriteTrackerTest, EveryPageIsDirtyWhileNothingIsTracked) {
+  EXPECT_THAT(take_dirty(), SizeIs(kPages));
+  start();
+  tracker_->stop();
+  EXPECT_THAT(take_dirty(), SizeIs(kPages));
+}
+
+TEST_F(WriteTrackerTest, CopyingWhatItFindsKeepsUpWithAWriter) {
+  const auto word = [&](uint64_t index) {
+    return std::atomic_ref(*reinterpret_cast<uint64_t*>(page(index)));
+  };
+  std::vector<uint64_t> copy(kPages);
+  start();
+  std::jthread writer([&](const std::stop_token& token) {
+    for (uint64_t step = 1; !token.stop_requested(); ++step) word(step * 7919 % kPages) = step;
+  });
+  for (int pass = 0; pass < 20; ++pass) {
+    if (pass == 19) writer = {};
+    for (const uint64_t index : take_dirty()) copy[index] = word(index);
+  }
+  for (uint64_t index = 0; index < kPages; ++index) ASSERT_EQ(copy[index], word(index)) << index;
+}
+
+}  // namespace
+}  // namespace ferry::memory

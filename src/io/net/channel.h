@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "io/net/event_loop.h"
+#include "io/net/tls.h"
+
+namespace ferry::net {
+
+class Channel;
+using ChannelPtr = std::shared_ptr<Channel>;
+
+// A control connection: frames over mutual TLS, each a 32-bit big-endian length and that many
+// bytes. Each end sends an empty frame twice a second, and gives up after two seconds of silence.
+// A channel keeps itself alive until it closes, and needs its credentials as long. Its methods are
+// thread-safe.
+class Channel {
+ public:
+  static constexpr size_t kMaxFrameBytes = 32 * kMiB;
+  // The reasons for closing when nothing arrives.
+  static constexpr const char* kSilence = "silence";
+  static constexpr const char* kSlowHandshake = "the handshake took too long";
+
+  // Called on the loop's thread, and never from inside dial or accept.
+  struct Handlers {
+    std::function<void(const ChannelPtr&, const Identity& peer)> on_open;
+    std::function<void(const ChannelPtr&, std::string_view frame)> on_frame;
+    // Exactly once, and last, even if the channel never opened.
+    std::function<void(const ChannelPtr&, const std::string& reason)> on_close;
+  };
+
+  // One short attempt.
+  static Result<ChannelPtr> dial(EventLoop& loop, const Credentials& credentials,
+                                 const std::string& address, Handlers handlers,
+                                 bool small_segments = false);
+  // The handshake checks all but the dates of the caller's certificates. That is left to on_open,
+  // so that a refusal can name the caller.
+  static ChannelPtr accept(EventLoop& loop, const Credentials& credentials, Fd socket,
+                           Handlers handlers);
+
+  virtual ~Channel() = default;
+
+  // Whether the peer's machine took the call, whatever came of it. Only on the loop's thread.
+  virtual bool was_connected() const = 0;
+
+  // Once it is open, and only on the loop's thread.
+  virtual Certificate peer_certificate() const = 0;
+  virtual Validity peer_validity() const = 0;
+
+  // A peer that lets too much pile up loses the channel.
+  virtual void send(std::string frame) = 0;
+  // Replaces the last frame given to this method, if that still waits.
+  virtual void send_newest(std::string frame) = 0;
+  // Drops what is unsent. On the loop's thread, on_close runs before this returns.
+  virtual void close(std::string reason) = 0;
+};
+
+}  // namespace ferry::net

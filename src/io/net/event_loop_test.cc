@@ -1,0 +1,26 @@
+#include "io/net/event_loop.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <string>
+
+namespace ferry::net {
+namespace {
+
+TEST(EventLoop, WhatWasBegunGoesFirstAndThenTheNewest) {
+  std::string order;
+  std::promise<void> done;
+  EventLoop loop;
+  loop.post([&] {
+    loop.post_chore([&] { done.set_value(); });
+    loop.post_chore([&] { order += "old "; });
+    loop.post_sequel([&] { order += "begun "; });
+    loop.post_chore([&] { order += "new "; });
+  });
+  done.get_future().wait();
+  EXPECT_EQ(order, "begun new old ");
+}
+
+}  // namespace
+}  // namespace ferry::net

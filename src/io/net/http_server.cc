@@ -1,0 +1,280 @@
+#include "io/net/http_server.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <list>
+#include <optional>
+#include <sstream>
+
+#include "base/text.h"
+#include "io/net/tcp.h"
+
+namespace ferry::net {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Error = boost::system::error_code;
+using Socket = asio::ip::tcp::socket;
+
+constexpr size_t kMaxUnsentStreamBytes = 8 * kMiB;
+constexpr Duration kClosingPatience = 2s;
+
+class Connection;
+
+struct Shared {
+  EventLoop& loop;
+  const HttpServer::Options options;
+  const HttpServer::Handler handler;
+  std::list<std::shared_ptr<Connection>> connections;  // the least recently asked first
+};
+
+http::response<http::string_body> message_of(HttpResponse response) {
+  http::response<http::string_body> message;
+  message.result(response.status);
+  message.set(http::field::content_type, response.content_type);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  message.body() = std::move(response.body);
+  return message;
+}
+
+std::string text_of(const auto& message_or_header) {
+  std::ostringstream text;
+  text << message_or_header;
+  return std::move(text).str();
+}
+
+class Connection final : public HttpReply, public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Shared& shared, Fd socket)
+      : loop_(shared.loop),
+        shared_(shared),
+        socket_(loop_.context(), asio::ip::tcp::v4(), socket.release()),
+        deadline_(loop_) {}
+
+  void start() {
+    place_ = shared_.connections.insert(shared_.connections.end(), shared_from_this());
+    if (shared_.options.credentials == nullptr) return read();
+    SSL* ssl = SSL_new(shared_.options.credentials->context().get());
+    SSL_set_verify(ssl, SSL_VERIFY_NONE, nullptr);
+    tls_.emplace(socket_, ssl);
+    close_after(shared_.options.patience);
+    tls_->async_handshake(asio::ssl::stream_base::server, then(&Connection::read));
+  }
+
+  // After this, nothing touches `shared_`.
+  void close() {
+    if (!open_.exchange(false)) return;
+    const auto self = shared_from_this();
+    deadline_.cancel();
+    Error ignored;
+    socket_.close(ignored);
+    shared_.connections.erase(place_);
+  }
+
+  bool is_answering() const { return answering_; }
+  bool is_open() const override { return open_; }
+
+  void send(HttpResponse response) override {
+    loop_.dispatch([self = shared_from_this(), response = std::move(response)]() mutable {
+      if (self->open_) self->respond(std::move(response));
+    });
+  }
+
+  void stream(std::string content_type, std::string text) override {
+    loop_.dispatch(
+        [self = shared_from_this(), type = std::move(content_type), text = std::move(text)] {
+          if (self->open_) self->add_chunk(type, text);
+        });
+  }
+
+ private:
+  using Step = void (Connection::*)();
+
+  // A completion handler that goes on to `step`, unless the connection has failed.
+  std::function<void(Error)> then(Step step) {
+    return [self = shared_from_this(), step](Error error) {
+      if (error) self->close();
+      if (self->open_) (*self.*step)();
+    };
+  }
+
+  void close_after(Duration patience) {
+    deadline_.after(patience, [this] { close(); });
+  }
+
+  void with_stream(auto use) { tls_ ? use(*tls_) : use(socket_); }
+
+  void read() {
+    answering_ = false;
+    close_after(shared_.options.patience);
+    parser_.emplace();
+    parser_->body_limit(shared_.options.max_body_bytes);
+    with_stream([this](auto& stream) {
+      http::async_read(stream, buffer_, *parser_, [self = shared_from_this()](Error error, size_t) {
+        if (self->open_) error ? self->refuse(error) : self->serve();
+      });
+    });
+  }
+
+  void refuse(Error error) {
+    const bool malformed = error.category() == make_error_code(http::error::bad_method).category();
+    if (!malformed || error == http::error::end_of_stream) return close();
+    keep_alive_ = false;
+    if (error == http::error::body_limit) {
+      return refuse(413, fmt::format("the body is over {} bytes", shared_.options.max_body_bytes));
+    }
+    refuse(400, error.message());
+  }
+
+  void refuse(int status, const std::string& why) {
+    respond({status, "application/json", "{\"error\":\"" + why + "\"}"});
+  }
+
+  void serve() {
+    auto message = parser_->release();
+    keep_alive_ = message.keep_alive();
+    head_only_ = message.method() == http::verb::head;
+    auto target = parse_target(message.target());
+    if (!target) return refuse(400, target.error());
+
+    HttpRequest request{.method = head_only_ ? "GET" : std::string(message.method_string()),
+                        .target = std::move(*target),
+                        .body = std::move(message.body())};
+    for (const auto& field : message) {
+      const std::string name = lower_case(std::string(field.name_string()));
+      request.headers[name] = field.value();
+    }
+    answering_ = true;
+    close_after(shared_.options.patience);
+    shared_.connections.splice(shared_.connections.end(), shared_.connections, place_);
+    shared_.handler(std::move(request), shared_from_this());
+  }
+
+  void respond(HttpResponse response) {
+    auto message = message_of(std::move(response));
+    message.keep_alive(keep_alive_);
+    message.content_length(message.body().size());
+    sending_ = head_only_ ? text_of(message.base()) : text_of(message);
+    write(keep_alive_ ? &Connection::read : &Connection::close_gently);
+  }
+
+  void write(Step next) {
+    close_after(shared_.options.patience);
+    with_stream([&](auto& stream) {
+      asio::async_write(stream, asio::buffer(sending_),
+                        [this, done = then(next)](Error error, size_t) {
+                          std::string().swap(sending_);
+                          done(error);
+                        });
+    });
+  }
+
+  // Closing with a request's bytes unread would send a reset, which can destroy the response.
+  void close_gently() {
+    answering_ = false;
+    close_after(kClosingPatience);
+    Error ignored;
+    socket_.shutdown(Socket::shutdown_send, ignored);
+    discard_input();
+  }
+
+  void discard_input() {
+    buffer_.clear();
+    socket_.async_read_some(buffer_.prepare(16 * kKiB), [done = then(&Connection::discard_input)](
+                                                            Error error, size_t) { done(error); });
+  }
+
+  void add_chunk(const std::string& content_type, const std::string& text) {
+    if (!std::exchange(streaming_, true)) {
+      auto message =
+          message_of({.content_type = content_type, .headers = {{"Cache-Control", "no-store"}}});
+      message.chunked(true);
+      unsent_ = text_of(message.base());
+    }
+    if (unsent_.size() > kMaxUnsentStreamBytes) return close();
+    if (!text.empty())
+      unsent_ += boost::beast::buffers_to_string(http::make_chunk(asio::buffer(text)));
+    write_chunks();
+  }
+
+  void write_chunks() {
+    if (!sending_.empty() || unsent_.empty()) return;
+    sending_.swap(unsent_);
+    write(&Connection::write_chunks);
+  }
+
+  EventLoop& loop_;
+  Shared& shared_;
+  std::list<std::shared_ptr<Connection>>::iterator place_;
+  Socket socket_;
+  std::optional<asio::ssl::stream<Socket&>> tls_;
+  Timer deadline_;
+  boost::beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  std::string sending_;
+  std::string unsent_;  // a stream's chunks, behind sending_
+  std::atomic<bool> open_ = true;
+  bool answering_ = false;
+  bool keep_alive_ = false;
+  bool head_only_ = false;
+  bool streaming_ = false;
+};
+
+class Server final : public HttpServer {
+ public:
+  Server(EventLoop& loop, Options options, Handler handler)
+      : shared_{loop, std::move(options), std::move(handler)} {}
+
+  ~Server() override {
+    listener_.reset();
+    shared_.loop.run_and_wait([this] {
+      while (!shared_.connections.empty()) shared_.connections.front()->close();
+    });
+  }
+
+  Result<> listen() {
+    auto listener = Listener::open(shared_.loop, shared_.options.address,
+                                   [this](Fd socket) { admit(std::move(socket)); });
+    if (!listener) return fail(listener.error());
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+  uint16_t port() const override { return listener_->port(); }
+
+ private:
+  void admit(Fd socket) {
+    if (shared_.connections.size() >= shared_.options.max_connections) {
+      const auto idle = std::ranges::find_if_not(shared_.connections, &Connection::is_answering);
+      if (idle == shared_.connections.end()) return;
+      (*idle)->close();
+    }
+    std::make_shared<Connection>(shared_, std::move(socket))->start();
+  }
+
+  Shared shared_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, Options options,
+                                                     Handler handler) {
+  auto server = std::make_unique<Server>(loop, std::move(options), std::move(handler));
+  if (auto listening = server->listen(); !listening) return fail(listening.error());
+  return server;
+}
+
+}  // namespace ferry::net

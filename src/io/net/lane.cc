@@ -1,0 +1,298 @@
+#include "io/net/lane.h"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace ferry::net {
+namespace {
+
+constexpr size_t kMaxQueuedFrames = 1024;
+// A whole frame in one system call, and still small enough to stay in the cache.
+constexpr size_t kWriteBatchBytes = 280 * kKiB;
+constexpr size_t kLeastFrameToWaitFor = 5 * kPageBytes;
+constexpr Duration kLongestBacklog = 250ms;
+constexpr uint64_t kPaceForAnyBacklog = 32'000'000;
+constexpr uint64_t kLeastTimedRate = 4'000'000;
+constexpr Duration kStalledRoundTrip = 50ms;
+constexpr Duration kLongPath = 500us;
+constexpr uint64_t kMostLooksWithoutLaps = 32;
+constexpr Duration kLongestBatch = 2ms;
+constexpr Duration kShortestBatch = 200us;
+constexpr Duration kLookInterval = 50ms;
+constexpr int kExpeditedForwarding = 46 << 2;
+// TCP_RTO_MIN_US, from Linux 6.15. Without it, one lost packet stalls a vCPU for 200 ms, and three
+// in a row look like a cut.
+constexpr int kLeastRetransmitTimeoutOption = 45;
+// TCP_RTO_MAX_MS, likewise. On an overloaded link, a back-off of many seconds looks like a cut too.
+constexpr int kMostRetransmitTimeoutOption = 44;
+
+void set_option(int socket, int level, int option, int value) {
+  ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+// Turning it on also sends any that is due. A delayed one would look like a queue to the sender.
+void set_quick_acknowledgement(int socket, bool on) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, on ? 1 : 0);
+}
+
+tcp_info tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// The pacer decides the rate, so the kernel should be in its way as little as possible. BBR's own
+// pacing costs time, and CUBIC ends its slow start at the first queue, and then stays small beside
+// a flow that came earlier. Every kernel has Reno.
+void choose_congestion_control(int socket, bool through_losses = false) {
+  for (const char* name : {through_losses ? "bbr" : "reno", "reno"}) {
+    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name, std::strlen(name)) == 0) return;
+  }
+}
+
+}  // namespace
+
+Lane::Lane(Fd socket, const Credentials& credentials, TlsStream::End end) {
+  choose_congestion_control(socket.get());
+  set_option(socket.get(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
+  set_option(socket.get(), IPPROTO_TCP, kMostRetransmitTimeoutOption, 1000);
+  // Or TCP would count its quick retries, and give up while a fenced lane is still being read.
+  set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
+  stream_.emplace(std::move(socket), credentials, end);
+}
+
+void Lane::attach(Reactor& reactor, Handlers handlers) {
+  if (!stream_) return;
+  handlers_ = std::make_shared<Handlers>(std::move(handlers));
+  if (reactor_ == &reactor) return;
+  reactor_ = &reactor;
+  awaits_room_ = false;
+  reactor.watch(stream_->fd(), EPOLLIN, [self = shared_from_this()] { self->on_ready(); });
+  // Bytes may be waiting in our buffers, of which epoll knows nothing.
+  reactor.post([self = shared_from_this()] {
+    if (self->reactor_ != nullptr) self->on_ready();
+  });
+}
+
+// By way of this reactor's queue, so that everything here has let go of the lane first.
+void Lane::move_to(Reactor& reactor, Reactor::Task then) {
+  reactor_->post([&reactor, then = std::move(then)] { reactor.post(then); });
+  detach();
+}
+
+void Lane::detach() {
+  const auto self = shared_from_this();
+  if (reactor_ != nullptr) std::exchange(reactor_, nullptr)->forget(stream_->fd());
+  handlers_.reset();
+}
+
+void Lane::close() {
+  const auto self = shared_from_this();
+  detach();
+  stopwatch_.reset();
+  stream_.reset();
+  queue_.clear();
+}
+
+void Lane::break_off(const Fault& fault) {
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  close();
+  if (handlers) handlers->on_fault(fault);
+}
+
+void Lane::mark_urgent() {
+  urgent_ = true;
+  if (stream_) set_option(stream_->fd(), IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+}
+
+Lane::Statistics Lane::statistics() {
+  if (!stream_) return {};
+  const tcp_info info = tcp_info_of(stream_->fd());
+  const Duration usual = info.tcpi_rtt * 1us;
+  const Duration least = std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us;
+  return {usual, least, take_laps(usual, least),
+          info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
+          info.tcpi_bytes_retrans - std::exchange(retransmitted_bytes_, info.tcpi_bytes_retrans)};
+}
+
+Duration Lane::usual_round_trip() const {
+  return stream_ ? tcp_info_of(stream_->fd()).tcpi_rtt * 1us : 0ns;
+}
+
+// Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
+// So that makes do with the average, except after a stall, which it would take seconds to forget,
+// and on a long path, whose jitter would make it yield to faster lanes for good.
+Stopwatch::Laps Lane::take_laps(Duration usual, Duration least) {
+  const bool is_timed =
+      pace_ >= kLeastTimedRate || (pace_ != 0 && (usual > kStalledRoundTrip || least >= kLongPath));
+  if (is_timed && !stopwatch_) stopwatch_.emplace(stream_->fd());
+  if (!stopwatch_) return {1, usual};
+  stopwatch_->run(is_timed);
+  const Stopwatch::Laps laps = stopwatch_->take_laps();
+  // A few network drivers stamp no packets.
+  looks_without_laps_ = !is_timed || laps.count > 0 ? 0 : looks_without_laps_ + 1;
+  return is_timed && looks_without_laps_ <= kMostLooksWithoutLaps ? laps
+                                                                  : Stopwatch::Laps{1, usual};
+}
+
+void Lane::pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes) {
+  if (!stream_) return;
+  if (std::exchange(through_losses_, through_losses) != through_losses) {
+    choose_congestion_control(stream_->fd(), through_losses);
+  }
+  // The pace changes only with the next answer, which may be waiting for those before it. So a
+  // backlog from a faster time must not be left to trickle out.
+  if (bytes_per_s < kPaceForAnyBacklog) {
+    int in_kernel = 0;
+    ::ioctl(stream_->fd(), SIOCOUTQNSD, &in_kernel);
+    uint64_t backlog = in_kernel + stream_->unsent_bytes();
+    for (const Outgoing& frame : queue_) {
+      for (const auto& span : frame.payload) backlog += span.size();
+    }
+    bytes_per_s = std::max<uint64_t>(bytes_per_s, (backlog + next_bytes) * (1s / kLongestBacklog));
+  }
+  if (std::exchange(pace_, bytes_per_s) == bytes_per_s) return;
+  ::setsockopt(stream_->fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &pace_, sizeof pace_);
+}
+
+void Lane::on_ready() {
+  if (awaits_room_) write_frames();
+  if (!stream_) return;
+  if (stopwatch_) stopwatch_->collect();
+  const Result<bool> received = stream_->receive();
+  if (!received) return break_off({received.error(), false});
+  if (established_) return read_frames(*received);
+
+  const Result<bool> done = stream_->handshake();
+  write_frames();
+  if (!stream_) return;
+  if (!done) return break_off({done.error(), true});
+  if (!*done) return;
+  established_ = true;
+  peer_ = stream_->peer().value_or(Identity{});
+  peer_validity_ = stream_->peer_validity();
+  peer_key_ = stream_->peer_key();
+  std::shared_ptr(handlers_)->on_handshake();
+  if (reactor_ != nullptr) read_frames(false);
+}
+
+// Bytes that have arrived are a sign of life even if they finish no TLS record.
+void Lane::read_frames(bool unreported_bytes) {
+  if (!urgent_) set_quick_acknowledgement(stream_->fd(), true);
+  while (true) {
+    const std::span<std::byte> bytes = frame_.room(expected_, filled_);
+    const Result<size_t> size = stream_->read(bytes.subspan(filled_));
+    if (!size) return break_off({size.error(), true});
+    if (*size == 0) break;
+    unreported_bytes = true;
+    filled_ += *size;
+    if (filled_ == wire::kFrameHeaderBytes) {
+      const auto length = wire::frame_length(bytes.first<wire::kFrameHeaderBytes>());
+      if (!length) return break_off({length.error(), true});
+      expected_ = *length;
+    }
+    if (filled_ < expected_) continue;
+
+    const Result<wire::Frame> frame = wire::decode_frame(bytes.first(filled_));
+    if (!frame) return break_off({frame.error(), true});
+    filled_ = 0;
+    expected_ = wire::kFrameHeaderBytes;
+    unreported_bytes = false;
+    std::shared_ptr(handlers_)->on_frame(*frame);
+    if (reactor_ == nullptr) return;
+  }
+  if (filled_ == 0) frame_.give_back();
+  if (bulk_) {
+    const size_t missing = expected_ - std::min(expected_, filled_ + stream_->undecrypted_bytes());
+    wake_at(missing >= kPageBytes ? missing : 1);
+  }
+  // Here an acknowledgement must not go ahead of the work, and should ride on the answer, if any.
+  if (urgent_) {
+    set_quick_acknowledgement(stream_->fd(), true);
+    set_quick_acknowledgement(stream_->fd(), false);
+  }
+  if (unreported_bytes) std::shared_ptr(handlers_)->on_bytes();
+}
+
+// A paced frame comes in many packets, and a wake-up for each would cost more than decrypting it.
+// The lane still looks now and then, so that a frame that trickles in is not taken for silence.
+// Small frames are a slow lane's. Left unread, their packets would be acknowledged late, which
+// looks like a queue to the sender.
+void Lane::wake_at(size_t bytes) {
+  if (expected_ < kLeastFrameToWaitFor) bytes = 1;
+  if (std::exchange(wake_bytes_, bytes) != bytes) {
+    set_option(stream_->fd(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+  }
+  if (bytes == 1 || std::exchange(will_look_, true)) return;
+  reactor_->after(kLookInterval, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self || self->reactor_ == nullptr) return;
+    self->will_look_ = false;
+    self->on_ready();
+  });
+}
+
+// While the kernel has plenty left to send, nothing is lost by answering the next fetches together.
+void Lane::batch_while_sending(size_t bytes) {
+  if (!bulk_ || pace_ == 0 || reactor_ == nullptr) return;
+  const Time time = now();
+  const Duration takes = from_seconds(static_cast<double>(bytes) / static_cast<double>(pace_));
+  all_sent_at_ = std::max(all_sent_at_, time) + takes;
+  const Duration spare = (all_sent_at_ - time) / 2;
+  if (spare >= kShortestBatch) reactor_->batch_for(std::min(spare, kLongestBatch));
+}
+
+void Lane::send(Outgoing frame) {
+  if (!stream_ || !sending_) return;
+  if (queue_.size() >= kMaxQueuedFrames) return break_off({"the peer reads nothing", true});
+  size_t bytes = 0;
+  for (const auto& part : frame.payload) bytes += part.size();
+  if (bytes > 0) batch_while_sending(bytes);
+  frame.payload.insert(frame.payload.begin(), std::span<const std::byte>());
+  queue_.push_back(std::move(frame));
+  queue_.back().payload.front() = std::as_bytes(std::span(queue_.back().head));
+  if (!awaits_room_) write_frames();
+}
+
+void Lane::write_frames() {
+  while (sending_) {
+    if (const Result<> sent = stream_->flush(); !sent) return break_off({sent.error(), false});
+    if (stream_->unsent_bytes() > 0 || queue_.empty()) break;
+    while (!queue_.empty() && stream_->unsent_bytes() < kWriteBatchBytes) {
+      std::span<const std::byte>& rest = queue_.front().payload[next_span_];
+      const auto part =
+          rest.first(std::min(rest.size(), kWriteBatchBytes - stream_->unsent_bytes()));
+      if (const Result<> done = stream_->write(part); !done) {
+        return break_off({done.error(), false});
+      }
+      if (const auto* spoilt = queue_.front().spoilt; spoilt != nullptr && *spoilt) {
+        return break_off({"the payload could not be read", false});
+      }
+      rest = rest.subspan(part.size());
+      if (rest.empty() && ++next_span_ == queue_.front().payload.size()) {
+        queue_.pop_front();
+        next_span_ = 0;
+      }
+    }
+  }
+  const bool blocked = sending_ && stream_->unsent_bytes() > 0;
+  if (std::exchange(awaits_room_, blocked) != blocked && reactor_ != nullptr) {
+    reactor_->change(stream_->fd(), blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  }
+}
+
+void Lane::stop_sending() {
+  if (!stream_) return;
+  sending_ = false;
+  queue_.clear();
+  ::shutdown(stream_->fd(), SHUT_WR);
+  write_frames();
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+
+#include "io/net/reactor.h"
+#include "io/net/stopwatch.h"
+#include "io/net/tls_stream.h"
+#include "wire/frame.h"
+
+namespace ferry::net {
+
+// One TLS connection that carries frames. It belongs to one reactor at a time, and is used only on
+// that thread. While it is attached, the reactor keeps it alive.
+class Lane : public std::enable_shared_from_this<Lane> {
+ public:
+  struct Fault {
+    std::string reason;
+    bool bad_bytes;  // the peer's doing, and not the network's
+  };
+  // Each may close, move or reattach the lane. After on_fault it is closed.
+  struct Handlers {
+    std::function<void()> on_handshake = [] {};
+    std::function<void()> on_bytes = [] {};  // that finish no frame
+    std::function<void(const wire::Frame&)> on_frame = [](const wire::Frame&) {};
+    std::function<void(const Fault&)> on_fault = [](const Fault&) {};
+  };
+  // The payload is read only when the socket can take it; `owner` keeps it valid until then.
+  struct Outgoing {
+    std::string head;
+    std::vector<std::span<const std::byte>> payload;
+    std::shared_ptr<const void> owner;
+    const std::atomic<bool>* spoilt = nullptr;  // if set after a read, the lane breaks instead
+  };
+
+  Lane(Fd socket, const Credentials& credentials, TlsStream::End end);
+
+  // Starts reading on this thread's reactor, or just changes the handlers.
+  void attach(Reactor& reactor, Handlers handlers);
+  // Stops reading here, and runs `then` on the other reactor, where it may be attached.
+  void move_to(Reactor& reactor, Reactor::Task then);
+  void close();
+  bool closed() const { return !stream_; }
+
+  // Known once the handshake is done. The dates are for the lane's migration to judge.
+  const Identity& peer() const { return peer_; }
+  const Validity& peer_validity() const { return peer_validity_; }
+  const std::string& peer_key() const { return peer_key_; }
+  // For switches that have priorities; and acknowledgements wait until the frames are handled.
+  void mark_urgent();
+  // Fewer wake-ups, for a little delay. The lane must not move to another reactor after this.
+  void mark_bulk() { bulk_ = true; }
+  struct Statistics {
+    Duration usual_round_trip;
+    Duration least_round_trip;
+    // Since the last call:
+    Stopwatch::Laps laps;  // or, if the lane isn't timed, one of the usual length
+    uint64_t acknowledged_bytes;
+    uint64_t retransmitted_bytes;
+  };
+  Statistics statistics();
+  Duration usual_round_trip() const;
+  // Has the kernel spread what is sent evenly, at this rate. With `through_losses` it does not slow
+  // down for lost packets, if it has BBR. `next_bytes` are about to be sent.
+  void pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes);
+
+  void send(Outgoing frame);
+  // Drops what is queued, and ends the stream. Reading goes on.
+  void stop_sending();
+
+ private:
+  Stopwatch::Laps take_laps(Duration usual, Duration least);
+  void detach();
+  void on_ready();
+  void read_frames(bool unreported_bytes);
+  void wake_at(size_t bytes);
+  void write_frames();
+  void batch_while_sending(size_t bytes);
+  void break_off(const Fault& fault);
+
+  std::optional<TlsStream> stream_;
+  Reactor* reactor_ = nullptr;
+  std::shared_ptr<Handlers> handlers_;
+  bool established_ = false;
+  Identity peer_;
+  Validity peer_validity_;
+  std::string peer_key_;
+
+  Buffer frame_;
+  size_t filled_ = 0;
+  size_t expected_ = wire::kFrameHeaderBytes;
+
+  std::deque<Outgoing> queue_;
+  size_t next_span_ = 0;  // in the first queued frame
+  uint64_t retransmitted_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
+  uint64_t looks_without_laps_ = 0;
+  uint64_t pace_ = 0;
+  std::optional<Stopwatch> stopwatch_;
+  bool through_losses_ = false;
+  bool urgent_ = false;
+  bool bulk_ = false;
+  size_t wake_bytes_ = 1;
+  bool will_look_ = false;
+  Time all_sent_at_;  // at the earliest, at this pace
+  bool sending_ = true;
+  bool awaits_room_ = false;
+};
+
+}  // namespace ferry::net

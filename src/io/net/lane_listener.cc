@@ -1,0 +1,78 @@
+#include "io/net/lane_listener.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+namespace ferry::net {
+namespace {
+
+constexpr size_t kMostStrangers = 256;
+constexpr Duration kTimeToIntroduce = 5s;
+
+// Only compared, never shown.
+std::string peer_ip(int socket) {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  address.sin6_port = 0;  // where an IPv4 address has its port too
+  return {reinterpret_cast<const char*>(&address), sizeof address};
+}
+
+}  // namespace
+
+Result<> LaneListener::listen(EventLoop& accept_loop, const std::string& address) {
+  auto listener = Listener::open(accept_loop, address, [this](Fd socket) {
+    reactor_.post(
+        [this, shared = std::make_shared<Fd>(std::move(socket))] { admit(std::move(*shared)); });
+  });
+  if (!listener) return fail(listener.error());
+  listeners_.push_back(std::move(*listener));
+  return {};
+}
+
+void LaneListener::admit(Fd socket) {
+  if (stranger_count_ >= kMostStrangers) {
+    const auto most = std::ranges::max_element(
+        strangers_, {}, [](const auto& entry) { return entry.second.size(); });
+    expel(std::string(most->first), std::shared_ptr(most->second.front()), "too many connections");
+  }
+  const std::string ip = peer_ip(socket.get());
+  const auto lane =
+      std::make_shared<Lane>(std::move(socket), credentials_, TlsStream::End::kServer);
+  strangers_[ip].push_back(lane);
+  ++stranger_count_;
+
+  const std::weak_ptr<Lane> weak = lane;
+  const auto on_frame = [this, ip, weak](const wire::Frame& frame) {
+    const auto known = weak.lock();
+    remove(ip, known.get());
+    handlers_.on_first_frame(known, frame);
+  };
+  const auto on_fault = [this, ip, weak](const Lane::Fault& fault) {
+    // A dialler that merely hangs up has lost a race of its own sockets.
+    if (remove(ip, weak.lock().get()) && fault.bad_bytes) handlers_.on_refused(fault.reason);
+  };
+  lane->attach(reactor_, {.on_frame = on_frame, .on_fault = on_fault});
+  reactor_.after(kTimeToIntroduce, [this, ip, weak] {
+    if (const auto late = weak.lock()) expel(ip, late, "no hello in time");
+  });
+}
+
+bool LaneListener::remove(const std::string& ip, const Lane* lane) {
+  const auto entry = strangers_.find(ip);
+  if (entry == strangers_.end()) return false;
+  const size_t removed =
+      entry->second.remove_if([&](const auto& one) { return one.get() == lane; });
+  if (entry->second.empty()) strangers_.erase(entry);
+  stranger_count_ -= removed;
+  return removed > 0;
+}
+
+void LaneListener::expel(const std::string& ip, const std::shared_ptr<Lane>& lane,
+                         const std::string& reason) {
+  if (!remove(ip, lane.get())) return;
+  lane->close();
+  handlers_.on_refused(reason);
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "io/net/lane.h"
+#include "io/net/tcp.h"
+
+namespace ferry::net {
+
+// Accepts lanes and sees each through its handshake and first frame. Strangers are few and
+// short-lived, and when there are too many, whoever has the most loses its oldest.
+class LaneListener {
+ public:
+  struct Handlers {
+    // On the reactor. It must move, reattach or close the lane.
+    std::function<void(const std::shared_ptr<Lane>&, const wire::Frame&)> on_first_frame;
+    std::function<void(const std::string& reason)> on_refused;
+  };
+
+  LaneListener(Reactor& reactor, const Credentials& credentials, Handlers handlers)
+      : reactor_(reactor), credentials_(credentials), handlers_(std::move(handlers)) {}
+
+  // Once for each address.
+  Result<> listen(EventLoop& accept_loop, const std::string& address);
+
+ private:
+  using Strangers = std::list<std::shared_ptr<Lane>>;
+
+  void admit(Fd socket);
+  // False if it is no longer a stranger.
+  bool remove(const std::string& ip, const Lane* lane);
+  void expel(const std::string& ip, const std::shared_ptr<Lane>& lane, const std::string& reason);
+
+  Reactor& reactor_;
+  const Credentials& credentials_;
+  const Handlers handlers_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::map<std::string, Strangers> strangers_;  // by address
+  size_t stranger_count_ = 0;
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,139 @@
+#include "io/net/tcp.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <charconv>
+
+#include "base/log.h"
+
+namespace ferry::net {
+namespace {
+
+namespace asio = boost::asio;
+using Endpoint = asio::ip::tcp::endpoint;
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kBacklog = 4096;
+// With its headers, this fits the 576 bytes that every IPv4 link is expected to carry.
+constexpr int kSmallSegmentBytes = 512;
+constexpr Duration kPauseWithoutDescriptors = 200ms;
+
+Result<Endpoint> parse(const std::string& address) {
+  const auto malformed = [&] { return fail("'" + address + "' is not of the form IP:PORT"); };
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return malformed();
+  uint16_t port = 0;
+  const char* end = address.data() + address.size();
+  const auto parsed = std::from_chars(address.data() + colon + 1, end, port);
+  if (parsed.ec != std::errc() || parsed.ptr != end) return malformed();
+
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  boost::system::error_code error;
+  const auto ip = asio::ip::make_address(host, error);
+  if (error) return malformed();
+  return Endpoint(ip, port);
+}
+
+void enable(const Fd& socket, int level, int option) {
+  const int on = 1;
+  setsockopt(socket.get(), level, option, &on, sizeof on);
+}
+
+Result<Fd> new_socket(const Endpoint& endpoint) {
+  Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
+  if (!socket) return fail_with_errno("socket");
+  enable(socket, IPPROTO_TCP, TCP_NODELAY);  // accepted sockets inherit it
+  return socket;
+}
+
+}  // namespace
+
+Result<> check_address(const std::string& address) {
+  if (const auto endpoint = parse(address); !endpoint) return fail(endpoint.error());
+  return {};
+}
+
+Result<Fd> start_connecting(const std::string& address, bool small_segments) {
+  const auto endpoint = parse(address);
+  if (!endpoint) return fail(endpoint.error());
+  auto socket = new_socket(*endpoint);
+  if (socket && small_segments) {
+    setsockopt(socket->get(), IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes,
+               sizeof kSmallSegmentBytes);
+  }
+  if (socket && connect(socket->get(), endpoint->data(), endpoint->size()) != 0 &&
+      errno != EINPROGRESS) {
+    return fail_with_errno("connect");
+  }
+  return socket;
+}
+
+class Listener::State : public std::enable_shared_from_this<State> {
+ public:
+  State(EventLoop& loop, const Endpoint& endpoint, Fd socket, Accept on_accept)
+      : loop(loop),
+        acceptor(loop.context(), endpoint.protocol(), socket.release()),
+        port(acceptor.local_endpoint().port()),
+        pause(loop),
+        on_accept_(std::move(on_accept)) {}
+
+  void wait() {
+    acceptor.async_wait(asio::socket_base::wait_read, [self = shared_from_this()](auto) {
+      if (self->acceptor.is_open()) self->accept();
+    });
+  }
+
+  EventLoop& loop;
+  asio::ip::tcp::acceptor acceptor;
+  const uint16_t port;
+  Timer pause;
+
+ private:
+  void accept() {
+    for (int count = 0; count < kBacklog; ++count) {
+      Fd socket(accept4(acceptor.native_handle(), nullptr, nullptr, kSocketFlags));
+      if (socket) {
+        on_accept_(std::move(socket));
+      } else if (errno == EAGAIN) {
+        break;
+      } else if (errno != ECONNABORTED) {
+        log_warning("accept_failed", {{"reason", fail_with_errno("accept").value()}});
+        return pause.after(kPauseWithoutDescriptors, [this] { wait(); });
+      }
+    }
+    wait();
+  }
+
+  const Accept on_accept_;
+};
+
+Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const std::string& address,
+                                                 Accept on_accept) {
+  const auto endpoint = parse(address);
+  if (!endpoint) return fail(endpoint.error());
+  auto socket = new_socket(*endpoint);
+  if (!socket) return fail(socket.error());
+  enable(*socket, SOL_SOCKET, SO_REUSEADDR);
+  if (bind(socket->get(), endpoint->data(), endpoint->size()) != 0 ||
+      listen(socket->get(), kBacklog) != 0) {
+    return fail_with_errno("can't listen on " + address);
+  }
+  auto state = std::make_shared<State>(loop, *endpoint, std::move(*socket), std::move(on_accept));
+  loop.post([state] { state->wait(); });
+  return std::unique_ptr<Listener>(new Listener(std::move(state)));
+}
+
+Listener::~Listener() {
+  state_->loop.run_and_wait([this] {
+    state_->pause.cancel();
+    state_->acceptor.close();
+  });
+}
+
+uint16_t Listener::port() const { return state_->port; }
+
+}  // namespace ferry::net

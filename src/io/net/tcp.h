@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "io/net/event_loop.h"
+
+// Addresses are "IP:PORT" or "[IPv6]:PORT". Sockets are non-blocking, closed on exec, and send
+// without delay.
+namespace ferry::net {
+
+Result<> check_address(const std::string& address);
+
+// The socket turns writable once the attempt has ended, well or badly.
+// Small segments, which hold for both directions, get through a link that drops large packets.
+Result<Fd> start_connecting(const std::string& address, bool small_segments = false);
+
+// Hands each new connection to `on_accept`, on the loop's thread, until it is destroyed.
+class Listener {
+ public:
+  using Accept = std::function<void(Fd)>;
+
+  static Result<std::unique_ptr<Listener>> open(EventLoop& loop, const std::string& address,
+                                                Accept on_accept);
+  ~Listener();
+
+  uint16_t port() const;
+
+ private:
+  class State;
+  explicit Listener(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,149 @@
+#include "io/net/tls.h"
+
+#include <openssl/conf.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <system_error>
+
+namespace ferry::net {
+namespace {
+
+std::optional<Identity> identity_of(const X509* certificate) {
+  if (certificate == nullptr) return std::nullopt;
+  std::array<char, 128> text{};
+  const int length = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                               text.data(), text.size());
+  if (length <= 0) return std::nullopt;
+  const std::string common_name(text.data(), length);
+  const size_t colon = common_name.find(':');
+  if (colon == std::string::npos) return std::nullopt;
+  return Identity{common_name.substr(0, colon), common_name.substr(colon + 1)};
+}
+
+// So low that every sizeable move changes keys, and the code for it is never cold.
+constexpr uint64_t kRecordsPerKey = uint64_t{1} << 12;  // at most 64 MiB
+
+int pass_date_errors(int passed, X509_STORE_CTX* check) {
+  const int error = X509_STORE_CTX_get_error(check);
+  if (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID) return passed;
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
+}
+
+// Set up as the machine's own is. It is never freed, since connections may outlast their maker.
+OSSL_LIB_CTX* new_library() {
+  OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
+  CONF_modules_load_file_ex(library, nullptr, nullptr,
+                            CONF_MFLAGS_DEFAULT_SECTION | CONF_MFLAGS_IGNORE_MISSING_FILE);
+  return library;
+}
+
+Result<std::shared_ptr<SSL_CTX>> load_context(const std::filesystem::path& folder,
+                                              OSSL_LIB_CTX* library) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new_ex(library, nullptr, TLS_method()),
+                                         SSL_CTX_free);
+  SSL_CTX* raw = context.get();
+  if (raw == nullptr) return fail("can't set up TLS: " + take_tls_error());
+  const auto authority = folder / "ca.pem";
+  const auto certificate = folder / "cert.pem";
+  const auto key = folder / "key.pem";
+  const auto unreadable = [](const auto& path) {
+    return fail("can't use " + path.string() + ": " + take_tls_error());
+  };
+  if (SSL_CTX_load_verify_file(raw, authority.c_str()) != 1) return unreadable(authority);
+  if (SSL_CTX_use_certificate_chain_file(raw, certificate.c_str()) != 1) {
+    return unreadable(certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(raw, key.c_str(), SSL_FILETYPE_PEM) != 1) return unreadable(key);
+  if (!identity_of(SSL_CTX_get0_certificate(raw))) {
+    return fail(certificate.string() + " has no common name of the form kind:name");
+  }
+
+  SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  // Some machines put P-384 first. That makes a handshake four times dearer, and no stronger than
+  // our P-256 certificates. A machine that lacks one of these keeps its own list.
+  if (SSL_CTX_set1_groups_list(raw, "X25519:P-256:P-384") != 1) ERR_clear_error();
+  SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Every connection proves itself afresh, and the peer already has the authority's certificate.
+  SSL_CTX_set_num_tickets(raw, 0);
+  SSL_CTX_set_session_cache_mode(raw, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(raw, SSL_MODE_NO_AUTO_CHAIN);
+  return context;
+}
+
+}  // namespace
+
+std::optional<Identity> peer_identity(const SSL* ssl) {
+  if (SSL_get_verify_result(ssl) != X509_V_OK) return std::nullopt;
+  return identity_of(SSL_get0_peer_certificate(ssl));
+}
+
+void defer_date_check(SSL* ssl) { SSL_set_verify(ssl, SSL_get_verify_mode(ssl), pass_date_errors); }
+
+Validity peer_validity(const SSL* ssl) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl);
+  if (sk_X509_num(chain) <= 0) return {};
+  Validity validity{Duration::min(), Duration::max()};
+  for (int link = 0; link < sk_X509_num(chain); ++link) {
+    const auto [from, until] = Certificate(sk_X509_value(chain, link)).validity();
+    validity = {std::max(validity.from, from), std::min(validity.until, until)};
+  }
+  return validity;
+}
+
+Certificate peer_certificate(const SSL* ssl) { return Certificate(SSL_get0_peer_certificate(ssl)); }
+
+void KeyUpdater::before_write(SSL* ssl, size_t bytes) {
+  if (records_ >= kRecordsPerKey) {
+    // If this fails, the connection is broken, and the write will say so.
+    if (SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
+  }
+  records_ += (bytes + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
+}
+
+std::string take_tls_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "the connection ended";
+}
+
+Result<std::unique_ptr<Credentials>> Credentials::load(const std::filesystem::path& folder,
+                                                       size_t threads) {
+  std::unique_ptr<Credentials> credentials(new Credentials(folder));
+  while (credentials->libraries_.size() < threads) credentials->libraries_.push_back(new_library());
+  if (auto loaded = credentials->reload(); !loaded) return fail(loaded.error());
+  return credentials;
+}
+
+Result<> Credentials::reload() {
+  std::vector<std::shared_ptr<SSL_CTX>> contexts;
+  for (OSSL_LIB_CTX* library : libraries_) {
+    auto context = load_context(folder_, library);
+    if (!context) return fail(context.error());
+    contexts.push_back(std::move(*context));
+  }
+  const std::lock_guard lock(mutex_);
+  contexts_ = std::move(contexts);
+  return {};
+}
+
+std::shared_ptr<SSL_CTX> Credentials::context() const {
+  static std::atomic<size_t> threads_seen = 0;
+  thread_local const size_t this_thread = threads_seen++;
+  const std::lock_guard lock(mutex_);
+  return contexts_[this_thread % contexts_.size()];
+}
+
+Identity Credentials::identity() const {
+  return identity_of(SSL_CTX_get0_certificate(context().get())).value_or(Identity{});
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,119 @@
+#include "io/net/tls_stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace ferry::net {
+namespace {
+
+constexpr size_t kMostReceiveBytes = 288 * kKiB;  // a full frame
+
+}  // namespace
+
+BIO* TlsStream::make_bio(TlsStream* stream) {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ferry");
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      const auto room = stream.outgoing_.room(stream.written_ + size, stream.written_);
+      std::memcpy(room.last(size).data(), bytes, size);
+      stream.written_ += size;
+      return size;
+    });
+    BIO_meth_set_read(made, [](BIO* bio, char* into, int most) {
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      std::span<const std::byte>& unread = stream.unread_;
+      BIO_clear_retry_flags(bio);
+      if (unread.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t size = std::min<size_t>(most, unread.size());
+      std::memcpy(into, unread.data(), size);
+      unread = unread.subspan(size);
+      stream.undecrypted_ += size;
+      if (unread.empty()) stream.incoming_.give_back();
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return made;
+  }();
+  BIO* bio = BIO_new(method);
+  FERRY_CHECK(bio != nullptr);
+  BIO_set_data(bio, stream);
+  BIO_set_init(bio, 1);
+  return bio;
+}
+
+TlsStream::TlsStream(Fd socket, const Credentials& credentials, End end)
+    : socket_(std::move(socket)), ssl_(SSL_new(credentials.context().get())) {
+  FERRY_CHECK(ssl_ != nullptr);
+  defer_date_check(ssl_);
+  BIO* bio = make_bio(this);
+  SSL_set_bio(ssl_, bio, bio);
+  end == End::kClient ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
+}
+
+TlsStream::~TlsStream() { SSL_free(ssl_); }
+
+Result<bool> TlsStream::receive() {
+  if (!unread_.empty()) return true;
+  const std::span<std::byte> room = incoming_.room(kMostReceiveBytes);
+  const ssize_t size = ::recv(fd(), room.data(), room.size(), 0);
+  const int error = errno;
+  unread_ = room.first(std::max<ssize_t>(size, 0));
+  if (unread_.empty()) incoming_.give_back();
+  errno = error;
+  if (size == 0) return fail("the peer closed the connection");
+  if (size < 0 && errno != EAGAIN) return fail_with_errno("the connection broke");
+  return size > 0;
+}
+
+Result<bool> TlsStream::handshake() {
+  const int result = SSL_do_handshake(ssl_);
+  if (result == 1) return true;
+  if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return false;
+  return fail("TLS handshake: " + take_tls_error());
+}
+
+Result<size_t> TlsStream::read(std::span<std::byte> into) {
+  size_t size = 0;
+  if (unread_.empty() && SSL_has_pending(ssl_) == 0) return size;
+  if (SSL_read_ex(ssl_, into.data(), into.size(), &size) == 1) {
+    undecrypted_ = 0;
+    return size;
+  }
+  if (SSL_get_error(ssl_, 0) == SSL_ERROR_WANT_READ) return 0;
+  return fail("TLS: " + take_tls_error());
+}
+
+Result<> TlsStream::write(std::span<const std::byte> bytes) {
+  key_updater_.before_write(ssl_, bytes.size());
+  size_t written = 0;
+  if (SSL_write_ex(ssl_, bytes.data(), bytes.size(), &written) == 1) return {};
+  return fail("TLS: " + take_tls_error());
+}
+
+Result<> TlsStream::flush() {
+  if (unsent_bytes() == 0) return {};
+  // Without MSG_EOR, the next write would join this one's last packet and take its time stamp.
+  const int flags = MSG_NOSIGNAL | MSG_EOR;
+  const ssize_t size = ::send(fd(), outgoing_.data() + sent_, unsent_bytes(), flags);
+  if (size < 0 && errno != EAGAIN) return fail_with_errno("the connection broke");
+  sent_ += std::max<ssize_t>(size, 0);
+  if (unsent_bytes() == 0) {
+    outgoing_.give_back();
+    written_ = sent_ = 0;
+  }
+  return {};
+}
+
+}  // namespace ferry::net

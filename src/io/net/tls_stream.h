@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/fd.h"
+#include "base/units.h"
+#include "io/net/buffer.h"
+#include "io/net/tls.h"
+
+namespace ferry::net {
+
+// TLS over a non-blocking socket. OpenSSL works on our buffers, not on the socket, so that one
+// system call carries many records. Not thread-safe.
+class TlsStream {
+ public:
+  enum class End { kClient, kServer };
+
+  TlsStream(Fd socket, const Credentials& credentials, End end);
+  TlsStream(const TlsStream&) = delete;
+  ~TlsStream();
+
+  int fd() const { return socket_.get(); }
+
+  // Reads the socket once. Everything that came must be consumed before the next call.
+  // Gives whether anything came; the end of the stream is a failure.
+  Result<bool> receive();
+  // True once it is complete.
+  Result<bool> handshake();
+  // The handshake checks everything about the peer's certificates but their dates.
+  std::optional<Identity> peer() const { return peer_identity(ssl_); }
+  Validity peer_validity() const { return net::peer_validity(ssl_); }
+  std::string peer_key() const { return peer_certificate(ssl_).key_id(); }
+  // Decrypts received bytes; 0 if there are no more. Fails only if they are not authentic.
+  Result<size_t> read(std::span<std::byte> into);
+  // At least as many as have been received, and wait for the rest of their record.
+  size_t undecrypted_bytes() const { return undecrypted_; }
+
+  Result<> write(std::span<const std::byte> bytes);
+  // Sends as much as the socket takes.
+  Result<> flush();
+  size_t unsent_bytes() const { return written_ - sent_; }
+
+ private:
+  static BIO* make_bio(TlsStream* stream);
+
+  Fd socket_;
+  SSL* ssl_;
+  KeyUpdater key_updater_;
+  Buffer incoming_;
+  std::span<const std::byte> unread_;
+  size_t undecrypted_ = 0;
+  Buffer outgoing_;
+  size_t written_ = 0;
+  size_t sent_ = 0;
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/store/client.h"
+
+namespace ferry::store {
+
+// One leader's access to its cell's records.
+//
+// The cell's fence key names the reign and counts its transactions, and each transaction swaps
+// the count that it expects for the next. So none lands after an election, twice, out of order, or
+// on a store that has lost an earlier one.
+class CellRecords {
+ public:
+  struct Change {
+    std::string key;
+    std::optional<std::string> value;  // none: erase the key
+  };
+
+  // `reign` is never used twice, even by an emptied store.
+  CellRecords(Client& client, CellId cell, std::string reign);
+
+  // What the transaction that elects the leader must write to the fence.
+  static std::string opening_fence(const std::string& reign);
+
+  // One at a time. Both keep trying while the store is out of reach, and fail only if the reign is
+  // over or abandoned.
+  Result<std::vector<Entry>> load();
+  Result<> apply(const std::vector<Change>& changes);
+
+  // From any thread.
+  void abandon() { abandoned_ = true; }
+
+ private:
+  Result<> commit(Transaction transaction);
+  template <typename Attempt>
+  auto persist(Attempt attempt) -> decltype(attempt());
+
+  Client& client_;
+  const CellId cell_;
+  const std::string reign_;
+  uint64_t transactions_ = 0;
+  std::atomic<bool> abandoned_ = false;
+};
+
+}  // namespace ferry::store

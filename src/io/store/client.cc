@@ -1,0 +1,168 @@
+#include "io/store/client.h"
+
+#include <grpcpp/create_channel.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/security/credentials.h>
+
+#include <mutex>
+
+#include "base/files.h"
+
+namespace ferry::store {
+namespace {
+
+constexpr int kPageEntries = 2000;
+constexpr int kMaxReplyBytes = 256 * kMiB;
+
+using Connection = std::shared_ptr<grpc::Channel>;
+
+grpc::ChannelArguments connection_arguments() {
+  grpc::ChannelArguments arguments;
+  // gRPC would back off for up to two minutes, and share a dead connection with its replacement.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // We retry by ourselves, and gRPC 1.51's retries abort the process when a member shuts down.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetMaxReceiveMessageSize(kMaxReplyBytes);
+  return arguments;
+}
+
+template <typename Request, typename Response>
+grpc::Status call_once(const Connection& connection, const std::string& method,
+                       const Request& request, Response& response, Duration patience) {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + patience);
+  context.AddMetadata("hasleader", "true");  // a member that is cut off refuses at once
+  grpc::CompletionQueue queue;
+  grpc::Status status;
+  grpc::TemplatedGenericStub<Request, Response> stub(connection);
+  const auto call = stub.PrepareUnaryCall(&context, "/etcdserverpb.KV/" + method, request, &queue);
+  call->StartCall();
+  call->Finish(&response, &status, &status);
+  void* tag = nullptr;
+  bool ok = false;
+  queue.Next(&tag, &ok);
+  return status;
+}
+
+void take_entries(etcd::RangeResponse& range, std::vector<Entry>& entries) {
+  for (etcd::KeyValue& pair : *range.mutable_kvs()) {
+    entries.push_back(
+        {std::move(*pair.mutable_key()), std::move(*pair.mutable_value()), pair.mod_revision()});
+  }
+}
+
+class GrpcClient final : public Client {
+ public:
+  GrpcClient(std::filesystem::path tls_dir, std::vector<std::string> members)
+      : tls_dir_(std::move(tls_dir)), members_(std::move(members)) {}
+
+  Result<> reload() override {
+    grpc::SslCredentialsOptions pems;
+    for (const auto& [name, text] :
+         {std::pair{"ca.pem", &pems.pem_root_certs}, std::pair{"cert.pem", &pems.pem_cert_chain},
+          std::pair{"key.pem", &pems.pem_private_key}}) {
+      const auto pem = read_file(tls_dir_ / name);
+      if (!pem) return fail(pem.error());
+      *text = *pem;
+    }
+    const std::lock_guard lock(mutex_);
+    credentials_ = grpc::SslCredentials(pems);
+    connections_.assign(members_.size(), nullptr);
+    return {};
+  }
+
+  Result<std::vector<Entry>> list(const Keys& keys) override {
+    std::vector<Entry> entries;
+    etcd::RangeRequest request;
+    request.set_key(keys.first);
+    request.set_range_end(keys.end);
+    request.set_limit(kPageEntries);
+    while (true) {
+      auto page = call<etcd::RangeResponse>("Range", request, kUsualPatience);
+      if (!page) return fail(page.error());
+      take_entries(*page, entries);
+      if (!page->more() || entries.empty()) return entries;
+      if (request.revision() == 0) request.set_revision(page->header().revision());
+      request.set_key(entries.back().key + '\0');
+    }
+  }
+
+  Result<Committed> commit(const Transaction& transaction, Duration patience) override {
+    auto response = call<etcd::TxnResponse>("Txn", transaction.request(), patience);
+    if (!response) return fail(response.error());
+    Committed committed{response->succeeded(), response->header().revision()};
+    for (auto& step : *response->mutable_responses()) {
+      take_entries(*step.mutable_range(), committed.entries);
+    }
+    return committed;
+  }
+
+  Result<> compact(Revision revision) override {
+    etcd::CompactionRequest request;
+    request.set_revision(revision);
+    const auto response = call<etcd::CompactionResponse>("Compact", request, kUsualPatience);
+    if (!response) return fail(response.error());
+    return {};
+  }
+
+ private:
+  template <typename Response, typename Request>
+  Result<Response> call(const std::string& method, const Request& request, Duration patience) {
+    std::string why;
+    for (size_t tries = 0; tries < members_.size(); ++tries) {
+      const auto [member, connection] = preferred();
+      Response response;
+      const grpc::Status status = call_once(connection, method, request, response, patience);
+      if (status.ok()) return response;
+      why = members_[member] + ": " + status.error_message();
+      if (status.error_code() == grpc::INVALID_ARGUMENT ||
+          status.error_code() == grpc::OUT_OF_RANGE) {
+        break;  // every member would say the same
+      }
+      move_on_from(member, connection);
+    }
+    return fail("the store failed, last at " + why);
+  }
+
+  std::pair<size_t, Connection> preferred() {
+    const std::lock_guard lock(mutex_);
+    Connection& connection = connections_[preferred_];
+    if (!connection) {
+      connection =
+          grpc::CreateCustomChannel(members_[preferred_], credentials_, connection_arguments());
+    }
+    return {preferred_, connection};
+  }
+
+  void move_on_from(size_t member, const Connection& connection) {
+    const std::lock_guard lock(mutex_);
+    if (connections_[member] != connection) return;  // another call has seen to it
+    // A fresh one each time. After a cut, TCP's own retries would keep the old one silent long past
+    // the heal; and gRPC drives a redial only every 5 s while no call is waiting on it.
+    connections_[member] = nullptr;
+    if (preferred_ == member) preferred_ = (member + 1) % members_.size();
+  }
+
+  const std::filesystem::path tls_dir_;
+  const std::vector<std::string> members_;
+  std::mutex mutex_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::vector<Connection> connections_;
+  size_t preferred_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::open(const std::filesystem::path& tls_dir,
+                                             const std::vector<std::string>& members) {
+  if (members.empty()) return fail("the store has no members");
+  auto client = std::make_unique<GrpcClient>(tls_dir, members);
+  if (auto loaded = client->reload(); !loaded) return fail(loaded.error());
+  return client;
+}
+
+}  // namespace ferry::store

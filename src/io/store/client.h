@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "io/store/transaction.h"
+
+namespace ferry::store {
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision written_at = 0;
+};
+
+struct Committed {
+  bool succeeded = false;  // whether the conditions held
+  Revision revision = 0;
+  std::vector<Entry> entries;  // what was read, in order
+};
+
+// etcd over gRPC with mutual TLS. Calls block, from any thread, and try each member once. Reads are
+// linearizable. A write that fails may still happen, even later, and one that succeeds may have
+// been sent twice: guard each with a condition that its own success makes false.
+class Client {
+ public:
+  // For each member.
+  static constexpr Duration kUsualPatience = 2s;
+
+  static Result<std::unique_ptr<Client>> open(const std::filesystem::path& tls_dir,
+                                              const std::vector<std::string>& members);
+  virtual ~Client() = default;
+
+  // Reads the certificates again, for new connections. A failure changes nothing.
+  virtual Result<> reload() = 0;
+
+  // As of one moment, however many pages it takes.
+  virtual Result<std::vector<Entry>> list(const Keys& keys) = 0;
+  virtual Result<Committed> commit(const Transaction& transaction,
+                                   Duration patience = kUsualPatience) = 0;
+  // Lets the store forget what was overwritten before `revision`.
+  virtual Result<> compact(Revision revision) = 0;
+};
+
+}  // namespace ferry::store

@@ -1,0 +1,58 @@
+#include "programs/agent/disk.h"
+
+#include <future>
+
+#include "base/files.h"
+#include "programs/agent/outcome_files.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration kLongestWrite = 200ms;
+
+}  // namespace
+
+Disk::Disk(Runtime& runtime) : runtime_(runtime), folder_(runtime.options.data_dir / "outcomes") {}
+
+std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(Contents)> on_late) {
+  const auto promise = std::make_shared<std::promise<Contents>>();
+  const std::shared_future<Contents> contents = promise->get_future();
+  thread_.post([this, promise] {
+    const std::string level = read_file(runtime_.options.patch_level_file).value_or("");
+    promise->set_value(
+        {read_outcomes(folder_), migration::printable(level.substr(0, level.find('\n')))});
+  });
+  if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
+  log_warning("disk_slow");
+  thread_.post([this, contents, on_late = std::move(on_late)] {
+    runtime_.host.post([contents, on_late] { on_late(contents.get()); });
+  });
+  return std::nullopt;
+}
+
+void Disk::write(const std::string& id, std::optional<wire::Outcome> outcome) {
+  std::unique_lock lock(mutex_);
+  unwritten_[id] = std::move(outcome);
+  if (std::exchange(writing_, true)) return;
+  thread_.post([this] { write_changes(); });
+  if (!done_.wait_for(lock, kLongestWrite, [this] { return !writing_; })) log_warning("disk_slow");
+}
+
+void Disk::write_changes() {
+  std::unique_lock lock(mutex_);
+  while (!unwritten_.empty()) {
+    const auto change = unwritten_.extract(unwritten_.begin());
+    lock.unlock();
+    if (change.mapped()) {
+      runtime_.save(folder_ / change.key(), *change.mapped());
+    } else {
+      std::error_code ignored;
+      std::filesystem::remove(folder_ / change.key(), ignored);
+    }
+    lock.lock();
+  }
+  writing_ = false;
+  done_.notify_all();
+}
+
+}  // namespace ferry::agent

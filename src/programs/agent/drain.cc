@@ -1,0 +1,33 @@
+#include "programs/agent/drain.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration kLongestDrain = 60s;
+constexpr size_t kMostDraining = 512;
+
+net::Reactor::Task closer(std::weak_ptr<net::Lane> lane) {
+  return [lane = std::move(lane)] {
+    if (const auto open = lane.lock()) open->close();
+  };
+}
+
+}  // namespace
+
+void Drain::take(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                 std::function<void(Epoch)> on_frame) {
+  lane->attach(reactor, {.on_frame = [on_frame = std::move(on_frame)](const wire::Frame& frame) {
+                 on_frame(frame.epoch);
+               }});
+  reactor.after(kLongestDrain, closer(lane));
+
+  const std::lock_guard lock(mutex_);
+  std::erase_if(entries_, [](const Entry& entry) { return entry.lane.expired(); });
+  entries_.push_back({&reactor, lane});
+  if (entries_.size() > kMostDraining) {
+    entries_.front().reactor->post(closer(entries_.front().lane));
+    entries_.pop_front();
+  }
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/fd.h"
+#include "io/net/lane.h"
+#include "programs/agent/cpu_budget.h"
+
+namespace ferry::agent {
+
+// Waking an idle core takes longer than fetching a page over an idle network, but polling costs a
+// whole core. So the urgent thread polls only where that buys the most: while a vCPU waits, and
+// between faults that come in quick succession. It never does on a long path, whose faults are slow
+// anyway, or on a host with no core to spare. On the urgent thread only.
+class FaultPoller {
+ public:
+  // It polls between faults that usually come less than `longest_gap` apart.
+  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores, Duration longest_gap);
+
+  // A destination has read a fault.
+  void on_blocked();
+  // A guest has been told to stop or to load, and every vCPU waits for its answer.
+  void on_guest_asked();
+  // A source has answered a fault's fetch, or a destination has installed the answer.
+  void on_served(net::Lane& lane);
+
+ private:
+  bool has_spare_cores() const;
+
+  net::Reactor& urgent_;
+  const CpuBudget& cpu_;
+  const int cores_;
+  const Duration longest_gap_;
+  const Fd load_;
+  Time judged_at_;
+  bool worthwhile_ = false;
+  Time served_at_;
+  Duration usual_gap_ = 1s;
+  Time next_expected_by_;
+  uint32_t outstanding_ = 0;
+  Time answer_expected_by_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,194 @@
+// A guest's process and its folder.
+#include "programs/agent/guest.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
+
+#include "base/files.h"
+#include "core/migration/orders.h"
+#include "wire/packet.h"
+
+namespace ferry::agent {
+namespace {
+
+std::string read_first_line(const std::filesystem::path& path) {
+  const std::string text = read_file(path).value_or("");
+  return migration::printable(text.substr(0, text.find('\n')));
+}
+
+bool prints_to(int pid, const std::filesystem::path& file) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/fd/1", pid), file, ignored);
+}
+
+// The name comes first, for whoever looks in the folder.
+std::string folder_name(const wire::VmSpec& spec, Generation generation) {
+  return fmt::format("{}{}{}.{}", spec.name(), spec.name().empty() ? "" : "@", spec.vm(),
+                     generation.value);
+}
+
+}  // namespace
+
+Guest::Guest(Machine& machine, wire::VmSpec vm, Generation generation)
+    : host::Guest(std::move(vm), generation),
+      machine_(machine),
+      runtime_(machine.runtime()),
+      folder_(runtime_.options.run_dir / "guests" / folder_name(spec(), generation)) {}
+
+Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesystem::path& folder) {
+  // The process id may be another's by now, so the socket says whether the guest lives. If somebody
+  // has removed the socket, the guest is kept, and is reported as unresponsive.
+  const int pid = std::atoi(read_file(folder / "pid").value_or("").c_str());
+  if (!connect(folder)) {
+    if (errno == ECONNREFUSED) return nullptr;
+    if (errno == ENOENT) {
+      if (!prints_to(pid, folder / "output")) return nullptr;
+    } else if (errno != EAGAIN) {
+      return fail_with_errno("can't reach the guest in " + folder.string());
+    }
+  }
+
+  wire::GuestReport identity;
+  if (!identity.ParseFromString(read_file(folder / "identity").value_or("")) ||
+      !migration::check_spec(identity.spec()) || pid <= 0) {
+    return fail("can't make out the guest in " + folder.string());
+  }
+  Result<std::optional<Process>> process = Process::find(pid);
+  if (!process) return fail(process.error());
+  if (!*process) return nullptr;
+  auto guest = std::make_shared<Guest>(machine, identity.spec(), Generation(identity.generation()));
+  guest->watch(std::move(**process));
+  return guest;
+}
+
+Result<> Guest::launch(const std::string& workload) {
+  wire::GuestReport identity;
+  *identity.mutable_spec() = spec();
+  identity.set_generation(generation().value);
+  Result<Process> process = fail("can't write the guest's folder");
+  if (runtime_.save(folder_ / "identity", identity)) process = spawn(workload);
+  if (!process) {
+    erase();
+    return fail(process.error());
+  }
+  watch(std::move(*process));
+  return {};
+}
+
+Result<Process> Guest::spawn(const std::string& workload) const {
+  const Options& options = runtime_.options;
+  const Result<Fd> socket = wire::listen_on_path(folder_ / "socket");
+  if (!socket) return fail(socket.error());
+  const Result<Fd> block = block_->open_read_only();
+  if (!block) return fail(block.error());
+  const Fd output = create_file("output");
+  const Fd pid_file = create_file("pid");
+  if (!output || !pid_file) return fail_with_errno("can't write the guest's folder");
+
+  std::vector<std::string> arguments{options.guest_program};
+  if (spec().has_machine()) {
+    std::string machine;
+    std::ignore = google::protobuf::util::MessageToJsonString(spec().machine(), &machine);
+    arguments = options.qemu_command("run");
+    arguments.insert(arguments.end(), {"--machine", machine, "--console", folder_ / "console"});
+  }
+  arguments.insert(arguments.end(),
+                   {"--vm", wire::name_of(spec()), "--generation",
+                    std::to_string(generation().value), "--host", runtime_.name.value, "--pages",
+                    std::to_string(spec().pages()), "--vcpus", std::to_string(spec().vcpus())});
+  if (workload.empty()) {
+    arguments.emplace_back("--incoming");
+  } else {
+    arguments.insert(arguments.end(), {"--workload", workload});
+  }
+  if (!options.record_dir.empty()) {
+    arguments.insert(arguments.end(), {"--record-dir", options.record_dir});
+  }
+  return Process::spawn(
+      {.arguments = std::move(arguments),
+       .output = output.get(),
+       .inherited = {socket->get(), memory_->image().fd(), memory_->page_log().fd(), block->get()},
+       .pid_file = pid_file.get()});
+}
+
+void Guest::watch(Process process) {
+  process_ = std::move(process);
+  runtime_.host.watch(process_->fd(), EPOLLIN, [this, self = shared_from_this()] {
+    runtime_.host.forget(process_->fd());
+    process_->reap();
+    machine_.host().on_exit(self, cause_of_death());
+  });
+}
+
+Result<> Guest::verify(OnVerified on_verified) {
+  const Fd output = create_file("verdict");
+  const auto program = runtime_.options.guest_program.parent_path() / "ferry-verify";
+  Result<Process> spawned =
+      Process::spawn({{program, "--socket", folder_ / "socket"}, output.get()});
+  if (!spawned) return fail(spawned.error());
+
+  const auto verifier = std::make_shared<Process>(std::move(*spawned));
+  runtime_.host.watch(verifier->fd(), EPOLLIN,
+                      [self = shared_from_this(), verifier, on_verified = std::move(on_verified)] {
+                        self->runtime_.host.forget(verifier->fd());
+                        const int code = verifier->reap();
+                        wire::Outcome::Result result = wire::Outcome::UNVERIFIED;
+                        if (code == 0) result = wire::Outcome::VERIFIED;
+                        if (code == 1) result = wire::Outcome::CORRUPT;
+                        on_verified(result, read_first_line(self->folder_ / "verdict"));
+                      });
+  return {};
+}
+
+Result<Fd> Guest::connect(const std::filesystem::path& folder) {
+  return wire::connect_to_path(folder / "socket", SOCK_SEQPACKET | SOCK_NONBLOCK);
+}
+
+std::string Guest::cause_of_death() const {
+  if (vandal_) return "the guest truncated its image";
+  const std::string line = read_first_line(folder_ / "output");
+  return line.empty() ? "the guest's process ended" : line;
+}
+
+wire::Outcome Guest::read_epitaph(const std::filesystem::path& folder) {
+  wire::Outcome epitaph;
+  epitaph.ParseFromString(read_file(folder / "epitaph").value_or(""));
+  return epitaph;
+}
+
+bool Guest::save_epitaph(const wire::Outcome& epitaph) {
+  return runtime_.save(folder_ / "epitaph", epitaph);
+}
+
+void Guest::erase_epitaph() {
+  std::error_code ignored;
+  std::filesystem::remove(folder_ / "epitaph", ignored);
+}
+
+// The guest's process can write its folder, so the file may be a link or a pipe of its making.
+wire::ConsoleReply Guest::read_console() const {
+  constexpr off_t kMostBytes = 64 * kKiB;
+  wire::ConsoleReply reply;
+  const Fd file(
+      ::open((folder_ / "console").c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
+  const off_t start = std::max<off_t>(size - kMostBytes, 0);
+  std::string& text = *reply.mutable_text();
+  text.resize(kMostBytes);
+  text.resize(std::max<ssize_t>(::pread(file.get(), text.data(), text.size(), start), 0));
+  reply.set_end(start + text.size());
+  return reply;
+}
+
+Fd Guest::create_file(const char* name) const {
+  return Fd(::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+}
+
+void Guest::erase() {
+  if (link_) link_->close();
+  std::error_code ignored;
+  std::filesystem::remove_all(folder_, ignored);
+}
+
+}  // namespace ferry::agent

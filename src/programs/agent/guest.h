@@ -1,0 +1,70 @@
+#pragma once
+
+#include "io/memory/userfault.h"
+#include "programs/agent/machine.h"
+#include "programs/agent/process.h"
+#include "wire/link.pb.h"
+
+namespace ferry::agent {
+
+// One guest process on this host, and its folder in the run folder. On the host's thread only.
+//
+// The folder holds its identity, its socket, its process id, its output and its epitaph.
+class Guest final : public host::Guest, public std::enable_shared_from_this<Guest> {
+ public:
+  Guest(Machine& machine, wire::VmSpec spec, Generation generation);
+
+  // From a folder that an earlier agent left. Null if the process is gone.
+  static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
+  static wire::Outcome read_epitaph(const std::filesystem::path& folder);
+
+  void set_memory(std::shared_ptr<memory::GuestMemory> memory);
+  void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
+  // At every tick: notes which pages are busy, and whether the image is still whole.
+  void inspect();
+  // The end of its serial output, from the file that its process keeps in its folder.
+  wire::ConsoleReply read_console() const;
+
+ private:
+  // guest.cc: the process and its folder.
+  Result<> launch(const std::string& workload) override;
+  Result<> verify(OnVerified on_verified) override;
+  void kill() override { process_->kill(); }
+  bool save_epitaph(const wire::Outcome& epitaph) override;
+  void erase_epitaph() override;
+  void erase() override;
+  Result<Process> spawn(const std::string& workload) const;
+  void watch(Process process);
+  // The last thing that it said, or a general reason.
+  std::string cause_of_death() const;
+  Fd create_file(const char* name) const;
+  static Result<Fd> connect(const std::filesystem::path& folder);
+
+  // guest_memory.cc: what it shares with us, and the migrations that use that.
+  migration::DestinationRecord& inbound_record() const override { return block_->inbound(); }
+  migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
+  void clear_copied() override;
+  void attach() override;
+  void supervise() override;
+  wire::GuestCondition supervised_condition() const override;
+  host::MigrationPtr make_outbound() override;
+  host::MigrationPtr make_inbound() override;
+  void introduce_to(host::Migration& inbound) override;
+  void reserve_holes();
+  void on_attach_answer(Fd& socket);
+  Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
+
+  Machine& machine_;
+  Runtime& runtime_;
+  const std::filesystem::path folder_;
+  std::optional<Process> process_;
+  // Both are null until a found guest has answered. A stand-in has only the block.
+  std::shared_ptr<memory::GuestMemory> memory_;
+  std::shared_ptr<const memory::ControlBlock> block_;
+  std::optional<memory::Userfault> faults_;  // until the destination takes it
+  std::shared_ptr<GuestLink> link_;          // once it has attached
+  bool reserved_ = false;  // its image has all of its memory, or is being given it
+  bool vandal_ = false;    // it truncated its image, and has been killed
+};
+
+}  // namespace ferry::agent

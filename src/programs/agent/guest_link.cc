@@ -1,0 +1,145 @@
+#include "programs/agent/guest_link.h"
+
+#include "wire/guest_state.h"
+#include "wire/packet.h"
+
+namespace ferry::agent {
+namespace {
+
+// A state that can't be had is a refusal to stop, like any other.
+void take_state_file(wire::GuestStatus& status, const std::vector<Fd>& fds) {
+  if (status.state_file_bytes() == 0) return;
+  Result<std::string> state = fds.empty()
+                                  ? fail("its state did not come with its answer")
+                                  : wire::read_state_file(fds[0].get(), status.state_file_bytes());
+  state ? status.set_state(std::move(*state)) : status.set_refusal(state.error());
+}
+
+}  // namespace
+
+GuestLink::GuestLink(Runtime& runtime, std::filesystem::path socket_path,
+                     std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status)
+    : runtime_(runtime),
+      socket_path_(std::move(socket_path)),
+      block_(std::move(block)),
+      supervisor_(block_->inbound(), block_->outbound(), std::move(status)) {}
+
+void GuestLink::open(Fd socket) {
+  const std::lock_guard lock(mutex_);
+  use(std::move(socket));
+  reply_later(work());
+}
+
+void GuestLink::close() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  hang_up();
+}
+
+void GuestLink::ask(migration::AskGuest request, host::Supervisor::Reply reply) {
+  const bool in_blackout = request.request == migration::GuestRequest::kStop ||
+                           request.request == migration::GuestRequest::kLoad;
+  const std::lock_guard lock(mutex_);
+  supervisor_.ask(std::move(request), std::move(reply));
+  reply_later(work());
+  if (in_blackout && runtime_.urgent.is_current()) runtime_.poller.on_guest_asked();
+}
+
+void GuestLink::stop_tracking() {
+  const std::lock_guard lock(mutex_);
+  supervisor_.stop_tracking();
+  reply_later(work());
+}
+
+void GuestLink::tick() {
+  const std::lock_guard lock(mutex_);
+  supervisor_.tick();
+  reply_later(work());
+}
+
+bool GuestLink::samples_on_request() {
+  const std::lock_guard lock(mutex_);
+  return supervisor_.samples_on_request();
+}
+
+wire::GuestCondition GuestLink::condition() {
+  const std::lock_guard lock(mutex_);
+  return supervisor_.condition();
+}
+
+void GuestLink::reply_later(Replies replies) {
+  for (auto& reply : replies) runtime_.urgent.post(std::move(reply));
+}
+
+GuestLink::Replies GuestLink::work() {
+  Replies replies;
+  while (!closed_) {
+    host::Supervisor::Work next = supervisor_.poll();
+    std::ranges::move(next.replies, std::back_inserter(replies));
+    if (next.connect) {
+      Result<Fd> socket = wire::connect_to_path(socket_path_, SOCK_SEQPACKET | SOCK_NONBLOCK);
+      if (socket) use(std::move(*socket));
+      socket ? supervisor_.on_connected() : supervisor_.on_disconnected(socket.error());
+    } else if (!next.command) {
+      break;
+    } else if (const Result<> sent = send(*next.command); !sent) {
+      hang_up();
+      supervisor_.on_disconnected(sent.error());
+    }
+  }
+  return replies;
+}
+
+// The reactor keeps the descriptor open for as long as it watches it, so its number is not reused.
+void GuestLink::use(Fd socket) {
+  socket_ = std::make_shared<Fd>(std::move(socket));
+  runtime_.urgent.post([self = shared_from_this(), socket = socket_] {
+    self->runtime_.urgent.watch(socket->get(), EPOLLIN, [self, socket] { self->receive(socket); });
+  });
+}
+
+void GuestLink::hang_up() {
+  if (!socket_) return;
+  runtime_.urgent.post([&urgent = runtime_.urgent, socket = std::exchange(socket_, nullptr)] {
+    urgent.forget(socket->get());
+  });
+}
+
+Result<> GuestLink::send(wire::GuestCommand& command) {
+  Fd file;
+  std::vector<int> fds;
+  if (command.load().state().size() > wire::kMaxInlineStateBytes) {
+    Result<Fd> written = wire::write_state_file(command.load().state());
+    if (!written) return fail(written.error());
+    file = std::move(*written);
+    fds.push_back(file.get());
+    command.mutable_load()->set_state_file_bytes(command.load().state().size());
+    command.mutable_load()->clear_state();
+  }
+  const Result<wire::Transfer> sent = wire::send_packet(socket_->get(), command, fds);
+  if (!sent) return fail(sent.error());
+  return *sent == wire::Transfer::kDone ? Result<>() : fail("the guest's socket closed");
+}
+
+void GuestLink::receive(const Socket& socket) {
+  wire::GuestStatus status;
+  std::vector<Fd> fds;
+  const Result<wire::Transfer> received = wire::receive_packet(socket->get(), status, &fds);
+  if (received == wire::Transfer::kWouldBlock) return;
+  take_state_file(status, fds);
+
+  std::unique_lock lock(mutex_);
+  if (socket != socket_) return;
+  Result<> taken = fail(received ? "the guest's socket closed" : received.error());
+  if (received == wire::Transfer::kDone) taken = supervisor_.on_status(std::move(status));
+  if (!taken) {
+    if (received != wire::Transfer::kClosed) runtime_.counters.add(Counter::kBadGuestMessages);
+    hang_up();
+    supervisor_.on_disconnected(taken.error());
+  }
+  const Replies replies = work();
+  lock.unlock();
+  for (const auto& reply : replies) reply();
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,118 @@
+// What a guest shares with its agent, and the migrations that use it.
+#include "programs/agent/guest.h"
+#include "programs/agent/inbound.h"
+#include "programs/agent/outbound.h"
+#include "wire/packet.h"
+
+namespace ferry::agent {
+namespace {
+
+// The order of the descriptors that a guest hands over.
+enum { kImage, kPageLog, kControlBlock, kUserfault };
+
+constexpr Duration kReserveRetryDelay = 1s;
+
+}  // namespace
+
+void Guest::set_memory(std::shared_ptr<memory::GuestMemory> memory) {
+  memory_ = std::move(memory);
+  block_ = {memory_, &memory_->control_block()};
+}
+
+void Guest::attach() {
+  Result<Fd> connected = connect(folder_);
+  if (!connected) return machine_.host().on_unreachable(weak_from_this(), connected.error());
+  wire::GuestCommand command;
+  command.mutable_attach();
+  if (wire::send_packet(connected->get(), command) != wire::Transfer::kDone) {
+    return machine_.host().on_unreachable(weak_from_this(), "the guest's socket closed");
+  }
+  const auto socket = std::make_shared<Fd>(std::move(*connected));
+  runtime_.host.watch(socket->get(), EPOLLIN,
+                      [&host = runtime_.host, weak = weak_from_this(), socket] {
+                        host.forget(socket->get());
+                        if (const auto self = weak.lock(); self && self->is_ours())
+                          self->on_attach_answer(*socket);
+                      });
+}
+
+void Guest::on_attach_answer(Fd& socket) {
+  wire::GuestStatus status;
+  std::vector<Fd> fds;
+  const Result<wire::Transfer> received = wire::receive_packet(socket.get(), status, &fds);
+  Result<> taken = fail(received ? "the guest's socket closed" : received.error());
+  if (received == wire::Transfer::kDone) taken = take_descriptors(status, fds);
+  if (!taken) {
+    if (received != wire::Transfer::kClosed) runtime_.counters.add(Counter::kBadGuestMessages);
+    return machine_.host().on_unreachable(weak_from_this(), taken.error());
+  }
+  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(status));
+  link_->open(std::move(socket));
+  machine_.host().on_attached(shared_from_this());
+}
+
+void Guest::supervise() { link_->tick(); }
+
+wire::GuestCondition Guest::supervised_condition() const { return link_->condition(); }
+
+Result<> Guest::take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds) {
+  if (fds.size() <= kControlBlock) return fail("the guest handed over too few descriptors");
+  std::shared_ptr<memory::GuestMemory> memory = memory_;
+  if (!memory) {
+    auto adopted = memory::GuestMemory::adopt(spec(), std::move(fds[kImage]),
+                                              std::move(fds[kPageLog]), fds[kControlBlock].get());
+    if (!adopted) return fail(adopted.error());
+    memory = machine_.share(std::move(*adopted));
+  }
+  if (memory->control_block().inbound().phase != migration::DestinationPhase::kNone) {
+    if (fds.size() <= kUserfault || !memory::Userfault::is_genuine(fds[kUserfault].get())) {
+      return fail("the guest has no userfaultfd");
+    }
+    faults_.emplace(std::move(fds[kUserfault]), status.image_address(), spec().pages());
+  }
+  set_memory(std::move(memory));
+  return {};
+}
+
+void Guest::inspect() {
+  if (!memory_) return;
+  memory_->watch(net::now());
+  if (state() == wire::GuestReport::RUNNING) reserve_holes();
+  // A guest that is frozen or idle would never notice, and its migration would never end.
+  if (vandal_ || !memory_->image().truncated()) return;
+  vandal_ = true;
+  runtime_.counters.add(Counter::kDamagedImages);
+  kill();
+}
+
+// A guest that touched a hole while the tmpfs was full would die of it.
+void Guest::reserve_holes() {
+  if (std::exchange(reserved_, true)) return;
+  runtime_.chores.post([&runtime = runtime_, memory = memory_, weak = weak_from_this()] {
+    if (memory->image().reserve(0, 1, [&] { runtime.cpu.charge_and_wait(); })) return;
+    runtime.host.after(kReserveRetryDelay, [weak] {
+      if (const auto self = weak.lock()) self->reserved_ = false;
+    });
+  });
+}
+
+void Guest::clear_copied() {
+  migration::PageSet copied = block_->copied();
+  for (const migration::PageRange& range : copied.present(copied.all())) copied.erase(range);
+}
+
+host::MigrationPtr Guest::make_outbound() {
+  if (outbound_record().phase == migration::SourcePhase::kOffered) memory_->image().repair();
+  return std::make_shared<Outbound>(runtime_, memory_, link_, machine_.migration_listener());
+}
+
+host::MigrationPtr Guest::make_inbound() {
+  return std::make_shared<Inbound>(runtime_, block_, memory_, machine_.migration_listener());
+}
+
+void Guest::introduce_to(host::Migration& inbound) {
+  static_cast<Inbound&>(inbound).on_attached(link_, std::move(*faults_));
+  faults_.reset();
+}
+
+}  // namespace ferry::agent

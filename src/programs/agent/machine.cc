@@ -1,0 +1,214 @@
+#include "programs/agent/machine.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <random>
+
+#include "base/files.h"
+#include "programs/agent/guest.h"
+#include "programs/agent/hypervisor_probe.h"
+#include "programs/agent/outcome_files.h"
+#include "wire/labels.h"
+
+namespace ferry::agent {
+
+Machine::Machine(Runtime& runtime, Publish publish)
+    : runtime_(runtime),
+      publish_(std::move(publish)),
+      state_file_(runtime.options.run_dir / "host"),
+      outcome_folder_(runtime.options.run_dir / "outcomes"),
+      disk_(runtime) {}
+
+Result<> Machine::start() {
+  if (const Result<> locked = lock_run_folder(); !locked) return locked;
+  if (const Result<> readable = check_format(); !readable) return readable;
+  // After a restart, guests may be blocked on pages, so a disk that hangs must not hold us up.
+  std::error_code ignored;
+  const bool restarted = std::filesystem::exists(state_file_, ignored);
+  const std::optional<Disk::Contents> on_disk =
+      disk_.read(restarted ? Duration(1s) : 24h, [this](const Disk::Contents& late) {
+        for (const wire::Outcome& outcome : late.outcomes) host_->recall(outcome);
+      });
+  Result<host::State> state =
+      open_state(on_disk ? std::optional(on_disk->patch_level) : std::nullopt);
+  if (!state) return fail(state.error());
+  std::vector<wire::Outcome> outcomes = on_disk.value_or(Disk::Contents{}).outcomes;
+  std::ranges::move(read_outcomes(outcome_folder_), std::back_inserter(outcomes));
+  host_.emplace(*this, std::move(*state), outcomes);
+  holds_.emplace(runtime_);
+  if (const Result<> adopted = adopt_guests(); !adopted) return adopted;
+  if (!runtime_.options.real_vms.folders.empty()) {
+    probe_hypervisor(runtime_,
+                     [this](const wire::Hypervisor& found) { host_->set_hypervisor(found); });
+  }
+  tick();
+  return {};
+}
+
+Result<> Machine::lock_run_folder() {
+  const std::filesystem::path& folder = runtime_.options.run_dir;
+  std::error_code error;
+  std::filesystem::create_directories(folder / "guests", error);
+  if (error) return fail("can't make " + folder.string() + ": " + error.message());
+  lock_ = Fd(::open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock_) return fail_with_errno("can't use " + folder.string());
+  // An agent that was just killed may still be on its way out.
+  const Time give_up_at = now() + 2s;
+  while (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (now() > give_up_at) return fail("another agent is using " + folder.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
+}
+
+// An agent that can't read its guests' control blocks would take a split guest for a broken one.
+Result<> Machine::check_format() {
+  const std::filesystem::path& folder = runtime_.options.run_dir;
+  const std::string ours = std::to_string(memory::ControlBlock::kFormatVersion) + "\n";
+  if (read_file(folder / "format") == ours) return {};
+  if (std::error_code ignored; !std::filesystem::is_empty(folder / "guests", ignored)) {
+    return fail(
+        "this host's guests were started by a version of Ferry whose formats differ. They are "
+        "unharmed: put that version back, and upgrade once the host is empty");
+  }
+  return write_file(folder / "format", ours, Readers::kEveryone);
+}
+
+Result<host::State> Machine::open_state(std::optional<std::string> patch_level) {
+  std::optional<wire::Report> saved;
+  if (std::error_code ignored; std::filesystem::exists(state_file_, ignored)) {
+    if (!saved.emplace().ParseFromString(read_file(state_file_).value_or("")) ||
+        saved->incarnation() == 0) {
+      // A new incarnation would tell the fleet that our guests are dead.
+      return fail("can't read " + state_file_.string());
+    }
+  }
+  const Options& options = runtime_.options;
+  wire::Report description;
+  description.set_host(runtime_.name.value);
+  description.set_rack(options.rack);
+  description.set_cell(options.cell);
+  description.set_address(options.listen);
+  description.set_fallback_address(options.fallback_listen);
+  description.set_fallback_bulk_mbit(options.fallback_bulk_mbit);
+  description.set_fallback_rack_bulk_mbit(options.fallback_rack_bulk_mbit);
+  description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
+  if (!options.real_vms.folders.empty()) {
+    description.mutable_hypervisor()->set_unavailable("the host has yet to hear from its QEMU");
+  }
+  description.mutable_labels()->Add(options.labels.begin(), options.labels.end());
+  if (const Result<> valid = wire::check_labels(description.labels()); !valid) {
+    return fail("--labels: " + valid.error());
+  }
+  description.set_link_mbit(options.link_mbit);
+  description.set_rack_uplink_mbit(options.rack_uplink_mbit);
+  description.set_patch_level(patch_level.value_or(saved ? saved->patch_level() : ""));
+  return host::State::open(*this, description, std::move(saved));
+}
+
+Result<> Machine::adopt_guests() {
+  std::error_code error;
+  for (const std::filesystem::path& folder :
+       std::filesystem::directory_iterator(runtime_.options.run_dir / "guests", error)) {
+    const Result<std::shared_ptr<Guest>> guest = Guest::find(*this, folder);
+    if (!guest) return fail(guest.error());
+    if (*guest) {
+      host_->adopt(*guest, Guest::read_epitaph(folder));
+    } else {
+      host_->bury(Guest::read_epitaph(folder));
+      std::error_code ignored;
+      std::filesystem::remove_all(folder, ignored);
+    }
+  }
+  if (error) return fail("can't list the guests: " + error.message());
+  return {};
+}
+
+void Machine::tick() {
+  for (const auto& [key, guest] : host_->guests()) static_cast<Guest&>(*guest).inspect();
+  host_->tick();
+  after(host::kTickInterval, [this] { tick(); });
+}
+
+wire::ConsoleReply Machine::read_console(const wire::ConsoleRequest& request) {
+  const auto found = host_->guests().find({VmId(request.vm()), Generation(request.generation())});
+  wire::ConsoleReply reply;
+  if (found == host_->guests().end()) {
+    reply.set_error("the guest is not on this host");
+  } else {
+    reply = static_cast<Guest&>(*found->second).read_console();
+  }
+  reply.set_id(request.id());
+  return reply;
+}
+
+Migration::Listener Machine::migration_listener() {
+  return {.on_change = [this] { host_->report_soon(); },
+          .on_end =
+              [this](const wire::Outcome& outcome) {
+                runtime_.host.post([this, outcome] { host_->on_end(outcome); });
+              },
+          .on_orphaned =
+              [this](const wire::Outcome& outcome) {
+                runtime_.host.post([this, outcome] { host_->on_orphaned(outcome); });
+              },
+          .on_hold =
+              [this](const std::shared_ptr<Migration>& migration, migration::HoldPoint point) {
+                runtime_.host.post([this, migration, point] { holds_->hold(migration, point); });
+              }};
+}
+
+// Freeing an image can take a quarter of a second for each GiB, whichever thread lets go last.
+std::shared_ptr<memory::GuestMemory> Machine::share(std::unique_ptr<memory::GuestMemory> memory) {
+  return {memory.release(), [&chores = runtime_.chores](memory::GuestMemory* unused) {
+            chores.post([unused] { delete unused; });
+          }};
+}
+
+void Machine::after(Duration delay, std::function<void()> task) {
+  runtime_.host.after(delay, std::move(task));
+}
+
+uint64_t Machine::random_name() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
+}
+
+void Machine::note(Level level, std::string_view event, const LogFields& fields) {
+  if (event == "refused_order") runtime_.counters.add(Counter::kRefusedOrders);
+  if (level == Level::kInfo) log_info(event, fields);
+  if (level == Level::kWarning) log_warning(event, fields);
+  if (level == Level::kError) log_error(event, fields);
+}
+
+bool Machine::save_state(const wire::Report& state) { return runtime_.save(state_file_, state); }
+
+void Machine::save_outcome(const wire::Outcome& outcome) {
+  runtime_.save(outcome_folder_ / outcome.id(), outcome);
+  disk_.save(outcome);
+}
+
+void Machine::erase_outcome(const std::string& id) {
+  std::error_code ignored;
+  std::filesystem::remove(outcome_folder_ / id, ignored);
+  disk_.erase(id);
+}
+
+Result<host::GuestPtr> Machine::reserve(const wire::VmSpec& spec, Generation generation) {
+  auto memory = memory::GuestMemory::create(spec, runtime_.options.huge_dir);
+  if (!memory) return fail(memory.error());
+  const auto guest = std::make_shared<Guest>(*this, spec, generation);
+  guest->set_memory(share(std::move(*memory)));
+  return guest;
+}
+
+Result<host::GuestPtr> Machine::make_stand_in(const wire::VmSpec& spec, Generation generation) {
+  Result<memory::ControlBlock> block = memory::ControlBlock::create(spec.pages());
+  if (!block) return fail(block.error());
+  const auto guest = std::make_shared<Guest>(*this, spec, generation);
+  guest->set_block(std::make_shared<memory::ControlBlock>(std::move(*block)));
+  return guest;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,144 @@
+#include <link.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <future>
+#include <iostream>
+
+#include "io/net/controller_link.h"
+#include "io/net/fast_gcm.h"
+#include "io/net/monitoring.h"
+#include "programs/agent/admin_socket.h"
+#include "programs/agent/key_folder.h"
+#include "programs/agent/machine.h"
+#include "programs/agent/reception.h"
+
+namespace ferry::agent {
+namespace {
+
+// An agent must be safe to kill at any moment, so that is also how it stops: with no clean-up.
+template <typename T>
+T or_exit(Result<T> result) {
+  if (!result) {
+    flush_log();
+    std::cerr << "ferry-agent: " << result.error() << '\n';
+    std::_Exit(1);
+  }
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+template <typename Task>
+auto run_and_wait(net::Reactor& reactor, Task task) {
+  const auto packaged = std::make_shared<std::packaged_task<decltype(task())()>>(std::move(task));
+  auto result = packaged->get_future();
+  reactor.post([packaged] { (*packaged)(); });
+  return result.get();
+}
+
+sigset_t prepare_process() {
+  ::umask(077);
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGXFSZ}) {
+    ::sigaddset(&signals, signal);
+  }
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// Code that the kernel had evicted, or never loaded, would be read from the disk by whichever
+// thread needed it. False if the limit on locked memory is too low.
+bool lock_code_in_memory() {
+  const auto lock_object = [](dl_phdr_info* object, size_t, void*) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers
+      const auto* start = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+      if (segment.p_type == PT_LOAD && ::mlock(start, segment.p_filesz) != 0) return 1;
+    }
+    return 0;
+  };
+  return ::dl_iterate_phdr(lock_object, nullptr) == 0;
+}
+
+[[noreturn]] void run(const Options& options) {
+  const sigset_t signals = prepare_process();
+  start_log_thread();
+  const bool code_locked = lock_code_in_memory();
+  const Result<> fast_gcm = options.fast_cipher ? net::use_fast_gcm() : fail("it is switched off");
+  const auto credentials = or_exit(net::Credentials::load(options.tls_dir));
+  if (credentials->identity().kind != "host") {
+    or_exit<void>(fail("the certificate in " + options.tls_dir.string() + " is not a host's"));
+  }
+  Runtime runtime(options, *credentials);
+  net::EventLoop control_loop;
+  // Each has a thread of its own: /metrics waits for the host's thread, and a lane waits for
+  // nothing.
+  net::EventLoop accept_loop;
+  net::EventLoop metrics_loop;
+  std::optional<net::ControllerLink> controller;
+  Machine machine(runtime, [&](wire::Report report) {
+    if (controller) controller->report(std::move(report));
+  });
+  std::optional<Reception> reception;
+
+  if (!options.controllers.empty()) {
+    const auto on_orders = [&](wire::Orders orders) {
+      runtime.host.post(
+          [&machine, orders = std::move(orders)] { machine.host().on_leaders_orders(orders); });
+    };
+    controller.emplace(control_loop, *credentials, options.controllers, on_orders,
+                       std::bind_front(&Runtime::refuse_connection, &runtime),
+                       options.fallback_controllers);
+    controller->serve_consoles([&](wire::ConsoleRequest request, auto reply) {
+      runtime.host.post([&machine, request = std::move(request), reply = std::move(reply)] {
+        reply(machine.read_console(request));
+      });
+    });
+  }
+  KeyFolder keys(options.tls_dir, *credentials, runtime.revoked_keys,
+                 controller ? &*controller : nullptr);
+  run_and_wait(runtime.host, [&] {
+    or_exit(machine.start());
+    or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
+    or_exit(serve_admin_socket(runtime, machine.host()));
+  });
+
+  const auto metrics = [&] {
+    return runtime.counters.metrics(
+        run_and_wait(runtime.host, [&] { return machine.host().report(); }));
+  };
+  const auto readiness = [&]() -> Result<> {
+    if (controller && !controller->has_leader()) return fail("no controller leads this cell");
+    return {};
+  };
+  std::unique_ptr<net::HttpServer> monitoring;
+  if (!options.metrics_listen.empty()) {
+    monitoring =
+        or_exit(net::serve_monitoring(metrics_loop, options.metrics_listen, {metrics, readiness}));
+  }
+  if (!fast_gcm) log_info("no_fast_cipher", {{"reason", fast_gcm.error()}});
+  log_info("up",
+           {{"host", runtime.name}, {"version", FERRY_VERSION}, {"code_locked", code_locked}});
+
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM; ::sigwait(&signals, &signal)) {
+    if (signal == SIGHUP) keys.reload();
+  }
+  flush_log();
+  std::_Exit(0);
+}
+
+}  // namespace
+}  // namespace ferry::agent
+
+int main(int argc, char** argv) {
+  const auto parsed = ferry::agent::parse_options(argc, argv);
+  if (const int* exit_code = std::get_if<int>(&parsed)) return *exit_code;
+  ferry::agent::run(std::get<ferry::agent::Options>(parsed));
+}

@@ -1,0 +1,250 @@
+#include "programs/agent/migration.h"
+
+#include "base/overloaded.h"
+#include "base/text.h"
+
+namespace ferry::agent {
+
+using migration::LaneId;
+
+Migration::Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role, Listener listener)
+    : host::Migration(std::move(spec), role), runtime_(runtime), listener_(std::move(listener)) {}
+
+void Migration::poll() {
+  step([&](Time) { shun_revoked_peer(); });
+}
+
+// An abort does nothing after the commit, so a guest that is split goes on getting its pages.
+void Migration::shun_revoked_peer() {
+  if (!runtime_.revoked_keys.contains(peer_key_)) return;
+  wire::Orders::Verdict abort;
+  abort.set_kind(wire::Orders::Verdict::ABORT);
+  abort.set_reason("the other host's key has been revoked");
+  side().on_verdict(abort);
+}
+
+void Migration::on_verdict(const wire::Orders::Verdict& verdict) {
+  step([&](Time) { side().on_verdict(verdict); });
+}
+
+void Migration::on_guest_died() {
+  step([&](Time) { side().on_guest_died(); });
+}
+
+void Migration::release(migration::HoldPoint point) {
+  step([&](Time) { side().release(point); });
+}
+
+wire::MigrationReport Migration::report() {
+  const auto held = lock();
+  return last_report_ ? *last_report_ : side().report(net::now());
+}
+
+net::Reactor& Migration::reactor_for(uint32_t lane) const {
+  return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec().id()));
+}
+
+// The lock is held for microseconds, and going to sleep on it would cost a fault far more.
+std::unique_lock<std::mutex> Migration::lock() {
+  constexpr int kTries = 1000;
+  std::unique_lock held(mutex_, std::defer_lock);
+  for (int i = 0; i < kTries; ++i) {
+    if (held.try_lock()) return held;
+  }
+  held.lock();
+  return held;
+}
+
+bool Migration::step(const std::function<void(Time)>& input) {
+  const auto self = shared_from_this();
+  std::vector<Deed> deeds;
+  {
+    const auto held = lock();
+    if (side().ended()) return false;
+    const Time now = net::now();
+    input(now);
+    for (migration::Effect& effect : side().poll(now)) plan(effect, deeds);
+    plan_alarm(now, deeds);
+  }
+  for (const Deed& deed : deeds) deed();
+  return true;
+}
+
+// Nearly every fault moves the deadline, so the timer is set only after its fetch has gone out.
+void Migration::plan_alarm(Time now, std::vector<Deed>& deeds) {
+  if (alarm_at_ <= now) alarm_at_ = Time::max();
+  const Time deadline = side().deadline();
+  if (deadline >= alarm_at_) return;
+  alarm_at_ = deadline;
+  // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
+  deeds.emplace_back([this, deadline] {
+    reactor_for(1).after(deadline - net::now(), [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->poll();
+    });
+  });
+}
+
+void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
+  if (auto* request = std::get_if<migration::AskGuest>(&effect)) return ask_guest(*request);
+  const auto fence = [&](const migration::Fence& fenced) {
+    while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
+      auto entry = lanes_.extract(lanes_.begin());
+      net::Reactor& reactor = reactor_for(entry.key().index);
+      reactor.post([self = shared_from_this(), &reactor, lane = entry.mapped(), fenced] {
+        self->drain_fenced(reactor, lane, fenced.hang_up);
+      });
+    }
+  };
+  const auto close = [&](const migration::CloseProbe& closed) {
+    if (auto entry = lanes_.extract(closed.probe)) {
+      runtime_.urgent.post([lane = entry.mapped()] { lane->close(); });
+    }
+  };
+  const auto note = [&](migration::Note& noted) {
+    deeds.emplace_back([this, noted = std::move(noted)] { write_note(noted); });
+  };
+  const auto hold = [&](const migration::Hold& held) {
+    deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
+  };
+  const auto promote = [&](const migration::PromoteProbe& promotion) {
+    plan_promotion(promotion, deeds);
+  };
+  const auto orphan = [&](const migration::Orphan& orphaned) {
+    listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
+  };
+  std::visit(Overloaded{fence, close, promote, note, hold, orphan,
+                        [&](migration::Send& send) { plan_send(send, deeds); },
+                        [&](const migration::End& end) { plan_end(end.outcome, deeds); },
+                        [&](const auto&) {
+                          deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
+                        }},
+             effect);
+}
+
+// Under the lock, as the order of requests matters.
+void Migration::ask_guest(migration::AskGuest& request) {
+  if (!link_) return;
+  link_->ask(std::move(request), [weak = weak_from_this()](const migration::GuestAnswer& answer) {
+    if (const auto self = weak.lock()) {
+      self->step([&](Time) { self->side().on_guest_answer(answer); });
+    }
+  });
+}
+
+// In step with plan_send, so that the lane has its new name before its hello goes out.
+void Migration::plan_promotion(const migration::PromoteProbe& promotion, std::vector<Deed>& deeds) {
+  const std::shared_ptr<net::Lane> lane = lanes_.extract(promotion.probe).mapped();
+  lanes_[promotion.lane] = lane;
+  Deed deed = [self = shared_from_this(), id = promotion.lane, lane] {
+    self->listen(id, lane);
+    // It may have broken just now, under its old name.
+    if (lane->closed()) {
+      self->step([&](Time now) { self->side().on_lane_failed(id, "the stream ended", now); });
+    }
+  };
+  runtime_.urgent.is_current() ? deeds.push_back(std::move(deed))
+                               : runtime_.urgent.post(std::move(deed));
+}
+
+net::Lane::Outgoing Migration::encode(const migration::Send& send) {
+  return {
+      wire::encode_frame_head(send.lane.epoch, send.message, migration::count_pages(send.payload))};
+}
+
+void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
+  const auto found = lanes_.find(send.lane);
+  if (found == lanes_.end()) return;
+  net::Reactor& reactor = reactor_for(send.lane.index);
+  Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
+    if (send.pace)
+      lane->pace(send.pace->bytes_per_s, send.pace->through_losses,
+                 migration::count_pages(send.payload) * kPageBytes);
+    lane->send(self->encode(send));
+  };
+  if (reactor.is_current()) {
+    deeds.push_back(std::move(deed));
+  } else {
+    // Queued under the lock, so that frames from different threads keep their order.
+    reactor.post(std::move(deed));
+  }
+}
+
+void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds) {
+  last_report_ = outcome.last_report();
+  for (const auto& [id, lane] : std::exchange(lanes_, {})) {
+    net::Reactor& reactor = reactor_for(id.index);
+    reactor.post([&drain = runtime_.drain, &reactor, lane = lane, role = role()] {
+      role == wire::SOURCE ? drain.take(reactor, lane, [](Epoch) {}) : lane->close();
+    });
+  }
+  deeds.emplace_back([this, outcome, epoch = side().epoch()] {
+    const std::string result = lower_case(wire::Outcome::Result_Name(outcome.result()));
+    write_note({"ended", epoch, {{"result", result}, {"reason", outcome.reason()}}});
+    listener_.on_end(outcome);
+  });
+}
+
+void Migration::write_note(const migration::Note& note) {
+  LogFields fields = log_fields();
+  fields.emplace_back("epoch", note.epoch);
+  fields.insert(fields.end(), note.fields.begin(), note.fields.end());
+  // Counted first, so that a counter is never behind the log.
+  if (note.event == "paused") runtime_.counters.add(Counter::kPauses);
+  if (note.event == "switched") runtime_.counters.add(Counter::kPathSwitches);
+  if (note.event == "bad_frame") runtime_.counters.add(Counter::kBadFrames);
+  if (note.event == "stale_frame") runtime_.counters.add(Counter::kStaleFramesRejected);
+  log_info(note.event, fields);
+  if (note.event != "progress" && note.event != "flowing" && note.event != "stale_frame") {
+    listener_.on_change();
+  }
+}
+
+void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
+  lanes_[id] = lane;
+  peer_key_ = lane->peer_key();
+  if (runtime_.revoked_keys.contains(peer_key_)) {
+    reactor_for(id.index).post([self = shared_from_this()] { self->poll(); });
+  }
+  listen(id, lane);
+}
+
+void Migration::listen(LaneId id, const std::shared_ptr<net::Lane>& lane) {
+  id.index == migration::kUrgentLane ? lane->mark_urgent() : lane->mark_bulk();
+  const auto self = shared_from_this();
+  const auto on_frame = [self, id, &connection = *lane](const wire::Frame& frame) {
+    self->on_frame(id, connection, frame);
+    if (id.index == migration::kUrgentLane &&
+        (frame.message.has_fetch() || frame.message.has_pages())) {
+      self->runtime_.poller.on_served(connection);
+    }
+  };
+  const auto on_fault = [self, id](const net::Lane::Fault& fault) {
+    self->step([&](Time now) {
+      fault.bad_bytes ? self->side().on_bad_frame(id, fault.reason, now)
+                      : self->side().on_lane_failed(id, fault.reason, now);
+    });
+  };
+  const auto on_bytes = [self, id] {
+    self->step([&](Time now) { self->side().on_bytes(id, now); });
+  };
+  lane->attach(reactor_for(id.index),
+               {.on_bytes = on_bytes, .on_frame = on_frame, .on_fault = on_fault});
+}
+
+// The lane may outlive the migration, and must not keep its memory alive.
+void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                             bool hang_up) {
+  runtime_.drain.take(
+      reactor, lane,
+      [&runtime = runtime_, weak = weak_from_this(), fields = log_fields()](Epoch epoch) {
+        const auto self = weak.lock();
+        if (self && self->step([&](Time) { self->side().count_stale_frame(epoch); })) return;
+        LogFields line = fields;
+        line.emplace_back("frame_epoch", epoch);
+        runtime.counters.add(Counter::kStaleFramesRejected);
+        log_info("stale_frame", line);
+      });
+  if (hang_up) lane->stop_sending();
+}
+
+}  // namespace ferry::agent

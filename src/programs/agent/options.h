@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/migration/budget.h"
+#include "core/migration/side.h"
+#include "programs/qemu/host_settings.h"
+
+namespace ferry::agent {
+
+// docs/reference/agent.md explains each.
+struct Options {
+  std::filesystem::path tls_dir;
+  std::string listen;
+  uint64_t memory_mib = 0;
+  std::filesystem::path run_dir = "/run/ferry";
+  std::filesystem::path data_dir = "/var/lib/ferry";
+  std::string rack = "default";
+  std::string cell = "default";
+  std::vector<std::string> controllers;
+  std::string fallback_listen;
+  std::vector<std::string> fallback_controllers;
+  uint32_t fallback_bulk_mbit = 100;
+  uint32_t fallback_rack_bulk_mbit = 250;
+  std::filesystem::path huge_dir;
+  std::filesystem::path record_dir;
+  std::filesystem::path guest_program;
+  qemu::HostSettings real_vms;
+  std::vector<std::string> labels;
+  uint32_t link_mbit = 0;
+  uint32_t rack_uplink_mbit = 0;
+  migration::Priorities priorities = migration::Priorities::kDetect;
+  std::filesystem::path patch_level_file;
+  double cpu_budget = 0;
+  std::optional<uint32_t> poll_gap_us;
+  std::string metrics_listen;
+  bool fast_cipher = true;
+  std::filesystem::path hold_socket;
+  migration::Settings protocol;
+
+  // One of ferry-qemu's commands, with what the host allows.
+  std::vector<std::string> qemu_command(const std::string& command) const;
+};
+
+// The options, or the exit code after printing help or one line about a mistake.
+std::variant<Options, int> parse_options(int argc, char** argv);
+
+}  // namespace ferry::agent

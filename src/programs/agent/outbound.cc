@@ -1,0 +1,143 @@
+#include "programs/agent/outbound.h"
+
+#include "base/clock.h"
+
+namespace ferry::agent {
+
+using migration::LaneId;
+
+Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory,
+                   std::shared_ptr<GuestLink> link, Listener listener)
+    : Migration(runtime, memory->control_block().outbound().spec(), wire::SOURCE,
+                std::move(listener)),
+      memory_(std::move(memory)),
+      core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
+            runtime.options.protocol, net::now(), &runtime.budget) {
+  link_ = std::move(link);
+}
+
+void Outbound::begin() {
+  runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
+  poll();  // a record that an earlier agent left may already call for an end
+  runtime_.chores.post([self = self()] { self->survey(); });
+}
+
+void Outbound::survey() {
+  memory_->survey();
+  if (memory_->image().damaged()) {
+    wire::Orders::Verdict abort;
+    abort.set_kind(wire::Orders::Verdict::ABORT);
+    abort.set_reason("the image can't be read");
+    return on_verdict(abort);
+  }
+  const bool is_offered =
+      memory_->control_block().outbound().phase == migration::SourcePhase::kOffered;
+  if (!is_offered || !WriteWatch::pays_for(spec())) return;
+  if (link_->samples_on_request() || !memory_->lacks_accessed_bits()) return;
+  const auto during_move = [weak = std::weak_ptr(self())](const std::function<void()>& task) {
+    const auto self = weak.lock();
+    return self && self->step([&](Time) { task(); });
+  };
+  write_watch_ = std::make_shared<WriteWatch>(runtime_, memory_, link_, during_move);
+  write_watch_->begin();
+}
+
+// On the same thread as the survey, and so after it.
+void Outbound::allow_handover() {
+  if (std::exchange(allowed_, true)) return;
+  // A real VM began to sample its accesses only when the move was offered. Its destination takes
+  // about this long to start QEMU anyway.
+  constexpr Duration kTimeToSample = 200ms;
+  const bool samples = spec().mode() == wire::POSTCOPY && link_->samples_on_request();
+  runtime_.chores.post([self = self(), samples, kTimeToSample] {
+    if (!samples) return self->find_busy_pages();
+    self->runtime_.chores.after(kTimeToSample, [self] { self->find_busy_pages(); });
+  });
+}
+
+void Outbound::find_busy_pages() {
+  const auto allow = [weak = std::weak_ptr(self())] {
+    if (const auto self = weak.lock()) self->step([&](Time) { self->core_.allow_handover(); });
+  };
+  if (write_watch_) return write_watch_->finish(allow);
+  memory_->rank_pages();
+  allow();
+}
+
+void say_farewell(Runtime& runtime, net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                  Epoch epoch) {
+  const auto farewell = migration::Source::farewell("the source has no image for this migration");
+  lane->send({wire::encode_frame_head(epoch, farewell, 0)});
+  runtime.drain.take(reactor, lane, [](Epoch) {});
+}
+
+void Outbound::take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
+                         const wire::Hello& hello) {
+  lane->move_to(reactor_for(hello.lane()),
+                [self = self(), lane, epoch, hello] { self->greet(lane, epoch, hello); });
+}
+
+void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
+                     const wire::Hello& hello) {
+  bool stale = false;
+  bool second_block = false;
+  const bool live = step([&](Time now) {
+    migration::Record& record = memory_->control_block().outbound();
+    const Duration today = unix_time();
+    if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {
+      return runtime_.refuse_connection(dates.error());
+    }
+    const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
+    if (id) record.trust_peer(lane->peer_validity(), today);
+    if (!id) {
+      runtime_.refuse_connection(id.error());
+      second_block = core_.is_second_block(hello);
+    } else if (core_.is_current(*id)) {
+      add_lane(*id, lane);
+    } else {
+      stale = true;
+    }
+  });
+  // The end of a bulk lane must not overtake the farewell, or it would count as a pause.
+  if (!live && hello.lane() != migration::kUrgentLane) {
+    runtime_.drain.take(reactor_for(hello.lane()), lane, [](Epoch) {});
+  }
+  if (stale) drain_fenced(reactor_for(hello.lane()), lane);
+  if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
+}
+
+void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& frame) {
+  std::optional<migration::LaneSample> sample;
+  if (frame.message.has_fetch() &&
+      (lane.index != migration::kUrgentLane || urgent_sample_is_due())) {
+    const net::Lane::Statistics tcp = connection.statistics();
+    sample = {.delivered_bytes = tcp.acknowledged_bytes,
+              .lost_bytes = tcp.retransmitted_bytes,
+              .round_trips = tcp.laps.count,
+              .quickest = tcp.laps.quickest,
+              .average = tcp.usual_round_trip,
+              .quickest_ever = tcp.least_round_trip};
+  }
+  step([&](Time now) { core_.on_frame(lane, frame, now, sample); });
+}
+
+// A sample costs a system call, for which a fault waits.
+bool Outbound::urgent_sample_is_due() {
+  const Time now = net::now();
+  if (now - urgent_sampled_at_ < migration::Rounds::kShortest) return false;
+  urgent_sampled_at_ = now;
+  return true;
+}
+
+net::Lane::Outgoing Outbound::encode(const migration::Send& send) {
+  net::Lane::Outgoing frame = Migration::encode(send);
+  for (const migration::PageRange& range : send.payload) {
+    frame.payload.push_back(memory_->image().bytes(range));
+  }
+  frame.owner = memory_;
+  if (!send.payload.empty()) frame.spoilt = &memory_->image().damaged();
+  runtime_.counters.add(Counter::kPageBytesSent, migration::count_pages(send.payload) * kPageBytes);
+  return frame;
+}
+
+}  // namespace ferry::agent

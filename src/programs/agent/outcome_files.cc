@@ -1,0 +1,22 @@
+#include "programs/agent/outcome_files.h"
+
+#include "base/files.h"
+
+namespace ferry::agent {
+
+std::vector<wire::Outcome> read_outcomes(const std::filesystem::path& folder) {
+  std::vector<wire::Outcome> outcomes;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
+    wire::Outcome outcome;
+    if (outcome.ParseFromString(read_file(file).value_or("")) &&
+        outcome.id() == file.path().filename()) {
+      outcomes.push_back(std::move(outcome));
+    } else {
+      std::filesystem::remove(file, ignored);
+    }
+  }
+  return outcomes;
+}
+
+}  // namespace ferry::agent

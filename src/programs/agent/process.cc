@@ -1,0 +1,98 @@
+#include "programs/agent/process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cerrno>
+#include <charconv>
+#include <csignal>
+
+#include "base/check.h"
+
+// The C library's clone() under its other name, which ThreadSanitizer doesn't take for a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
+
+namespace ferry::agent {
+namespace {
+
+constexpr int kFirstInherited = 3;
+
+struct Launch {
+  const Process::Command& command;
+  std::vector<char*> arguments;
+  int error = 0;
+};
+
+// Runs in our memory until exec, while our thread waits: only plain system calls are safe.
+int become(void* pointer) {
+  auto& launch = *static_cast<Launch*>(pointer);
+  const Process::Command& command = launch.command;
+  ::setsid();
+  std::array<char, 16> pid{};
+  const char* end = std::to_chars(pid.begin(), pid.end(), ::syscall(SYS_getpid)).ptr;
+  bool ready = command.pid_file < 0 ||
+               ::syscall(SYS_write, command.pid_file, pid.data(), end - pid.data()) > 0;
+  ready = ready && ::syscall(SYS_dup3, command.output, STDOUT_FILENO, 0) >= 0 &&
+          ::syscall(SYS_dup3, STDOUT_FILENO, STDERR_FILENO, 0) >= 0;
+
+  // Out of the way first, as one may have the number that another is to get.
+  std::array<int, 8> moved{};
+  const int count = static_cast<int>(command.inherited.size());
+  for (int i = 0; i < count; ++i) {
+    moved[i] = ::fcntl(command.inherited[i], F_DUPFD_CLOEXEC, kFirstInherited + count);
+  }
+  for (int i = 0; i < count; ++i) {
+    ready = ready && ::syscall(SYS_dup3, moved[i], kFirstInherited + i, 0) >= 0;
+  }
+
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  if (ready) ::execv(launch.arguments[0], launch.arguments.data());
+  launch.error = errno;
+  return 127;
+}
+
+}  // namespace
+
+Result<Process> Process::spawn(const Command& command) {
+  FERRY_CHECK(command.inherited.size() <= 8);
+  Launch launch{command};
+  for (const std::string& argument : command.arguments) {
+    launch.arguments.push_back(const_cast<char*>(argument.c_str()));
+  }
+  launch.arguments.push_back(nullptr);
+
+  std::vector<char> stack(size_t{64} * 1024);
+  int pidfd = -1;
+  if (::__clone(become, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD,
+                &launch, &pidfd) < 0) {
+    return fail_with_errno("can't start a process");
+  }
+  Process process{Fd(pidfd)};
+  if (launch.error == 0) return process;
+  process.reap();
+  errno = launch.error;
+  return fail_with_errno("can't run " + command.arguments[0]);
+}
+
+Result<std::optional<Process>> Process::find(pid_t pid) {
+  Fd fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  if (fd) return Process(std::move(fd));
+  if (errno == ESRCH) return std::nullopt;
+  return fail_with_errno("can't open a process");
+}
+
+void Process::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
+
+int Process::reap() const {
+  siginfo_t info{};
+  const bool exited = ::waitid(P_PIDFD, fd(), &info, WEXITED) == 0 && info.si_code == CLD_EXITED;
+  return exited ? info.si_status : -1;
+}
+
+}  // namespace ferry::agent

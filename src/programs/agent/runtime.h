@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "core/migration/budget.h"
+#include "io/net/reactor.h"
+#include "io/net/tls.h"
+#include "programs/agent/counters.h"
+#include "programs/agent/drain.h"
+#include "programs/agent/fault_poller.h"
+#include "programs/agent/options.h"
+#include "programs/agent/revoked_keys.h"
+
+namespace ferry::agent {
+
+// What every part of the agent shares, for the life of the process. These are all of its threads
+// that have to do with guests, however many there are.
+struct Runtime {
+  Runtime(Options options, const net::Credentials& credentials);
+
+  // Lane 0 of every migration is on the urgent thread. `spread` differs between migrations.
+  net::Reactor& reactor_for_lane(uint32_t lane, size_t spread);
+  uint32_t bulk_lanes_for(const wire::MigrationSpec& spec) const;
+
+  void refuse_connection(const std::string& reason);
+  // Replaces a file in one step. A failure is logged and counted.
+  bool save(const std::filesystem::path& path, const google::protobuf::MessageLite& message);
+
+  const Options options;
+  const net::Credentials& credentials;
+  const HostId name;
+  Counters counters;
+  Drain drain;
+  RevokedKeys revoked_keys;
+  migration::Budget budget;
+  CpuBudget cpu;
+
+  net::Reactor host{"host"};  // orders, reports, processes, disks
+  // Faults, urgent lanes and guests' sockets.
+  net::Reactor urgent{"urgent", [this] { cpu.charge(); }};
+  // Kept from the others, as each takes a millisecond.
+  net::Reactor handshakes{"handshakes", [this] { cpu.charge(); }};
+  // Surveying and freeing memory.
+  net::Reactor chores{"chores", [this] { cpu.charge(); }};
+  std::deque<net::Reactor> bulk;
+  std::deque<net::Reactor> reservers;  // touching fresh memory can take seconds for each GiB
+  FaultPoller poller;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,138 @@
+#include "programs/cli/client/api.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr Duration kRestBetweenRounds = 250ms;
+constexpr Duration kLongestSilence = 16s;
+constexpr Duration kStreamSilenceLimit = 3s;  // a stream sends an empty line every second
+constexpr long kNotFound = 404;
+
+std::string with_query(std::string path, const Query& query) {
+  char separator = '?';
+  for (const auto& [key, value] : query) {
+    if (!value.empty()) path += std::exchange(separator, '&') + key + "=" + url_escaped(value);
+  }
+  return path;
+}
+
+std::string error_in(const HttpResponse& response) {
+  const std::string said = text(parse_json(response.body).value_or(nullptr), "error");
+  return said.empty() ? fmt::format("HTTP status {}", response.status) : said;
+}
+
+Json answer_in(const HttpResponse& response) {
+  if (response.status >= 300) throw CommandError{Exit::kRefused, error_in(response)};
+  auto answer = parse_json(response.body);
+  if (!answer) throw CommandError{Exit::kUnreachable, "the answer is " + answer.error()};
+  return std::move(*answer);
+}
+
+}  // namespace
+
+std::string path_of(std::string_view kind, std::string_view id, std::string_view rest) {
+  return fmt::format("/v1/{}/{}{}", kind, url_escaped(id), rest);
+}
+
+Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest request) const {
+  request.url = controller + request.url;
+  request.ca_file = settings_.ca_file;
+  request.headers.push_back("Authorization: Bearer " + settings_.token);
+  return fetch(request);
+}
+
+HttpResponse Api::send(HttpRequest request) {
+  const auto& controllers = settings_.controllers;
+  const Time deadline = now() + settings_.patience;
+  bool may_have_arrived = false;
+  while (true) {
+    std::vector<std::string> reasons;
+    size_t untrusted = 0;
+    for (size_t tried = 0; tried < controllers.size(); ++tried) {
+      const auto response = send_to(controllers[preferred_], request);
+      if (response && response->status < 500) return *response;
+      const std::string why = response ? error_in(*response) : response.error();
+      untrusted += why.starts_with(kUntrusted);
+      reasons.push_back(controllers[preferred_] + ": " + why);
+      preferred_ = (preferred_ + 1) % controllers.size();
+    }
+    may_have_arrived |= untrusted < controllers.size();
+    const auto why = fmt::format("{}", fmt::join(reasons, "; "));
+    if (!may_have_arrived) throw CommandError{Exit::kUsage, why};
+    if (now() >= deadline) {
+      throw CommandError{Exit::kUnreachable, "no controller could answer: " + why};
+    }
+    // A frozen controller is passed over quickly, but if all are slow they are given time.
+    request.silence_limit = std::min({request.silence_limit * 2, kLongestSilence,
+                                      std::max(request.silence_limit, deadline - now())});
+    std::this_thread::sleep_for(kRestBetweenRounds);
+  }
+}
+
+Json Api::get(const std::string& path, const Query& query) {
+  return answer_in(send({.url = with_query(path, query)}));
+}
+
+std::optional<Json> Api::find(const std::string& path) {
+  const auto response = send({.url = path});
+  if (response.status == kNotFound) return std::nullopt;
+  return answer_in(response);
+}
+
+boost::json::array Api::list(const std::string& path, Query query) {
+  boost::json::array all;
+  query["limit"] = "2000";
+  do {
+    const Json page = get(path, query);
+    all.insert(all.end(), items(page, "items").begin(), items(page, "items").end());
+    query["after"] = text(page, "next");
+  } while (!query["after"].empty());
+  return all;
+}
+
+Json Api::post(const std::string& path, const Json& body, const std::string& idempotency_key) {
+  HttpRequest request{.method = "POST",
+                      .url = path,
+                      .headers = {"Content-Type: application/json", "Expect:"},
+                      .body = to_string(body)};
+  if (!idempotency_key.empty()) request.headers.push_back("Idempotency-Key: " + idempotency_key);
+  return answer_in(send(request));
+}
+
+void Api::remove(const std::string& path) {
+  const auto response = send({.method = "DELETE", .url = path});
+  if (response.status != kNotFound) answer_in(response);
+}
+
+void Api::follow_events(Query query, const std::function<void(const Json&)>& on_event,
+                        const std::function<void(const std::string&)>& on_outage) {
+  query["follow"] = "true";
+  size_t failures = 0;
+  const auto on_line = [&](std::string_view line) {
+    failures = 0;
+    if (const auto event = parse_json(line)) {
+      query["after"] = text(*event, "id");
+      on_event(*event);
+    }
+  };
+  for (;; preferred_ = (preferred_ + 1) % settings_.controllers.size()) {
+    const auto ended =
+        send_to(settings_.controllers[preferred_], {.url = with_query("/v1/events", query),
+                                                    .silence_limit = kStreamSilenceLimit,
+                                                    .on_line = on_line});
+    if (ended && ended->status / 100 == 4) throw CommandError{Exit::kRefused, error_in(*ended)};
+    if (++failures == settings_.controllers.size() + 1) {
+      on_outage(ended ? error_in(*ended) : ended.error());
+    }
+    std::this_thread::sleep_for(kRestBetweenRounds);
+  }
+}
+
+}  // namespace ferry::cli

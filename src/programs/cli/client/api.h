@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "programs/cli/client/http.h"
+#include "programs/cli/exit.h"
+#include "programs/cli/json.h"
+
+namespace ferry::cli {
+
+struct ApiSettings {
+  std::vector<std::string> controllers;  // URLs; at least one
+  std::filesystem::path ca_file;
+  std::string token;
+  Duration patience;  // how long to go on trying them
+};
+
+using Query = std::map<std::string, std::string>;  // empty values are left out
+
+// "/v1/KIND/ID" and then `rest`.
+std::string path_of(std::string_view kind, std::string_view id, std::string_view rest = "");
+
+// The API of docs/reference/openapi.yaml, at whichever controller answers. Every request is safe to
+// repeat, so one that gets no answer, or a 5xx, goes to the next controller. Throws CommandError.
+class Api {
+ public:
+  explicit Api(ApiSettings settings) : settings_(std::move(settings)) {}
+
+  Json get(const std::string& path, const Query& query = {});
+  std::optional<Json> find(const std::string& path);  // nothing if there is no such thing
+  boost::json::array list(const std::string& path, Query query);  // every page
+  Json post(const std::string& path, const Json& body = boost::json::object(),
+            const std::string& idempotency_key = "");
+  void remove(const std::string& path);  // succeeds if it is already gone
+
+  // Passes on each event after query["after"] once, across any number of failovers, for ever.
+  [[noreturn]] void follow_events(Query query, const std::function<void(const Json&)>& on_event,
+                                  const std::function<void(const std::string&)>& on_outage);
+
+  // One attempt at one controller.
+  Result<HttpResponse> send_to(const std::string& controller, HttpRequest request) const;
+  const ApiSettings& settings() const { return settings_; }
+
+ private:
+  HttpResponse send(HttpRequest request);
+
+  ApiSettings settings_;
+  size_t preferred_ = 0;
+};
+
+}  // namespace ferry::cli

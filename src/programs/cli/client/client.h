@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "programs/cli/client/api.h"
+#include "programs/cli/text/format.h"
+
+namespace ferry::cli {
+
+// The flags that every command which talks to a controller shares.
+struct ClientOptions {
+  std::string config;
+  std::vector<std::string> controllers;
+  std::string ca_file;
+  std::string token_file;
+  std::string output = "table";
+  double retry_for_s = 15;
+  double timeout_s = 0;  // for waiting; 0 = for ever
+};
+
+// Reaches the controllers and prints their answers as the user asked.
+class Client {
+ public:
+  ClientOptions options;
+
+  // Reads the configuration at first use. Throws CommandError.
+  Api& api();
+  Api impatient_api();  // for requests that are about to be repeated anyway
+  bool is_configured() const;
+  bool wants_json() const { return options.output == "json"; }
+
+  // One of the two, on standard output.
+  void print(const Json& answer, const std::string& in_words) const;
+  void print_list(const boost::json::array& list, const Row& heading,
+                  const std::function<Row(const Json&)>& row) const;
+
+  // Fetches `path` until `is_over` likes the answer, which is null once the thing is gone. An
+  // outage of the controllers is waited out, and told to `on_outage`.
+  Json wait_for(const std::string& path, const std::function<bool(const Json&)>& is_over,
+                const std::function<void(const std::string&)>& on_outage = {});
+
+ private:
+  std::filesystem::path config_path() const;
+
+  std::optional<Api> api_;
+};
+
+}  // namespace ferry::cli

@@ -1,0 +1,143 @@
+#include <fmt/format.h>
+
+#include "programs/cli/commands/commands.h"
+#include "programs/cli/text/explain.h"
+#include "programs/cli/text/wording.h"
+
+namespace ferry::cli {
+namespace {
+
+std::string state_cell(const Json& migration) {
+  if (flag(migration, "presumed_lost")) return "presumed_lost";
+  const std::string state = migration_phase(migration);
+  if (state != "paused" && number(migration, "stuck_for_s") > 0) return state + " (stuck)";
+  return text(migration, "network") == "fallback" ? state + " (fallback)" : state;
+}
+
+std::string network_text(const Json& migration) {
+  if (!field(migration, "ended_at").is_null()) return "";
+  return text(migration, "network") +
+         (flag(migration, "small_segments") ? ", small packets only" : "");
+}
+
+Row migration_row(const Json& migration) {
+  return {text(migration, "id"),     text(migration, "vm"),
+          text(migration, "source"), text(migration, "destination"),
+          state_cell(migration),     percent_text(fraction_done(migration)),
+          text(migration, "pauses"), stall_text(migration)};
+}
+
+// One character for every two parts of the image: '.' holds nothing, '#' everything.
+std::string page_map(const Json& migration) {
+  const auto& parts = items(migration, "page_map");
+  std::string map;
+  for (size_t index = 0; index < parts.size(); index += 2) {
+    const int held = parts[index].to_number<int>() +
+                     parts[std::min(index + 1, parts.size() - 1)].to_number<int>();
+    map += held == 0 ? '.' : held < 255 ? ':' : held < 2 * 255 ? '+' : '#';
+  }
+  return map;
+}
+
+std::string missing_pages(const Json& migration) {
+  constexpr size_t kMostRanges = 4;
+  if (number(migration, "pages_missing") == 0) return "";
+  std::string words = text(migration, "pages_missing");
+  const auto& ranges = items(migration, "missing_ranges");  // first page, count, ...
+  for (size_t index = 0; index + 1 < std::min(ranges.size(), 2 * kMostRanges); index += 2) {
+    const auto first = ranges[index].to_number<uint64_t>();
+    const auto count = ranges[index + 1].to_number<uint64_t>();
+    words += fmt::format("{} {}-{}", index == 0 ? ":" : ",", first, first + count - 1);
+  }
+  return ranges.size() > 2 * kMostRanges ? words + ", and more (see -o json)" : words;
+}
+
+std::string timeline(const Json& migration) {
+  std::string lines;
+  for (const auto& event : items(migration, "timeline")) {
+    lines += fmt::format("  {}  {}\n", time_text(number(event, "time")), text(event, "message"));
+  }
+  return lines.empty() ? "" : "\n" + lines;
+}
+
+std::string migration_details(const Json& migration) {
+  const double done = fraction_done(migration);
+  const double age_s = number(migration, "figures_age_s");
+  const double stuck_s = number(migration, "stuck_for_s");
+  return details({
+             {"Migration", text(migration, "id")},
+             {"Job", text(migration, "job")},
+             {"Guest", text(migration, "vm")},
+             {"Memory", memory_text(migration)},
+             {"Route", route(migration)},
+             {"Mode", text(migration, "mode")},
+             {"State", with_reason(migration_state(migration), migration)},
+             {"Stuck",
+              stuck_s > 0 ? duration_text(stuck_s) + ": " + text(migration, "likely_cause") : ""},
+             {"Network", network_text(migration)},
+             {"Figures", age_s > 0 ? duration_text(age_s) + " old: the destination is silent" : ""},
+             {"Progress", fmt::format("{} {}, {}", bar(done, 20), percent_text(done),
+                                      bytes_text(number(migration, "bytes_done")))},
+             {"Pages held", page_map(migration)},
+             {"Pages missing", missing_pages(migration)},
+             {"Blocked vCPUs", age_s > 0 ? "unknown" : text(migration, "blocked_vcpus")},
+             {"Stall", stall_text(migration)},
+             {"Pauses", text(migration, "pauses")},
+             {"Epoch", text(migration, "epoch")},
+             {"Stale frames", text(migration, "stale_frames")},
+             {"Started", time_text(number(migration, "started_at"))},
+             {"Ended", time_text(number(migration, "ended_at"))},
+         }) +
+         timeline(migration);
+}
+
+// At night one knows the guest's name sooner than its migration's id.
+std::string migration_meant_by(Api& api, const std::string& name) {
+  if (api.find(path_of("migrations", name))) return name;
+  const auto moves = api.list("/v1/migrations", {{"vm", name}});
+  if (moves.empty()) throw CommandError{Exit::kRefused, "no migration of or called " + name};
+  return text(*std::ranges::max_element(moves, {},
+                                        [](const Json& move) {
+                                          return std::pair(field(move, "ended_at").is_null(),
+                                                           number(move, "started_at"));
+                                        }),
+              "id");
+}
+
+Exit tell_story(Client& client, const std::string& name) {
+  const Json migration =
+      client.api().get(path_of("migrations", migration_meant_by(client.api(), name)));
+  const auto [story, next_step] = explain(migration);
+  client.print({{"story", story}, {"next_step", next_step}, {"migration", migration}},
+               wrapped(story) + timeline(migration) + "\n" + wrapped("What to do: " + next_step));
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void add_migration_commands(CLI::App& program, Client& client) {
+  auto& migrations =
+      add_collection(program, client,
+                     {"migration",
+                      "List and explain moves, under way or lately ended",
+                      {"state", "job", "vm", "host", "cell"},
+                      {"MIGRATION", "VM", "FROM", "TO", "STATE", "DONE", "PAUSES", "STALL"},
+                      migration_row,
+                      migration_details});
+  add_command_on(
+      "MIGRATION", migrations, "abort", "Give it up, unless its guest is handed over",
+      [&client](const auto& id) {
+        client.api().post(path_of("migrations", id, "/abort"));
+        const Json move = client.wait_for(path_of("migrations", id), [](const Json& now) {
+          return text(now, "state") != "queued" && text(now, "state") != "preparing";
+        });
+        client.print(move, fmt::format("{}: {}\n", id, migration_state(move)));
+        if (text(move, "state") == "aborted") return Exit::kOk;
+        return complain(Exit::kFailed, "it was too late: the guest had been handed over");
+      });
+  add_command_on("MIGRATION", migrations, "explain",
+                 "Tell its story, and what to do next; a guest's name means its latest",
+                 [&client](const auto& name) { return tell_story(client, name); });
+}
+
+}  // namespace ferry::cli

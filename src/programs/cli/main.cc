@@ -1,0 +1,55 @@
+#include "programs/cli/commands/commands.h"
+
+namespace ferry::cli {
+namespace {
+
+void add_client_flags(CLI::App& program, ClientOptions& options) {
+  program.add_option("-o,--output", options.output, "How to print answers")
+      ->type_name("FORMAT")
+      ->check(CLI::IsMember({"table", "json"}));
+  program.add_option("--config", options.config, "The next three, as a TOML file")
+      ->type_name("FILE")
+      ->envname("FERRY_CONFIG");
+  program.add_option("--controller", options.controllers, "Controllers, joined by commas")
+      ->type_name("ADDRESS")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  program.add_option("--ca-file", options.ca_file, "The fleet's ca.pem")->type_name("FILE");
+  program.add_option("--token-file", options.token_file, "Or set FERRY_TOKEN")->type_name("FILE");
+  program.add_option("--retry-for", options.retry_for_s, "How long to look for a controller")
+      ->type_name("SECONDS")
+      ->check(at_least(0))
+      ->capture_default_str();
+}
+
+Exit run_program(int argc, char** argv) {
+  Client client;
+  CLI::App program("Moves running VMs between hosts, and empties hosts for patching.", "ferry");
+  program.set_version_flag("--version", "ferry " FERRY_VERSION);
+  // Commands inherit these: one command at each level, and the flags below are good anywhere.
+  program.require_subcommand(0, 1)->fallthrough();
+  add_client_flags(program, client.options);
+
+  add_status_command(program, client);
+  add_submit_commands(program, client);
+  add_job_commands(program, client);
+  add_migration_commands(program, client);
+  add_host_commands(program, client);
+  add_vm_commands(program, client);
+  add_events_command(program, client);
+  add_doctor_command(program, client);
+  add_inventory_command(program, client);
+  add_plan_command(program, client);
+  add_init_command(program);
+  add_key_commands(program);
+  add_complete_command(program, client);
+
+  const Exit code = run(program, argc, argv);
+  if (std::fflush(stdout) != 0) return complain(Exit::kFailed, "can't write the answer");
+  return code;
+}
+
+}  // namespace
+}  // namespace ferry::cli
+
+int main(int argc, char** argv) { return static_cast<int>(ferry::cli::run_program(argc, argv)); }

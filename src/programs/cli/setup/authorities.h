@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "io/net/certificates.h"
+
+namespace ferry::cli {
+
+// The authorities in a fleet's folder.
+struct Authorities {
+  net::Certificate root;  // signs the other two, and hosts
+  // Signs controllers and store members. It is all that etcd trusts, since etcd admits every
+  // certificate that its authority signed.
+  net::Certificate control;
+  net::Certificate renewals;  // the one that controllers hold, to renew hosts' certificates
+
+  // What members trust, the oldest first. During a rotation each has two certificates.
+  std::string trusted_roots;
+  std::string trusted_controls;
+};
+
+// Makes them if the folder has never had any.
+Result<Authorities> open_authorities(const std::filesystem::path& folder);
+
+// Each step may be repeated, and none skipped. docs/security.md says what each is for.
+enum class RotationStep { kTrust, kSwitch, kRetire };
+Result<> rotate_authorities(const std::filesystem::path& folder, RotationStep step);
+
+// The certificate goes last, so a folder that has one is complete.
+Result<> save_certificate(const std::filesystem::path& folder, const net::Certificate& certificate,
+                          const std::string& chain = "", const std::string& prefix = "");
+
+}  // namespace ferry::cli

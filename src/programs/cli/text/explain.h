@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "programs/cli/json.h"
+
+namespace ferry::cli {
+
+struct Explanation {
+  std::string story;      // what has happened, and where the guest is
+  std::string next_step;  // what an operator should do, or must not
+};
+
+Explanation explain(const Json& migration);
+
+}  // namespace ferry::cli

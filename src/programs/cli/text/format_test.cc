@@ -1,0 +1,42 @@
+#include "programs/cli/text/format.h"
+
+#include <gtest/gtest.h>
+
+#include "programs/cli/json.h"
+#include "programs/cli/text/wording.h"
+
+namespace ferry::cli {
+namespace {
+
+TEST(Format, AlignsColumnsAndMarksEmptyCells) {
+  EXPECT_EQ(table({{"VM", "HOST", "STATE"}, {"database", "", "lost"}}),
+            "VM        HOST  STATE\n"
+            "database  -     lost\n");
+}
+
+TEST(Format, ChoosesUnits) {
+  EXPECT_EQ(bytes_text(0), "0 B");
+  EXPECT_EQ(bytes_text(1536.0 * 1024 * 1024), "1.5 GiB");
+  EXPECT_EQ(duration_text(0.25), "250 ms");
+  EXPECT_EQ(duration_text(59.7), "1m00s");
+  EXPECT_EQ(duration_text(7800), "2h10m");
+}
+
+TEST(Format, NeverBreaksAQuotedCommand) {
+  const std::string start(70, 'x');
+  EXPECT_EQ(wrapped(start + " 'ferry vm delete db' frees it"),
+            start + "\n'ferry vm delete db' frees it\n");
+}
+
+TEST(Format, IndentedJsonReadsBack) {
+  const Json answer = *parse_json(R"({"a": [1, 2], "b": [{"c": 0.5, "d": "\n"}], "e": {}})");
+  EXPECT_EQ(*parse_json(indented(answer)), answer);
+}
+
+TEST(Format, OnlyACompletedMoveIsAtAHundredPercent) {
+  const Json move{{"state", "postcopy"}, {"bytes_done", 11}, {"bytes_total", 10}};
+  EXPECT_EQ(percent_text(fraction_done(move)), "99%");
+}
+
+}  // namespace
+}  // namespace ferry::cli

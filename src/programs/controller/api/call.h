@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/net/http.h"
+#include "programs/controller/api/json.h"
+#include "programs/controller/api/tokens.h"
+#include "programs/controller/cells/leaders.h"
+#include "programs/controller/jobs/job_history.h"
+
+namespace ferry::controller {
+
+// What handlers work with. Everything runs on `loop`.
+struct ApiParts {
+  const Services& services;
+  Leaders& leaders;
+  const JobHistory& job_history;
+  net::EventLoop& loop;
+  net::EventLoop& store_loop;  // for calls that block
+};
+
+// One authenticated request, from its routing to its one response.
+class Call {
+ public:
+  Call(const ApiParts& parts, std::string route, std::string id, User user,
+       net::HttpRequest request, std::shared_ptr<net::HttpReply> reply);
+
+  // Empty if absent.
+  std::string parameter(std::string_view name) const;
+  bool flag(std::string_view name) const { return parameter(name) == "true"; }
+  size_t limit() const;
+
+  // Leaves an entry in the audit trail whatever the answer. Refuses a user of a lesser role, and
+  // says whether to go on.
+  [[nodiscard]] bool may_change(Role needed = Role::kOperator);
+
+  void respond(int status, const json::object& body);
+  void refuse(int status, const std::string& why);
+  // Each answers with the first error, if there is one, and says whether there was.
+  bool failed(const Answer& answer);
+  bool failed(const std::vector<Answer>& answers);
+  // Refuses with 409, and lists them, if the path's name has found more than one guest.
+  bool is_ambiguous(const google::protobuf::RepeatedPtrField<api::Vm>& found);
+
+  const ApiParts& parts;
+  const std::string route;
+  const std::string id;  // from the path
+  const User user;
+  const net::HttpRequest request;
+  const std::shared_ptr<net::HttpReply> reply;
+
+ private:
+  void audit(int status, const json::object& response) const;
+
+  const Time start_;
+  bool audited_ = false;
+};
+
+using CallPtr = std::shared_ptr<Call>;
+
+net::HttpResponse error_response(int status, const std::string& why);
+
+}  // namespace ferry::controller

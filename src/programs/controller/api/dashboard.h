@@ -1,0 +1,17 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "io/net/http.h"
+
+namespace ferry::controller {
+
+// The files by their paths, such as "/index.html". web/CMakeLists.txt generates this function.
+const std::map<std::string_view, std::string_view>& dashboard_files();
+
+// They hold no secrets, and need no token.
+std::optional<net::HttpResponse> dashboard_file(const net::HttpRequest& request);
+
+}  // namespace ferry::controller

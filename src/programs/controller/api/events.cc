@@ -1,0 +1,69 @@
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+
+#include "base/clock.h"
+#include "programs/controller/api/handlers.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kFollowInterval = 100ms;
+constexpr Duration kKeepAliveInterval = 1s;
+constexpr size_t kEventsAtOnce = 2000;
+
+EventLog::Filter filter_of(const Call& call) {
+  return
+      [states = states_asked_for(call), kind = call.parameter("kind"), job = call.parameter("job"),
+       vm = call.parameter("vm"), migration = call.parameter("migration"),
+       host = call.parameter("host")](const api::Event& event) {
+        const auto fits = [](const auto& wanted, const auto& is) {
+          return wanted.empty() || wanted == is;
+        };
+        return fits(kind, event.kind()) && fits(job, event.job()) &&
+               (fits(vm, event.vm()) || vm == event.vm_uid()) &&
+               fits(migration, event.migration()) && fits(host, event.host()) &&
+               (states.empty() || std::ranges::count(states, event.state()) > 0);
+      };
+}
+
+// A controller that is cut off from the store falls silent, so that its client tries another.
+void follow(const CallPtr& call, const EventLog::Found& found, Time last_sent) {
+  if (!call->reply->is_open()) return;
+  const Services& services = call->parts.services;
+  std::string lines;
+  for (const api::Event& event : found.events) lines += json::serialize(to_json(event)) + "\n";
+  if (lines.empty() && now() >= last_sent + kKeepAliveInterval &&
+      services.election.leadership()->store_reachable(now())) {
+    lines = "\n";
+  }
+  if (!lines.empty()) {
+    call->reply->stream("application/x-ndjson", std::move(lines));
+    last_sent = now();
+  }
+  call->parts.leaders.later(kFollowInterval, [=, &services, cursor = found.cursor] {
+    follow(call, services.events.after(cursor, kEventsAtOnce, filter_of(*call)), last_sent);
+  });
+}
+
+}  // namespace
+
+void list_events(const CallPtr& call) {
+  const Services& services = call->parts.services;
+  const std::string after = call->parameter("after");
+  if (!after.empty() && after != "start" && !EventLog::is_id(after)) {
+    return call->refuse(400, "'after' must be an event's id, or start");
+  }
+  if (!services.election.leadership()->store_reachable(now())) {
+    return call->refuse(503, services.name + " can't reach the store");
+  }
+  const EventLog::Found found =
+      after.empty()
+          ? services.events.newest(call->limit(), filter_of(*call))
+          : services.events.after(after == "start" ? "" : after, call->limit(), filter_of(*call));
+  if (call->flag("follow")) return follow(call, found, now() - kKeepAliveInterval);
+  json::object page{{"items", to_json_array(found.events)}};
+  if (found.more) page["next"] = found.cursor;
+  call->respond(200, page);
+}
+
+}  // namespace ferry::controller

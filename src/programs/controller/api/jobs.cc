@@ -1,0 +1,150 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "programs/controller/api/handlers.h"
+#include "programs/controller/api/requests.h"
+#include "programs/controller/cells/paging.h"
+#include "programs/controller/jobs/job_parts.h"
+
+namespace ferry::controller {
+namespace {
+
+using OnParts =
+    std::function<void(const std::vector<Answer>&, api::Job whole, const std::string& through)>;
+
+size_t waiting_wanted(const Call& call) {
+  return call.parameter("limit").empty() ? UINT32_MAX : call.limit();
+}
+
+void find_job(const CallPtr& call, OnParts on_parts) {
+  Question question;
+  question.set_job(call->id);
+  question.mutable_waiting()->set_after(call->parameter("after"));
+  question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
+  const auto join = [=](const std::vector<Answer>& answers, const std::string& through) {
+    const std::vector<api::Job> parts = job_parts_in(answers);
+    const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
+    if (!whole && call->failed(answers)) return;
+    auto job = join_job(parts);
+    if (!job) return call->refuse(404, "there is no job " + call->id);
+    on_parts(answers, std::move(*job), through);
+  };
+  ask_for_page(call->parts.leaders, question, &Question::mutable_waiting, join);
+}
+
+// Gives the command for one cell's part.
+using CommandFor = std::function<api::Command(const std::string& cell)>;
+
+void command_parts(const CallPtr& call, const std::vector<Answer>& found, const api::Job& job,
+                   const CommandFor& command_for) {
+  std::vector<Question> commands;
+  for (const Answer& answer : found) {
+    // A part that has ended would refuse, which is the right answer only if they all have.
+    if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
+    Question& question = commands.emplace_back();
+    question.set_cell(answer.cell());
+    *question.mutable_command() = command_for(answer.cell());
+  }
+  call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
+    const auto unsure = std::ranges::find_if(answers, is_unavailable);
+    if (unsure != answers.end() && call->failed(*unsure)) return;
+    if (job_parts_in(answers).empty() && call->failed(answers)) return;
+    show_job(call);
+  });
+}
+
+void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
+  if (!call->may_change()) return;
+  api::Command command;
+  *(command.*kind)() = call->id;
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
+    // No cell may go on while another would refuse to.
+    if (command.has_resume_job() && !job.resume_after().empty()) {
+      return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
+    }
+    command_parts(call, found, job, [&](const std::string&) { return command; });
+  });
+}
+
+// Sorts by age, and still marks a place in the list once the job is forgotten.
+std::string cursor_of(const api::Job& job) {
+  return fmt::format("{:019.7f}-{}", job.created_at(), job.id());
+}
+
+}  // namespace
+
+void list_jobs(const CallPtr& call) {
+  Question question;
+  question.mutable_jobs();
+  call->parts.leaders.ask_all(question, [call](const std::vector<Answer>& answers) {
+    if (call->failed(answers)) return;
+    const std::vector<std::string> states = states_asked_for(*call);
+    std::map<std::string, api::Job> jobs;
+    for (const api::Job& job : join_jobs(job_parts_in(answers))) {
+      if (states.empty() || std::ranges::count(states, api::Job::State_Name(job.state())) > 0) {
+        jobs.emplace(cursor_of(job), job);
+      }
+    }
+
+    json::array items;
+    auto next = jobs.upper_bound(call->parameter("after"));
+    for (; next != jobs.end() && items.size() < call->limit(); ++next) {
+      items.push_back(to_json(next->second));
+    }
+    json::object page{{"items", std::move(items)}};
+    if (next != jobs.end()) page["next"] = std::prev(next)->first;
+    call->respond(200, page);
+  });
+}
+
+void show_job(const CallPtr& call) {
+  find_job(call, [call](const auto&, api::Job job, const std::string& through) {
+    const bool more = page_waiting(job, {.through = through, .limit = waiting_wanted(*call)});
+    json::object body = to_json(job);
+    if (!through.empty()) body["next"] = through;
+    if (more) body["next"] = job.waiting().rbegin()->vm();
+    call->respond(200, body);
+  });
+}
+
+void show_job_history(const CallPtr& call) {
+  json::array items;
+  for (const auto& [time, bytes_done, stall_s, paused] : call->parts.job_history.of(call->id)) {
+    items.push_back(
+        {{"time", time}, {"bytes_done", bytes_done}, {"stall_s", stall_s}, {"paused", paused}});
+  }
+  call->respond(200, {{"items", std::move(items)}});
+}
+
+void pause_job(const CallPtr& call) { steer(call, &api::Command::mutable_pause_job); }
+
+void resume_job(const CallPtr& call) { steer(call, &api::Command::mutable_resume_job); }
+
+void change_job(const CallPtr& call) {
+  if (!call->may_change()) return;
+  const auto change = parse_job_change(call->request.body);
+  if (!change) return call->refuse(400, change.error());
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
+    if (job.kind() != api::JobRequest::rolling &&
+        (change->has_max_hosts_down() || change->has_soak_s())) {
+      return call->refuse(400, "only a rolling job takes 'max_hosts_down' and 'soak_s'");
+    }
+    std::map<std::string, api::Job> parts;
+    for (const Answer& answer : found) {
+      if (!answer.jobs().empty()) parts[answer.cell()] = answer.jobs(0);
+    }
+    const auto changes = split_change(*change, parts);
+    if (!changes) return call->refuse(422, changes.error());
+    command_parts(call, found, job, [&](const std::string& cell) {
+      api::Command command;
+      *command.mutable_change_job() = changes->at(cell);
+      return command;
+    });
+  });
+}
+
+void cancel_job(const CallPtr& call) { steer(call, &api::Command::mutable_cancel_job); }
+
+}  // namespace ferry::controller

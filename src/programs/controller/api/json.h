@@ -1,0 +1,34 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <boost/json/array.hpp>
+#include <boost/json/object.hpp>
+#include <string_view>
+
+#include "base/result.h"
+
+// Between the messages of fleet/api.proto and the JSON of docs/reference/openapi.yaml.
+namespace ferry::controller {
+
+namespace json = boost::json;
+
+// Leaves out empty text, absent messages, and times and requested limits that are zero.
+json::object to_json(const google::protobuf::Message& message);
+
+json::array to_json_array(const auto& messages) {
+  json::array items;
+  for (const google::protobuf::Message& message : messages) items.push_back(to_json(message));
+  return items;
+}
+
+// An empty body is an empty object.
+Result<json::object> parse_object(std::string_view body);
+
+// Strict: an unknown key, or a value of the wrong kind, fails with a sentence that names it.
+Result<> from_json(const json::object& object, google::protobuf::Message& message);
+
+// "a, b or c".
+std::string names_of(const google::protobuf::EnumDescriptor& values);
+
+}  // namespace ferry::controller

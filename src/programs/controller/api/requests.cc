@@ -1,0 +1,165 @@
+#include "programs/controller/api/requests.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "core/fleet/roll_policy.h"
+#include "programs/controller/api/json.h"
+#include "wire/labels.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kLongestWorkload = 4 * kKiB;
+constexpr size_t kLongestPatchLevel = 200;
+constexpr size_t kLongestReason = 200;
+
+Failure not_a_name(const std::string& key) {
+  return fail("'" + key + "' must be 1 to 63 letters, digits, '-', '_' or '.'");
+}
+
+// In the messages zero means "not given", which is not what someone who writes 0 intends.
+Result<> refuse_zeros(const json::object& object, std::initializer_list<std::string> keys) {
+  for (const std::string& key : keys) {
+    const json::value* value = object.if_contains(key);
+    if (value != nullptr && value->to_number<double>() == 0) {
+      return fail("'" + key + "' must be at least 1");
+    }
+  }
+  return {};
+}
+
+Result<> check_subject(const api::JobRequest& request) {
+  if (request.kind() == api::JobRequest::migrate) {
+    if (!request.hosts().empty()) return fail("a migrate job takes 'vm', not 'hosts'");
+    if (!is_valid_name(request.vm())) return not_a_name("vm");
+    if (!request.destination().empty() && !is_valid_name(request.destination())) {
+      return not_a_name("destination");
+    }
+    return {};
+  }
+  if (!request.vm().empty() || !request.destination().empty()) {
+    return fail("only a migrate job takes 'vm' and 'destination'");
+  }
+  if (request.hosts().empty()) return fail("'hosts' must name a host, a rack or all");
+  for (const std::string& name : request.hosts()) {
+    if (!is_valid_name(name)) return not_a_name("hosts");
+  }
+  return {};
+}
+
+Result<> check_selector(const std::string& key, const std::string& selector) {
+  const Result<> valid = wire::check_selector(selector);
+  return valid ? valid : fail("'" + key + "': " + valid.error());
+}
+
+Result<> check_limits(const json::object& object, const api::JobRequest& request) {
+  for (const char* key : {"canary_hosts", "soak_s", "patch_deadline_s", "max_lost_guests",
+                          "max_failed_patches", "max_failed_moves"}) {
+    if (request.kind() != api::JobRequest::rolling && object.contains(key)) {
+      return fail("only a rolling job takes '" + std::string(key) + "'");
+    }
+  }
+  if (request.urgent() && request.kind() != api::JobRequest::evacuate) {
+    return fail("only an evacuation takes 'urgent'");
+  }
+  if (request.kind() == api::JobRequest::migrate && !request.selector().empty()) {
+    return fail("a migrate job takes no 'selector'");
+  }
+  if (request.soak_s() > 0 && request.has_canary_hosts() && request.canary_hosts() == 0) {
+    return fail("'soak_s' needs a canary");
+  }
+  if (request.not_after() > 0 && request.not_after() <= request.not_before()) {
+    return fail("'not_after' must be later than 'not_before'");
+  }
+  if (auto checked = check_selector("selector", request.selector()); !checked) return checked;
+  return check_selector("destination_selector", request.destination_selector());
+}
+
+}  // namespace
+
+Result<NewVm> parse_vm_request(std::string_view body) {
+  auto object = parse_object(body);
+  if (!object) return fail(object.error());
+  NewVm vm;
+  if (const json::value* cell = object->if_contains("cell")) {
+    if (!cell->is_string() || !is_valid_name(cell->get_string())) return not_a_name("cell");
+    vm.cell = cell->get_string();
+    object->erase("cell");
+  }
+  json::value& workload = object->emplace("workload", json::object()).first->value();
+  if (!workload.is_object()) return fail("'workload' must be an object");
+  workload = json::serialize(workload);
+
+  if (auto read = from_json(*object, vm.request); !read) return fail(read.error());
+  if (auto checked = refuse_zeros(*object, {"vcpus"}); !checked) return fail(checked.error());
+  const api::VmRequest& request = vm.request;
+  if (!is_valid_name(request.id())) return not_a_name("id");
+  if (!request.host().empty() && !is_valid_name(request.host())) return not_a_name("host");
+  if (request.memory_mib() == 0) return fail("'memory_mib' must be at least 1");
+  if (request.anti_affinity().size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
+  if (request.workload().size() > kLongestWorkload) return fail("'workload' is too long");
+  if (auto checked = wire::check_labels(request.labels()); !checked) return fail(checked.error());
+  if (auto checked = check_selector("host_selector", request.host_selector()); !checked) {
+    return fail(checked.error());
+  }
+  return vm;
+}
+
+Result<api::JobRequest> parse_job_request(std::string_view body, api::Mode default_mode) {
+  const auto object = parse_object(body);
+  if (!object) return fail(object.error());
+  api::JobRequest request;
+  if (auto read = from_json(*object, request); !read) return fail(read.error());
+  if (!object->contains("kind")) {
+    return fail("'kind' must be " + names_of(*api::JobRequest::Kind_descriptor()));
+  }
+  if (!object->contains("mode")) request.set_mode(default_mode);
+  if (auto checked = check_subject(request); !checked) return fail(checked.error());
+  const auto positive = refuse_zeros(*object, {"max_in_flight", "max_per_host", "max_per_rack",
+                                               "max_hosts_down", "bandwidth_mbit"});
+  if (!positive) return fail(positive.error());
+  if (request.kind() != api::JobRequest::rolling &&
+      (request.max_hosts_down() != 0 || !request.patch_level().empty())) {
+    return fail("only a rolling job takes 'max_hosts_down' and 'patch_level'");
+  }
+  if (request.patch_level().size() > kLongestPatchLevel) return fail("'patch_level' is too long");
+  if (auto checked = check_limits(*object, request); !checked) return fail(checked.error());
+  fleet::add_default_limits(request);
+  return request;
+}
+
+Result<api::JobChange> parse_job_change(std::string_view body) {
+  const auto object = parse_object(body);
+  if (!object) return fail(object.error());
+  if (object->empty()) return fail("there is nothing to change");
+  api::JobChange change;
+  if (auto read = from_json(*object, change); !read) return fail(read.error());
+  return change;
+}
+
+Result<api::Command::Cordon> parse_cordon(std::string_view body) {
+  const auto object = parse_object(body);
+  if (!object) return fail(object.error());
+  if (object->contains("host")) return fail("unknown key 'host'");
+  api::Command::Cordon command;
+  if (auto read = from_json(*object, command); !read) return fail(read.error());
+  const auto is_control = [](unsigned char c) { return c < ' '; };
+  if (command.reason().size() > kLongestReason ||
+      std::ranges::any_of(command.reason(), is_control)) {
+    return fail("'reason' must be one line of at most 200 bytes");
+  }
+  return command;
+}
+
+Result<api::Command::DeclareDead> parse_declare_dead(std::string_view body) {
+  const auto object = parse_object(body);
+  if (!object) return fail(object.error());
+  if (object->contains("host")) return fail("unknown key 'host'");
+  api::Command::DeclareDead command;
+  if (auto read = from_json(*object, command); !read) return fail(read.error());
+  return command;
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,152 @@
+#include "programs/controller/api/router.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "programs/controller/api/dashboard.h"
+#include "programs/controller/api/handlers.h"
+#include "wire/labels.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kLargestLimit = 10'000;
+
+struct Route {
+  std::string_view method;
+  std::string_view path;
+  void (*handler)(const CallPtr&);
+  std::vector<std::string_view> parameters;
+  const google::protobuf::EnumDescriptor* states = nullptr;
+};
+
+const std::vector<Route>& routes() {
+  static const std::vector<Route> table{
+      {"GET", "/v1/status", show_status},
+      {"GET",
+       "/v1/hosts",
+       list_hosts,
+       {"limit", "after", "partial", "cell", "state", "rack", "selector"},
+       api::HostState_descriptor()},
+      {"GET", "/v1/hosts/{id}", show_host},
+      {"POST", "/v1/hosts/{id}/cordon", cordon_host},
+      {"POST", "/v1/hosts/{id}/uncordon", uncordon_host},
+      {"POST", "/v1/hosts/{id}/patched", mark_host_patched},
+      {"POST", "/v1/hosts/{id}/retry", retry_host},
+      {"POST", "/v1/hosts/{id}/skip", skip_host},
+      {"POST", "/v1/hosts/{id}/declare-dead", declare_host_dead},
+      {"GET",
+       "/v1/vms",
+       list_vms,
+       {"limit", "after", "partial", "cell", "state", "host", "vm", "selector"},
+       api::Vm::State_descriptor()},
+      {"POST", "/v1/vms", create_vm},
+      {"GET", "/v1/vms/{id}", show_vm},
+      {"DELETE", "/v1/vms/{id}", delete_vm},
+      {"GET", "/v1/vms/{id}/console", show_console},
+      {"POST", "/v1/vms/{id}/verify", verify_vm},
+      {"GET",
+       "/v1/migrations",
+       list_migrations,
+       {"limit", "after", "partial", "cell", "state", "active", "job", "vm", "host"},
+       api::Migration::State_descriptor()},
+      {"GET", "/v1/migrations/{id}", show_migration},
+      {"POST", "/v1/migrations/{id}/abort", abort_migration},
+      {"GET", "/v1/jobs", list_jobs, {"limit", "after", "state"}, api::Job::State_descriptor()},
+      {"POST", "/v1/jobs", submit_job},
+      {"GET", "/v1/jobs/{id}", show_job, {"limit", "after"}},
+      {"GET", "/v1/jobs/{id}/history", show_job_history},
+      {"POST", "/v1/jobs/{id}/pause", pause_job},
+      {"POST", "/v1/jobs/{id}/resume", resume_job},
+      {"POST", "/v1/jobs/{id}/cancel", cancel_job},
+      {"POST", "/v1/jobs/{id}/change", change_job},
+      {"GET",
+       "/v1/events",
+       list_events,
+       {"limit", "after", "follow", "kind", "state", "job", "migration", "vm", "host"}},
+  };
+  return table;
+}
+
+// What stands in the path for "{id}", or "" if the pattern has none.
+std::optional<std::string> match(std::string_view pattern, std::string_view path) {
+  constexpr std::string_view kHole = "{id}";
+  const size_t hole = pattern.find(kHole);
+  if (hole == std::string_view::npos) return pattern == path ? std::optional("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, hole))) return std::nullopt;
+  const std::string_view id = path.substr(hole, path.find('/', hole) - hole);
+  if (!is_valid_name(id)) return std::nullopt;
+  if (path.substr(hole + id.size()) != pattern.substr(hole + kHole.size())) return std::nullopt;
+  return std::string(id);
+}
+
+Result<> check_parameters(const Route& route, const Call& call) {
+  for (const auto& [name, value] : call.request.target.query) {
+    if (std::ranges::count(route.parameters, name) == 0) {
+      return fail("unknown parameter '" + name + "'");
+    }
+    const bool is_flag = name == "partial" || name == "active" || name == "follow";
+    if (is_flag && value != "true" && value != "false") {
+      return fail("'" + name + "' must be true or false");
+    }
+    if (const Result<> valid = name == "selector" ? wire::check_selector(value) : Result<>();
+        !valid) {
+      return valid;
+    }
+    if (name != "limit") continue;
+    size_t limit = 0;
+    const char* end = value.data() + value.size();
+    if (std::from_chars(value.data(), end, limit).ptr != end || limit < 1 ||
+        limit > kLargestLimit) {
+      return fail(fmt::format("'limit' must be from 1 to {}", kLargestLimit));
+    }
+  }
+  for (const std::string& state : states_asked_for(call)) {
+    if (route.states != nullptr && route.states->FindValueByName(state) == nullptr) {
+      return fail("'state' must be " + names_of(*route.states));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const {
+  const std::string path = request.target.path;
+  if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
+
+  const Result<User> user = authenticate(request);
+  if (!user && path != "/healthz" && path != "/readyz") {
+    parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
+    return reply->send(error_response(401, user.error()));
+  }
+  if (auto response = monitoring_.answer(request)) return reply->send(std::move(*response));
+
+  std::vector<std::string_view> methods;
+  for (const Route& route : routes()) {
+    const auto id = match(route.path, path);
+    if (!id) continue;
+    methods.push_back(route.method);
+    if (route.method != request.method) continue;
+    const auto call = std::make_shared<Call>(parts_, fmt::format("{} {}", route.method, route.path),
+                                             *id, *user, std::move(request), std::move(reply));
+    const auto checked = check_parameters(route, *call);
+    return checked ? route.handler(call) : call->refuse(400, checked.error());
+  }
+  if (methods.empty()) return reply->send(error_response(404, "there is nothing at " + path));
+  const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+  net::HttpResponse response = error_response(405, path + " takes " + allowed);
+  response.headers["Allow"] = allowed;
+  reply->send(std::move(response));
+}
+
+Result<User> Router::authenticate(const net::HttpRequest& request) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  const auto header = request.headers.find("authorization");
+  const bool has_token = header != request.headers.end() && header->second.starts_with(kScheme);
+  return tokens_.find(has_token ? std::string_view(header->second).substr(kScheme.size()) : "");
+}
+
+}  // namespace ferry::controller

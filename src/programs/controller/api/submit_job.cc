@@ -1,0 +1,177 @@
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/clock.h"
+#include "core/forecast/figures.h"
+#include "programs/controller/api/handlers.h"
+#include "programs/controller/api/requests.h"
+#include "programs/controller/crypto.h"
+#include "programs/controller/jobs/job_parts.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kLongestKey = 128;
+constexpr size_t kIdDigits = 12;
+// Long enough for an election, so that a job is seldom left with only some of its parts.
+constexpr Duration kPersistence = 8s;
+constexpr Duration kRetryPause = 200ms;
+
+// Asks every cell what the job concerns there, has each of those rehearse its part, and only then
+// submits the parts: a job that any cell would refuse reaches none.
+class Submission : public std::enable_shared_from_this<Submission> {
+ public:
+  Submission(CallPtr call, api::Command::SubmitJob whole)
+      : call_(std::move(call)), leaders_(call_->parts.leaders), whole_(std::move(whole)) {}
+
+  void start() {
+    Question question;
+    question.mutable_survey()->set_job(whole_.id());
+    *question.mutable_survey()->mutable_request() = whole_.request();
+    leaders_.ask_all(question, then(&Submission::take_survey));
+  }
+
+ private:
+  Leaders::OnAnswers then(void (Submission::*step)(const std::vector<Answer>&)) {
+    return std::bind_front(step, shared_from_this());
+  }
+
+  void take_survey(const std::vector<Answer>& answers) {
+    if (call_->failed(answers)) return;
+    const api::JobRequest& request = whole_.request();
+    const std::vector<api::Job> accepted = job_parts_in(answers);
+    for (const api::Job& part : accepted) {
+      if (!google::protobuf::util::MessageDifferencer::Equivalent(
+              part.has_first_request() ? part.first_request() : part.request(), request)) {
+        return call_->refuse(409, "this Idempotency-Key belongs to another request: " + part.id());
+      }
+    }
+    if (!accepted.empty() && accepted[0].cells_size() <= std::ssize(accepted)) {
+      return respond(accepted);
+    }
+
+    std::set<std::string> unknown(request.hosts().begin(), request.hosts().end());
+    if (!request.vm().empty()) unknown.insert(request.vm());
+    std::vector<CellShare> cells;
+    for (const Answer& answer : answers) {
+      for (const std::string& name : answer.known_names()) unknown.erase(name);
+      if (answer.named_hosts() > 0 || (!request.vm().empty() && !answer.known_names().empty()))
+        cells.push_back({answer.cell(), answer.named_hosts()});
+      if (!answer.jobs().empty()) had_it_.insert(answer.cell());
+    }
+    if (!unknown.empty()) {
+      return call_->refuse(
+          422, fmt::format("there is no {} {}", request.vm().empty() ? "host or rack" : "guest",
+                           *unknown.begin()));
+    }
+    if (!request.vm().empty() && cells.size() > 1) {
+      return call_->refuse(
+          409, "guests in several cells are called " + request.vm() + ", so give a uid");
+    }
+    if (cells.empty())
+      return call_->refuse(422, "none of those hosts matches " + request.selector());
+    for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
+      Question& question = parts_.emplace_back();
+      question.set_cell(cells[index++].cell);
+      *question.mutable_command()->mutable_submit_job() = std::move(part);
+    }
+    request.dry_run() || request.must_fit() || parts_.size() > 1 ? rehearse() : submit();
+  }
+
+  void rehearse() {
+    std::vector<Question> rehearsals;
+    for (const Question& part : parts_) {
+      if (had_it_.contains(part.cell())) continue;
+      auto& job = *rehearsals.emplace_back(part).mutable_command()->mutable_submit_job();
+      job.mutable_request()->set_dry_run(true);
+    }
+    leaders_.ask_each(std::move(rehearsals), then(&Submission::take_plans));
+  }
+
+  void take_plans(const std::vector<Answer>& answers) {
+    if (call_->failed(answers)) return;
+    std::vector<api::Plan> plans;
+    for (const Answer& answer : answers) plans.push_back(answer.plan());
+    api::Plan plan = join_plans(plans);
+    if (whole_.request().dry_run()) {
+      for (const api::Mode mode : {api::postcopy, api::warm}) {
+        *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
+      }
+      return call_->respond(200, to_json(plan));
+    }
+    // Once some cell has begun, the rest must follow.
+    const auto misfit = std::ranges::find_if(plan.unplaced(), &api::Waiting::fits_nowhere);
+    if (misfit == plan.unplaced().end() || !whole_.request().must_fit() || !had_it_.empty()) {
+      return submit();
+    }
+    call_->refuse(422,
+                  fmt::format("nothing was started, since {} of its guests would fit nowhere, "
+                              "such as {}: {}. A dry run lists them all",
+                              std::ranges::count_if(plan.unplaced(), &api::Waiting::fits_nowhere),
+                              misfit->vm(), misfit->reason()));
+  }
+
+  void submit() { leaders_.ask_each(parts_, then(&Submission::take_results)); }
+
+  void take_results(const std::vector<Answer>& answers) {
+    for (const Answer& answer : answers) {
+      if (answer.has_error() && !is_unavailable(answer)) return withdraw(answers, answer);
+    }
+    if (std::ranges::any_of(answers, is_unavailable) && now() < give_up_at_) {
+      return leaders_.later(kRetryPause, [self = shared_from_this()] { self->submit(); });
+    }
+    if (!call_->failed(answers)) respond(job_parts_in(answers));
+  }
+
+  // Another request got in between the rehearsal and now.
+  void withdraw(const std::vector<Answer>& answers, const Answer& refusal) {
+    std::vector<Question> cancels;
+    for (const Answer& answer : answers) {
+      if (answer.jobs().empty()) continue;
+      cancels.emplace_back().set_cell(answer.cell());
+      cancels.back().mutable_command()->set_cancel_job(whole_.id());
+    }
+    leaders_.ask_each(std::move(cancels), [call = call_, refusal](auto) { call->failed(refusal); });
+  }
+
+  void respond(const std::vector<api::Job>& parts) {
+    const auto job = join_job(parts);
+    if (!job) return call_->refuse(409, "the job " + whole_.id() + " has ended; use another key");
+    call_->respond(201, to_json(*job));
+  }
+
+  const CallPtr call_;
+  Leaders& leaders_;
+  const api::Command::SubmitJob whole_;
+  const Time give_up_at_ = now() + kPersistence;
+  std::vector<Question> parts_;
+  std::set<std::string> had_it_;  // cells that took their part from an earlier request
+};
+
+}  // namespace
+
+void submit_job(const CallPtr& call) {
+  const auto request =
+      parse_job_request(call->request.body, call->parts.services.options.default_mode);
+  const bool dry_run = request && request->dry_run();
+  if (!dry_run && !call->may_change()) return;
+  if (!request) return call->refuse(400, request.error());
+
+  // The id follows from the key, so any controller recognises a repeat without keeping a table.
+  std::string key = std::to_string(random_number());
+  const auto given = call->request.headers.find("idempotency-key");
+  if (given != call->request.headers.end() && !dry_run) key = given->second;
+  if (key.empty() || key.size() > kLongestKey) {
+    return call->refuse(400, fmt::format("an Idempotency-Key has 1 to {} bytes", kLongestKey));
+  }
+  api::Command::SubmitJob whole;
+  whole.set_id("j-" + sha256(key).substr(0, kIdDigits));
+  whole.set_created_by(call->user.name);
+  *whole.mutable_request() = *request;
+  std::make_shared<Submission>(call, std::move(whole))->start();
+}
+
+}  // namespace ferry::controller

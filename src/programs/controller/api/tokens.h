@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ferry::controller {
+
+// Each may do all that those before it may.
+enum class Role { kViewer, kOperator, kAdmin };
+std::string_view name_of(Role role);
+
+struct User {
+  std::string name;
+  Role role = Role::kViewer;
+  Duration expires_at = Duration::max();  // since the Unix epoch
+};
+
+// Who may use the API; docs/reference/controller.md has the file's format. Thread-safe.
+class Tokens {
+ public:
+  // A failure changes nothing.
+  Result<> load(const std::filesystem::path& file);
+
+  // A failure is for the client to read.
+  Result<User> find(std::string_view secret) const;
+
+ private:
+  mutable std::mutex mutex_;
+  // By the secret's hash, so that the time that a search takes says nothing about any secret.
+  std::map<std::string, User> users_;
+};
+
+}  // namespace ferry::controller

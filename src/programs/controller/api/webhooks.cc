@@ -1,0 +1,176 @@
+#include "programs/controller/api/webhooks.h"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <condition_variable>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/files.h"
+#include "base/log.h"
+#include "io/store/keys.h"
+#include "programs/controller/api/json.h"
+#include "programs/controller/crypto.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kEventsInRequest = 200;
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kLongestRetryWait = 30s;
+constexpr Duration kRequestTimeLimit = 10s;
+constexpr std::string_view kSecretPrefix = "whsec_";
+constexpr size_t kShortestKey = 24;
+
+struct Webhook {
+  std::string name;
+  std::string url;
+  std::string key;
+  std::vector<std::string> wanted;  // KIND or KIND:STATE; none means every event
+
+  bool wants(const api::Event& event) const {
+    return wanted.empty() || std::ranges::any_of(wanted, [&](const std::string& one) {
+             return one == event.kind() || one == event.kind() + ":" + event.state();
+           });
+  }
+};
+
+Result<std::vector<Webhook>> read_webhooks(const std::filesystem::path& file) {
+  std::vector<Webhook> webhooks;
+  const auto text = file.empty() ? Result<std::string>("") : read_file(file);
+  if (!text) return fail(text.error());
+  std::istringstream lines(*text);
+  int number = 0;
+  for (std::string line; std::getline(lines, line);) {
+    ++number;
+    std::istringstream words(line.substr(0, line.find('#')));
+    Webhook webhook;
+    std::string secret;
+    if (!(words >> webhook.name)) continue;
+    words >> webhook.url >> secret;
+    for (std::string one; words >> one;) webhook.wanted.push_back(one);
+    if (secret.starts_with(kSecretPrefix)) {
+      webhook.key = decode_base64(secret.substr(kSecretPrefix.size())).value_or("");
+    }
+    const bool is_url = webhook.url.starts_with("https://") || webhook.url.starts_with("http://");
+    const bool is_new = std::ranges::count(webhooks, webhook.name, &Webhook::name) == 0;
+    if (!is_valid_name(webhook.name) || !is_new || !is_url || webhook.key.size() < kShortestKey) {
+      return fail(fmt::format("{}:{}: expected a new name, a URL, and {} with {}+ bytes in base 64",
+                              file.string(), number, kSecretPrefix, kShortestKey));
+    }
+    webhooks.push_back(std::move(webhook));
+  }
+  return webhooks;
+}
+
+// Signed as standardwebhooks.com describes, so that receivers can use its libraries.
+Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>& events) {
+  const std::string body = json::serialize(json::object{{"events", to_json_array(events)}});
+  const std::string id = events.front().id() + "_" + events.back().id();
+  const int64_t time = unix_time() / 1s;
+  const std::string signature = hmac_sha256(webhook.key, fmt::format("{}.{}.{}", id, time, body));
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+  for (const std::string& header :
+       {std::string("Content-Type: application/json"), "webhook-id: " + id,
+        fmt::format("webhook-timestamp: {}", time), "webhook-signature: v1," + signature}) {
+    headers.reset(curl_slist_append(headers.release(), header.c_str()));
+  }
+
+  curl_easy_setopt(curl, CURLOPT_URL, webhook.url.c_str());
+  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(kRequestTimeLimit / 1ms));
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
+  curl_easy_setopt(
+      curl, CURLOPT_WRITEFUNCTION, +[](char*, size_t, size_t count, void*) { return count; });
+  if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
+    return fail(curl_easy_strerror(code));
+  }
+  long status = 0;
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+  if (status / 100 != 2) return fail(fmt::format("it answered {}", status));
+  return {};
+}
+
+}  // namespace
+
+// Each has a thread, so that a URL that hangs holds up no other.
+class Webhooks::Sender {
+ public:
+  Sender(const Services& services, Webhook webhook)
+      : services_(services),
+        webhook_(std::move(webhook)),
+        thread_(std::bind_front(&Sender::run, this)) {}
+
+ private:
+  void run(const std::stop_token& stop) {
+    std::mutex unused;
+    std::unique_lock lock(unused);
+    for (Duration wait{}; !stop.stop_requested();) {
+      const Result<bool> more = send_next();
+      if (!more)
+        log_warning("webhook_failed", {{"webhook", webhook_.name}, {"reason", more.error()}});
+      wait = !more   ? std::clamp(2 * wait, kPollInterval, kLongestRetryWait)
+             : *more ? 0s
+                     : kPollInterval;
+      std::condition_variable_any().wait_for(lock, stop, wait, [] { return false; });
+    }
+  }
+
+  // Gives whether more events wait.
+  Result<bool> send_next() {
+    const auto leadership = services_.election.leadership();
+    if (leadership->controllers.empty() || leadership->controllers[0] != services_.name) {
+      cursor_.reset();
+      return false;
+    }
+    const std::string key = store::keys::kWebhooks + webhook_.name;
+    if (!cursor_) {
+      // The first cursor is stored at once, or a successor would skip what we never sent.
+      const auto stored = services_.store.commit(
+          store::Transaction().if_written_at(key, 0).put(key, first_cursor_).otherwise_read(key));
+      if (!stored) return fail(stored.error());
+      cursor_ = stored->entries.empty() ? first_cursor_ : stored->entries[0].value;
+    }
+    const auto found = services_.events.after(*cursor_, kEventsInRequest,
+                                              std::bind_front(&Webhook::wants, &webhook_));
+    if (!found.events.empty()) {
+      if (auto sent = post(curl_.get(), webhook_, found.events); !sent) {
+        services_.metrics.count_webhook_failure();
+        return fail(sent.error());
+      }
+    }
+    if (std::exchange(*cursor_, found.cursor) == found.cursor) return false;
+    // If this is lost or late, the next sender repeats some events, which is allowed.
+    const auto saved = services_.store.commit(store::Transaction().put(key, *cursor_));
+    if (!saved) return fail(saved.error());
+    return found.more;
+  }
+
+  const Services& services_;
+  const Webhook webhook_;
+  // A new webhook is not sent the past.
+  const std::string first_cursor_ = EventLog::cursor_at(unix_seconds());
+  std::optional<std::string> cursor_;
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(),
+                                                                  curl_easy_cleanup};
+  std::jthread thread_;
+};
+
+Webhooks::Webhooks(const Services& services) : services_(services) {}
+
+Webhooks::~Webhooks() = default;
+
+Result<> Webhooks::load(const std::filesystem::path& file) {
+  const auto webhooks = read_webhooks(file);
+  if (!webhooks) return fail(webhooks.error());
+  senders_.clear();
+  for (const Webhook& webhook : *webhooks)
+    senders_.push_back(std::make_unique<Sender>(services_, webhook));
+  return {};
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,172 @@
+#include "programs/controller/cells/answers.h"
+
+#include <set>
+
+#include "programs/controller/jobs/job_parts.h"
+#include "wire/labels.h"
+
+namespace ferry::controller {
+namespace {
+
+template <typename Item>
+using Items = google::protobuf::RepeatedPtrField<Item>;
+
+fleet::Query to_query(const Question::List& list) {
+  return {.after = list.after(),
+          .through = list.through(),
+          .limit = list.limit() == 0 ? SIZE_MAX : list.limit(),
+          .names_only = list.names_only(),
+          .states = {list.states().begin(), list.states().end()},
+          .active = list.active(),
+          .host = list.host(),
+          .rack = list.rack(),
+          .job = list.job(),
+          .vm = list.vm(),
+          .selector = list.selector()};
+}
+
+template <typename Item>
+void add(Items<Item>* items, std::vector<Item> found) {
+  for (Item& item : found) items->Add(std::move(item));
+}
+
+template <typename Item>
+void add(Answer& answer, Items<Item>* items, const Question::List& list, std::vector<Item> found) {
+  if (!list.names_only()) return add(items, std::move(found));
+  for (Item& item : found) answer.add_names(std::move(*item.mutable_id()));
+}
+
+// Says whether there was one.
+template <typename Item>
+bool add(Items<Item>* items, std::optional<Item> found) {
+  if (found) items->Add(std::move(*found));
+  return found.has_value();
+}
+
+void find_job(const fleet::Cell& cell, const Question& question, Answer& answer) {
+  fleet::Query page = to_query(question.waiting());
+  page.limit = question.waiting().limit();
+  std::optional<api::Job> job = cell.job(JobId(question.job()), page);
+  if (!job) return;
+  page_waiting(*job, page);
+  if (!page.names_only) return answer.mutable_jobs()->Add(std::move(*job));
+  for (const api::Waiting& guest : job->waiting()) answer.add_names(guest.vm());
+}
+
+void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
+  const api::JobRequest& request = question.request();
+  add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
+  if (!request.vm().empty() && !cell.vms({.vm = request.vm()}).empty()) {
+    answer.add_known_names(request.vm());
+  }
+  if (request.hosts().empty()) return;
+
+  const std::set<std::string> names(request.hosts().begin(), request.hosts().end());
+  std::set<std::string> known;
+  for (const api::Host& host : cell.hosts()) {
+    bool named = false;
+    for (const std::string& name : {host.id(), host.rack(), std::string("all")}) {
+      if (!names.contains(name)) continue;
+      known.insert(name);
+      named = true;
+    }
+    const bool selected =
+        wire::selects(request.selector(), {host.labels(), host.id(), host.rack()}) &&
+        (request.selector().empty() || !host.address().empty());
+    answer.set_named_hosts(answer.named_hosts() + (named && selected));
+  }
+  answer.mutable_known_names()->Add(known.begin(), known.end());
+}
+
+}  // namespace
+
+Answer look_up(const fleet::Cell& cell, const Question& question) {
+  Answer answer;
+  bool stands_alone = false;  // true however many hosts are yet to report
+  switch (question.question_case()) {
+    case Question::kStatus:
+      *answer.mutable_status() = cell.status();
+      stands_alone = true;
+      break;
+    case Question::kHosts:
+      add(answer, answer.mutable_hosts(), question.hosts(), cell.hosts(to_query(question.hosts())));
+      break;
+    case Question::kVms:
+      add(answer, answer.mutable_vms(), question.vms(), cell.vms(to_query(question.vms())));
+      break;
+    case Question::kMigrations:
+      add(answer, answer.mutable_migrations(), question.migrations(),
+          cell.migrations(to_query(question.migrations())));
+      break;
+    case Question::kJobs:
+      add(answer.mutable_jobs(), cell.jobs(to_query(question.jobs())));
+      stands_alone = true;
+      break;
+    case Question::kHost:
+      stands_alone = add(answer.mutable_hosts(), cell.host(HostId(question.host())));
+      break;
+    case Question::kVm:
+      add(answer.mutable_vms(), cell.vms({.vm = question.vm()}));
+      stands_alone = !answer.vms().empty();
+      break;
+    case Question::kMigration:
+      stands_alone =
+          add(answer.mutable_migrations(), cell.migration(MigrationId(question.migration())));
+      break;
+    case Question::kJob:
+      find_job(cell, question, answer);
+      stands_alone = true;
+      break;
+    case Question::kSurvey:
+      survey(cell, question.survey(), answer);
+      break;
+    case Question::kCommand:
+    case Question::kConsole:
+    case Question::QUESTION_NOT_SET:
+      return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
+  }
+  if (!stands_alone && !cell.ready()) {
+    return unavailable("the new leader of cell " + question.cell() + " is waiting for its hosts");
+  }
+  return answer;
+}
+
+bool asks_only_names(const Question& question) {
+  return question.hosts().names_only() || question.vms().names_only() ||
+         question.migrations().names_only() || question.waiting().names_only();
+}
+
+Answer to_answer(api::Reply reply) {
+  Answer answer;
+  if (reply.has_error()) answer.mutable_error()->Swap(reply.mutable_error());
+  if (reply.has_plan()) answer.mutable_plan()->Swap(reply.mutable_plan());
+  if (reply.has_job()) {
+    answer.add_jobs()->Swap(reply.mutable_job());
+    answer.mutable_jobs(0)->clear_waiting();
+  }
+  if (reply.has_vm()) answer.add_vms()->Swap(reply.mutable_vm());
+  if (reply.has_migration()) answer.add_migrations()->Swap(reply.mutable_migration());
+  if (reply.has_host()) answer.add_hosts()->Swap(reply.mutable_host());
+  return answer;
+}
+
+Answer unavailable(const std::string& why) {
+  Answer answer;
+  answer.mutable_error()->set_code(api::Reply::Error::unavailable);
+  answer.mutable_error()->set_message(why);
+  return answer;
+}
+
+bool is_unavailable(const Answer& answer) {
+  return answer.has_error() && answer.error().code() == api::Reply::Error::unavailable;
+}
+
+std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {
+  std::vector<api::Job> parts;
+  for (const Answer& answer : answers) {
+    parts.insert(parts.end(), answer.jobs().begin(), answer.jobs().end());
+  }
+  return parts;
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "core/fleet/cell.h"
+#include "programs/controller/controller.pb.h"
+
+namespace ferry::controller {
+
+using OnAnswer = std::function<void(Answer)>;
+
+// For any question but a command.
+Answer look_up(const fleet::Cell& cell, const Question& question);
+
+bool asks_only_names(const Question& question);
+Answer to_answer(api::Reply reply);
+
+Answer unavailable(const std::string& why);
+
+// Whether the cell could not say, so that asking again may help.
+bool is_unavailable(const Answer& answer);
+
+std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
+
+}  // namespace ferry::controller

@@ -1,0 +1,192 @@
+#include "programs/controller/cells/cell_desk.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "programs/controller/jobs/shares.h"
+#include "wire/link.pb.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+// Without the store we can't guide a host. It should try another controller, but not at once: they
+// may all be waiting for the same store, and handshakes are dear.
+constexpr Duration kBlindStay = 2s;
+// A host that lies about its term must not keep its cell in elections.
+constexpr Duration kChallengeInterval = 60s;
+constexpr size_t kMostConsoleReaders = 64;  // of one host
+constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
+
+uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const CellId& cell) {
+  const auto shares = share_out(ceiling, std::vector<uint32_t>(leadership.cells.size(), 1));
+  return shares.at(std::distance(leadership.cells.begin(), leadership.cells.find(cell)));
+}
+
+}  // namespace
+
+CellDesk::CellDesk(const Services& services, CellId cell)
+    : services_(services), cell_(std::move(cell)), leadership_(services.election.leadership()) {
+  loop_.post([this] {
+    review();
+    timer_.every(kReviewInterval, [this] { review(); });
+  });
+}
+
+void CellDesk::follow(std::shared_ptr<const Leadership> leadership) {
+  loop_.post([this, leadership = std::move(leadership)] {
+    leadership_ = leadership;
+    review();
+  });
+}
+
+void CellDesk::answer(Question question, OnAnswer on_answer) {
+  loop_.post([this, question = std::move(question), on_answer = std::move(on_answer)] {
+    if (question.has_console()) return ask_for_console(question.console(), on_answer);
+    if (!reign_) return on_answer(unavailable("cell " + cell_.value + " is changing its leader"));
+    reign_->answer(question, on_answer);
+  });
+}
+
+void CellDesk::attach(const Link& link, Term highest_term) {
+  services_.election.note_term(cell_, highest_term);
+  loop_.post([this, link] {
+    const Link old = std::exchange(callers_[link->host], {link, now()}).link;
+    if (old) old->channel->close("the host has called again");
+    greet(*link);
+  });
+}
+
+void CellDesk::take_report(const Link& link, wire::Report report) {
+  wire::Report spent;
+  const std::lock_guard lock(link->mutex);
+  spent.Swap(&link->spent);
+  if (!link->unread) loop_.post([this, link] { read_report(link); });
+  link->unread = std::move(report);
+}
+
+// Whoever asks has a deadline of its own, so a request that is never answered is merely forgotten.
+void CellDesk::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
+  const auto caller = callers_.find(HostId(question.host()));
+  if (caller == callers_.end()) return on_answer(unavailable(question.host() + " is unreachable"));
+  auto& readers = caller->second.console_readers;
+  if (readers.size() == kMostConsoleReaders) readers.erase(readers.begin());
+  readers[++console_requests_] = on_answer;
+  wire::ToAgent message;
+  *message.mutable_console() = question.request();
+  message.mutable_console()->set_id(console_requests_);
+  caller->second.link->channel->send(message.SerializeAsString());
+}
+
+void CellDesk::take_console(const Link& link, wire::ConsoleReply reply) {
+  loop_.post([this, link, reply = std::move(reply)] {
+    if (!is_current(link)) return;
+    const auto reader = callers_.at(link->host).console_readers.extract(reply.id());
+    if (!reader) return link->channel->close("it sent a console that nobody is waiting for");
+    Answer answer;
+    *answer.mutable_console() = reply;
+    reader.mapped()(std::move(answer));
+  });
+}
+
+void CellDesk::detach(const Link& link) {
+  loop_.post([this, link] {
+    if (!is_current(link)) return;
+    callers_.erase(link->host);
+    if (is_leading()) reign_->handle_disconnected(link->host);
+  });
+}
+
+void CellDesk::review() {
+  const bool sighted = leadership_->store_reachable(now());
+  const auto found = leadership_->cells.find(cell_);
+  const auto leader =
+      sighted && found != leadership_->cells.end() ? found->second : Leadership::Leader();
+  const bool ours = !leader.reign.empty();
+
+  const std::string address = ours ? "" : leader.address;
+  const bool moved = std::exchange(leader_address_, address) != address;
+  if (reign_ && (!ours || leader.term != reign_->term())) {
+    end_reign(reign_->term(), sighted ? "the seat is no longer ours" : "the store is out of reach");
+  } else if (moved) {
+    greet_all();
+  }
+  if (ours && !reign_ && leader.term > spent_) begin_reign(leader);
+  if (reign_) {
+    reign_->renew(leadership_->lease_end,
+                  share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
+  }
+
+  if (sighted) return;
+  for (const auto& [host, caller] : callers_) {
+    if (now() - caller.since > kBlindStay) caller.link->channel->close("the store is out of reach");
+  }
+}
+
+void CellDesk::begin_reign(const Leadership::Leader& leader) {
+  reign_ = std::make_shared<Reign>(
+      services_, loop_, store_loop_, cell_, leader,
+      Reign::Hooks{.on_loaded = [this] { greet_all(); },
+                   .send_orders = std::bind_front(&CellDesk::send_orders, this),
+                   .on_over = std::bind_front(&CellDesk::end_reign, this)});
+  reign_->load();
+}
+
+void CellDesk::end_reign(Term spent, const std::string& reason) {
+  log_info("stepped_down", {{"cell", cell_}, {"term", reign_->term()}, {"reason", reason}});
+  spent_ = std::max({spent_, spent, reign_->term()});
+  services_.election.spend_term(cell_, spent_);
+  reign_ = nullptr;
+  greet_all();
+}
+
+void CellDesk::greet(const HostLink& link) {
+  if (is_leading()) reign_->handle_connected(link.host);
+  wire::ToAgent message;
+  message.mutable_leader()->set_here(is_leading());
+  message.mutable_leader()->set_address(leader_address_);
+  link.channel->send(message.SerializeAsString());
+}
+
+void CellDesk::greet_all() {
+  for (const auto& [host, caller] : callers_) greet(*caller.link);
+}
+
+void CellDesk::read_report(const Link& link) {
+  std::unique_lock lock(link->mutex);
+  wire::Report report = *std::exchange(link->unread, std::nullopt);
+  lock.unlock();
+  if (!is_leading() || !is_current(link)) return;
+  services_.metrics.count_report();
+  if (reign_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
+  report = reign_->handle_report(std::move(report));
+  lock.lock();
+  link->spent.Swap(&report);
+}
+
+void CellDesk::challenge(const HostLink& link, Term term) {
+  const auto [last, first] = last_challenges_.try_emplace(link.host, now());
+  if (!first && now() - last->second < kChallengeInterval) {
+    services_.metrics.count_refusal(Metrics::Refusal::kTerm);
+    return link.channel->close("it claims again to have obeyed a later leader");
+  }
+  last->second = now();
+  end_reign(std::min(term, Term(reign_->term().value + kLongestChallenge)),
+            link.host.value + " has obeyed a later leader");
+}
+
+void CellDesk::send_orders(const HostId& host, wire::Orders orders) {
+  const auto caller = callers_.find(host);
+  if (caller == callers_.end()) return;
+  wire::ToAgent message;
+  *message.mutable_orders() = std::move(orders);
+  caller->second.link->channel->send_newest(message.SerializeAsString());
+}
+
+bool CellDesk::is_current(const Link& link) const {
+  const auto caller = callers_.find(link->host);
+  return caller != callers_.end() && caller->second.link == link;
+}
+
+}  // namespace ferry::controller

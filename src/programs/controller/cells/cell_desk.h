@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "io/net/channel.h"
+#include "programs/controller/cells/reign.h"
+
+namespace ferry::controller {
+
+// One connection from an agent, past its hello.
+struct HostLink {
+  const HostId host;
+  const net::ChannelPtr channel;
+
+  // Only the newest report matters, so a host can't queue up work faster than it is done.
+  std::mutex mutex;
+  std::optional<wire::Report> unread;
+  wire::Report spent;  // for the connection's thread to free
+};
+
+// All that this controller does for one cell, on a thread of the cell's own: it leads the cell
+// when elected, and otherwise tells the hosts that call who does. Thread-safe.
+class CellDesk {
+ public:
+  using Link = std::shared_ptr<HostLink>;
+
+  CellDesk(const Services& services, CellId cell);
+
+  void follow(std::shared_ptr<const Leadership> leadership);
+  void answer(Question question, OnAnswer on_answer);
+
+  // A host's new link displaces its old one.
+  void attach(const Link& link, Term highest_term);
+  void take_report(const Link& link, wire::Report report);
+  void take_console(const Link& link, wire::ConsoleReply reply);
+  void detach(const Link& link);
+
+ private:
+  struct Caller {
+    Link link;
+    Time since;
+    std::map<uint64_t, OnAnswer> console_readers;  // by the id of their request
+  };
+
+  void ask_for_console(const Question::Console& question, const OnAnswer& on_answer);
+  void review();
+  void begin_reign(const Leadership::Leader& leader);
+  void end_reign(Term spent, const std::string& reason);
+  void greet(const HostLink& link);
+  void greet_all();
+  void read_report(const Link& link);
+  void challenge(const HostLink& link, Term term);
+  void send_orders(const HostId& host, wire::Orders orders);
+  bool is_current(const Link& link) const;
+  bool is_leading() const { return reign_ && reign_->is_loaded(); }
+
+  const Services& services_;
+  const CellId cell_;
+  net::EventLoop loop_;
+  net::EventLoop store_loop_;
+
+  // The rest belongs to loop_.
+  net::Timer timer_{loop_};
+  std::shared_ptr<const Leadership> leadership_;
+  std::string leader_address_;  // if elsewhere
+  std::shared_ptr<Reign> reign_;
+  Term spent_;
+  uint64_t console_requests_ = 0;
+  std::unordered_map<HostId, Caller> callers_;
+  std::map<HostId, Time> last_challenges_;
+};
+
+}  // namespace ferry::controller

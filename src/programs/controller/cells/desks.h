@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "programs/controller/cells/cell_desk.h"
+
+namespace ferry::controller {
+
+// A desk for each cell that this controller has heard of. They are never removed. Thread-safe.
+class Desks {
+ public:
+  explicit Desks(const Services& services) : services_(services) {}
+
+  // Nothing if there are too many cells.
+  CellDesk* find_or_open(const CellId& cell);
+
+  void follow(const std::shared_ptr<const Leadership>& leadership);
+
+  // Only for a cell that is led here. `on_answer` runs on any thread.
+  void answer(Question question, OnAnswer on_answer);
+
+ private:
+  const Services& services_;
+  std::mutex mutex_;
+  std::map<CellId, CellDesk> desks_;
+};
+
+}  // namespace ferry::controller

@@ -1,0 +1,189 @@
+#include "programs/controller/cells/fleet_port.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "io/net/controller_link.h"
+#include "wire/link.pb.h"
+
+namespace ferry::controller {
+namespace {
+
+using Refusal = Metrics::Refusal;
+
+constexpr unsigned kMostLoops = 8;
+constexpr size_t kCallsForEachCertificate = 8;
+constexpr size_t kMostStrangers = 8192;
+const std::string kStrangers;
+
+size_t descriptors_allowed() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return descriptors.rlim_cur;
+}
+
+}  // namespace
+
+// One connection. It lives on its channel's loop.
+class FleetPort::Call {
+ public:
+  explicit Call(FleetPort& port) : port_(port) {}
+
+  void on_open(const net::ChannelPtr& channel, const net::Identity& peer) {
+    peer_ = peer;
+    if ((peer.kind != "host" && peer.kind != "controller") || !is_valid_name(peer.name)) {
+      return refuse(channel, Refusal::kIdentity, "it is neither a host nor a controller");
+    }
+    // A host's dates are checked at its hello, which says whose cell should hear of a refusal.
+    if (peer.kind == "controller" && !channel->peer_validity().covers(unix_time())) {
+      return refuse(channel, Refusal::kIdentity, "its certificate is out of date");
+    }
+    // By key, so that a thief with a revoked one can't use up the allowance of its replacement.
+    const std::string who = channel->peer_certificate().key_id();
+    if (!port_.join(who, kCallsForEachCertificate)) {
+      return refuse(channel, Refusal::kCapacity, "it has too many connections");
+    }
+    port_.leave(std::exchange(counted_as_, who));
+  }
+
+  void on_frame(const net::ChannelPtr& channel, std::string_view frame) {
+    if (peer_.kind == "controller") return take_question(channel, frame);
+    wire::ToController message;
+    const bool parsed = message.ParseFromArray(frame.data(), frame.size());
+    if (parsed && !link_ && message.has_hello()) return take_hello(channel, message.hello());
+    if (parsed && link_ && message.has_report()) return take_report(*message.mutable_report());
+    if (parsed && link_ && message.has_keys()) return keys_->set_held(message.keys());
+    if (parsed && link_ && message.has_console())
+      return desk_->take_console(link_, message.console());
+    refuse(channel, Refusal::kBadFrame, "a frame is malformed or out of turn");
+  }
+
+  void on_close() {
+    if (peer_.kind.empty()) port_.services_.metrics.count_refusal(Refusal::kHandshake);
+    if (link_) desk_->detach(std::exchange(link_, nullptr));
+    port_.leave(counted_as_);
+  }
+
+ private:
+  void take_hello(const net::ChannelPtr& channel, const wire::ToController::Hello& hello) {
+    if (hello.version() != net::kLinkVersion) {
+      return refuse(
+          channel, Refusal::kVersion,
+          fmt::format("it speaks version {} of the link and we speak {}; upgrade the older",
+                      hello.version(), net::kLinkVersion));
+    }
+    if (!is_valid_name(hello.cell())) {
+      return refuse(channel, Refusal::kBadFrame, "its cell has no valid name");
+    }
+    cell_ = CellId(hello.cell());
+    keys_ = {.cell = cell_, .host = peer_.name, .certificate = channel->peer_certificate()};
+    const Result<> admitted = port_.services_.host_keys.admit(*keys_, channel->peer_validity());
+    if (!admitted) return refuse(channel, Refusal::kIdentity, admitted.error());
+    desk_ = port_.desks_.find_or_open(cell_);
+    if (desk_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
+    link_.reset(new HostLink{HostId(peer_.name), channel});
+    desk_->attach(link_, Term(hello.highest_term()));
+  }
+
+  void take_report(wire::Report& report) {
+    if (report.host() != peer_.name || report.cell() != cell_.value) {
+      return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity,
+                    "it reports for another host or cell");
+    }
+    const auto offer = port_.services_.host_keys.review(*keys_);
+    if (!offer) return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity, offer.error());
+    desk_->take_report(link_, std::move(report));
+    if (!*offer) return;
+    wire::ToAgent message;
+    *message.mutable_keys() = **offer;
+    link_->channel->send(message.SerializeAsString());
+  }
+
+  void take_question(const net::ChannelPtr& channel, std::string_view frame) {
+    Question question;
+    if (!question.ParseFromArray(frame.data(), frame.size())) {
+      return refuse(channel, Refusal::kBadFrame, "a question is malformed");
+    }
+    const uint64_t id = question.id();
+    port_.desks_.answer(std::move(question), [channel, id](Answer answer) {
+      answer.set_id(id);
+      channel->send(answer.SerializeAsString());
+    });
+  }
+
+  void refuse(const net::ChannelPtr& channel, Refusal refusal, const std::string& reason) {
+    port_.services_.metrics.count_refusal(refusal);
+    log_warning("refused",
+                {{"peer", is_valid_name(peer_.name) ? peer_.name : "?"}, {"reason", reason}});
+    channel->close(reason);
+  }
+
+  FleetPort& port_;
+  net::Identity peer_;
+  std::string counted_as_ = kStrangers;
+  CellId cell_;
+  CellDesk* desk_ = nullptr;
+  CellDesk::Link link_;
+  std::optional<HostKeys::Session> keys_;
+};
+
+size_t FleetPort::thread_count() {
+  return std::clamp(std::thread::hardware_concurrency(), 1U, kMostLoops);
+}
+
+FleetPort::FleetPort(const Services& services, Desks& desks)
+    : services_(services), desks_(desks), loops_(thread_count()) {}
+
+Result<> FleetPort::listen() {
+  for (const std::string& address : {services_.options.listen, services_.options.fallback_listen}) {
+    if (address.empty()) continue;
+    auto listener =
+        net::Listener::open(accept_loop_, address, [this](Fd socket) { admit(std::move(socket)); });
+    if (!listener) return fail(listener.error());
+    listeners_.push_back(std::move(*listener));
+  }
+  return {};
+}
+
+void FleetPort::admit(Fd socket) {
+  if (!join(kStrangers, strangers_allowed()))
+    return services_.metrics.count_refusal(Refusal::kCapacity);
+  const auto call = std::make_shared<Call>(*this);
+  net::Channel::accept(loops_[next_loop_++ % loops_.size()], services_.credentials,
+                       std::move(socket),
+                       {.on_open = std::bind_front(&Call::on_open, call),
+                        .on_frame = std::bind_front(&Call::on_frame, call),
+                        .on_close = [call](auto&, auto&) { call->on_close(); }});
+}
+
+// Strangers get half of what known callers leave, so that the store, the API and the operator's
+// commands never go without descriptors.
+size_t FleetPort::strangers_allowed() {
+  static const size_t descriptors = descriptors_allowed();
+  const std::lock_guard lock(mutex_);
+  const size_t known = all_calls_ - calls_[kStrangers];
+  return std::min((descriptors - std::min(known, descriptors)) / 2, kMostStrangers);
+}
+
+bool FleetPort::join(const std::string& who, size_t allowance) {
+  const std::lock_guard lock(mutex_);
+  if (calls_[who] >= allowance) return false;
+  ++calls_[who];
+  ++all_calls_;
+  services_.metrics.count_connections(+1);
+  return true;
+}
+
+void FleetPort::leave(const std::string& who) {
+  const std::lock_guard lock(mutex_);
+  if (--calls_[who] == 0) calls_.erase(who);
+  --all_calls_;
+  services_.metrics.count_connections(-1);
+}
+
+}  // namespace ferry::controller

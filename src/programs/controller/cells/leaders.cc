@@ -1,0 +1,137 @@
+#include "programs/controller/cells/leaders.h"
+
+#include "base/clock.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+Leaders::Leaders(const Services& services, Desks& desks, net::EventLoop& loop)
+    : services_(services), desks_(desks), loop_(loop) {}
+
+void Leaders::ask(const std::string& cell, Question question, OnAnswer on_answer) {
+  const uint64_t id = ++last_id_;
+  question.set_id(id);
+  question.set_cell(cell);
+  Pending& pending = pending_[id];
+  pending = {cell, "", std::move(on_answer), std::make_unique<net::Timer>(loop_)};
+  pending.deadline->after(kPatience, [this, id, cell] {
+    settle(id, unavailable("the leader of cell " + cell + " did not answer in time"));
+  });
+  const auto settle_later = [this, id](Answer answer) {
+    loop_.post([this, id, answer = std::move(answer)]() mutable { settle(id, std::move(answer)); });
+  };
+
+  const auto leadership = services_.election.leadership();
+  if (!leadership->store_reachable(now())) {
+    return settle_later(unavailable(services_.name + " can't reach the store"));
+  }
+  const auto found = leadership->cells.find(CellId(cell));
+  if (found == leadership->cells.end() || found->second.controller.empty()) {
+    return settle_later(unavailable("cell " + cell + " is electing a leader"));
+  }
+  const Leadership::Leader& leader = found->second;
+  if (!leader.reign.empty()) return desks_.answer(std::move(question), settle_later);
+
+  pending.address = leader.address;
+  const auto channel = channel_to(leader.address);
+  if (!channel) return settle_later(unavailable("can't reach " + leader.controller));
+  (*channel)->send(question.SerializeAsString());
+}
+
+void Leaders::ask_each(std::vector<Question> questions, OnAnswers on_answers) {
+  if (questions.empty()) return loop_.post([on_answers] { on_answers({}); });
+  struct Round {
+    std::vector<Answer> answers;
+    size_t missing;
+    OnAnswers on_answers;
+  };
+  const auto round = std::make_shared<Round>(
+      Round{std::vector<Answer>(questions.size()), questions.size(), std::move(on_answers)});
+  for (size_t index = 0; Question & question : questions) {
+    const std::string cell = question.cell();
+    ask(cell, std::move(question), [round, index = index++](Answer answer) {
+      round->answers[index] = std::move(answer);
+      if (--round->missing == 0) round->on_answers(std::move(round->answers));
+    });
+  }
+}
+
+void Leaders::ask_all(const Question& question, OnAnswers on_answers) {
+  ask_each(for_each_cell(question), std::move(on_answers));
+}
+
+void Leaders::find(const Question& question, OnAnswer on_answer) {
+  std::vector<Question> questions = for_each_cell(question);
+  if (questions.empty()) return loop_.post([on_answer] { on_answer({}); });
+  struct Search {
+    size_t missing;
+    OnAnswer on_answer;
+    Answer failure;
+  };
+  const auto search = std::make_shared<Search>(Search{questions.size(), std::move(on_answer)});
+  for (const Question& one : questions) {
+    ask(one.cell(), one, [search](Answer answer) {
+      if (!search->on_answer) return;
+      if (answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0) {
+        return std::exchange(search->on_answer, nullptr)(std::move(answer));
+      }
+      if (answer.has_error()) search->failure = std::move(answer);
+      if (--search->missing == 0) search->on_answer(search->failure);
+    });
+  }
+}
+
+void Leaders::later(Duration delay, net::EventLoop::Task task) {
+  const auto timer = std::make_shared<net::Timer>(loop_);
+  timer->after(delay, [timer, task = std::move(task)] { task(); });
+}
+
+std::vector<Question> Leaders::for_each_cell(const Question& question) const {
+  const auto leadership = services_.election.leadership();
+  std::vector<Question> questions;
+  for (const auto& [cell, leader] : leadership->cells) {
+    questions.emplace_back(question).set_cell(cell.value);
+  }
+  if (questions.empty() && !leadership->store_reachable(now())) questions.push_back(question);
+  return questions;
+}
+
+Result<net::ChannelPtr> Leaders::channel_to(const std::string& address) {
+  if (const auto open = channels_.find(address); open != channels_.end()) return open->second;
+  const auto on_open = [](const net::ChannelPtr& channel, const net::Identity& peer) {
+    if (peer.kind != "controller") channel->close("it is not a controller");
+  };
+  const auto on_frame = [this](const net::ChannelPtr& channel, std::string_view frame) {
+    Answer answer;
+    if (!answer.ParseFromArray(frame.data(), frame.size())) return channel->close("a bad frame");
+    const uint64_t id = answer.id();
+    settle(id, std::move(answer));
+  };
+  auto channel = net::Channel::dial(
+      loop_, services_.credentials, address,
+      {on_open, on_frame, [this, address](auto&, auto& reason) { on_close(address, reason); }});
+  if (channel) channels_[address] = *channel;
+  return channel;
+}
+
+void Leaders::on_close(const std::string& address, const std::string& reason) {
+  channels_.erase(address);
+  for (const auto& [id, pending] : pending_) {
+    if (pending.address != address) continue;
+    const Answer lost = unavailable("the leader of cell " + pending.cell + " is away: " + reason);
+    loop_.post([this, id = id, lost] { settle(id, lost); });
+  }
+}
+
+void Leaders::settle(uint64_t id, Answer answer) {
+  const auto pending = pending_.extract(id);
+  if (!pending) return;
+  answer.set_cell(pending.mapped().cell);
+  pending.mapped().on_answer(std::move(answer));
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/net/channel.h"
+#include "programs/controller/cells/desks.h"
+
+namespace ferry::controller {
+
+// Puts questions to cells' leaders, here or on other controllers. Each gets one answer within a few
+// seconds, if only "unavailable". It lives on one loop, and no callback runs inside a call.
+class Leaders {
+ public:
+  using OnAnswers = std::function<void(std::vector<Answer>)>;
+
+  Leaders(const Services& services, Desks& desks, net::EventLoop& loop);
+
+  void ask(const std::string& cell, Question question, OnAnswer on_answer);
+  // Each question names its cell. The answers come in the same order.
+  void ask_each(std::vector<Question> questions, OnAnswers on_answers);
+  // Every cell, by name. If even the cells are unknown, the one answer says so.
+  void ask_all(const Question& question, OnAnswers on_answers);
+  // For one host, guest or migration: the first answer that has it; failing that one that is
+  // unavailable; failing that an empty one.
+  void find(const Question& question, OnAnswer on_answer);
+
+  std::vector<Question> for_each_cell(const Question& question) const;
+  void later(Duration delay, net::EventLoop::Task task);
+
+ private:
+  struct Pending {
+    std::string cell;
+    std::string address;  // empty if it is led here
+    OnAnswer on_answer;
+    std::unique_ptr<net::Timer> deadline;
+  };
+
+  Result<net::ChannelPtr> channel_to(const std::string& address);
+  void on_close(const std::string& address, const std::string& reason);
+  void settle(uint64_t id, Answer answer);
+
+  const Services& services_;
+  Desks& desks_;
+  net::EventLoop& loop_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, Pending> pending_;
+  std::map<std::string, net::ChannelPtr> channels_;
+};
+
+}  // namespace ferry::controller

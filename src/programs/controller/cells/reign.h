@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/fleet/cell.h"
+#include "io/net/event_loop.h"
+#include "io/store/cell_records.h"
+#include "programs/controller/cells/answers.h"
+#include "programs/controller/services/services.h"
+
+namespace ferry::controller {
+
+// One term as a cell's leader: it feeds a fleet::Cell, and carries out what that decides. It lives
+// on `loop`, and waits for the store on `store_loop`.
+class Reign : public std::enable_shared_from_this<Reign> {
+ public:
+  struct Hooks {
+    std::function<void()> on_loaded;
+    std::function<void(const HostId&, wire::Orders)> send_orders;
+    // The owner must drop the reign, and not lead again in `spent` or below.
+    std::function<void(Term spent, const std::string& reason)> on_over;
+  };
+
+  Reign(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop, CellId cell,
+        const Leadership::Leader& leader, Hooks hooks);
+  ~Reign();
+
+  void load();
+  // Without a lease the reign neither answers nor acts: a frozen leader wakes up harmless.
+  void renew(Time lease_end, uint32_t max_in_flight);
+
+  Term term() const { return term_; }
+  bool is_loaded() const { return mind_.has_value(); }
+
+  // Only once loaded.
+  void handle_connected(const HostId& host);
+  void handle_disconnected(const HostId& host);
+  bool is_superseded_in(const wire::Report& report) const {
+    return mind_->is_superseded_in(report);
+  }
+  wire::Report handle_report(wire::Report report);  // as fleet::Cell's
+
+  void answer(const Question& question, OnAnswer on_answer);
+
+ private:
+  // It may show what is not yet stored, which the next leader would contradict. So it waits.
+  struct Read {
+    Answer answer;
+    OnAnswer on_answer;
+  };
+
+  // Wraps `step` as a callback for any thread. It runs on the loop, if the reign still lasts.
+  template <typename Step>
+  auto resuming(Step step);
+
+  void begin(const Result<std::vector<store::Entry>>& entries);
+  void follow_files();
+  void poll_soon();
+  void poll();
+  void write(const std::vector<fleet::Write>& writes);
+  void release_reads();
+  void probe(const fleet::Probe& probe);
+  void patch(const fleet::Patch& patch);
+  void run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock);
+  void check_health(const fleet::Patch& patch);
+  void seek_approval(const MigrationId& id);
+  void announce(api::Event event);
+  HostCommand::Target target(const HostId& host) const;
+  HostCommand::Target target(const api::Migration& move) const;
+
+  const Services& services_;
+  net::EventLoop& loop_;
+  net::EventLoop& store_loop_;
+  const CellId cell_;
+  const Term term_;
+  const Hooks hooks_;
+  const std::shared_ptr<store::CellRecords> records_;
+  std::optional<fleet::Cell> mind_;
+  std::shared_ptr<const HostsFile::Cells> listed_;  // as the mind last heard
+  std::shared_ptr<const api::Rules> rules_;         // likewise
+  Time lease_end_;
+  uint32_t max_in_flight_ = 1;
+  net::Timer poll_timer_{loop_};
+  net::Timer metrics_timer_{loop_};
+  bool poll_posted_ = false;
+  std::set<HostId> probed_;  // and not yet answered
+  fleet::CommandId last_command_;
+  std::map<fleet::CommandId, OnAnswer> commands_;
+  bool writing_ = false;
+  std::vector<Read> new_reads_;      // until the next poll that can write
+  std::vector<Read> covered_reads_;  // until what that poll wrote is stored
+};
+
+}  // namespace ferry::controller

@@ -1,0 +1,76 @@
+#include "programs/controller/cells/turns.h"
+
+#include "programs/controller/jobs/job_parts.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kInterval = 500ms;
+
+}  // namespace
+
+Turns::Turns(const Election& election, Leaders& leaders, net::EventLoop& loop)
+    : election_(election), leaders_(leaders), timer_(loop) {
+  loop.post([this] { timer_.every(kInterval, [this] { look_for_waiting_parts(); }); });
+}
+
+void Turns::look_for_waiting_parts() {
+  const auto leadership = election_.leadership();
+  if (leadership->cells.size() < 2) return;
+  Question question;
+  question.mutable_jobs()->set_active(true);
+  for (const auto& [cell, leader] : leadership->cells) {
+    if (leader.reign.empty()) continue;
+    leaders_.ask(cell.value, question, [this](const Answer& answer) {
+      for (const api::Job& part : answer.jobs()) {
+        if (!part.after_cell().empty()) release_after(part.after_cell(), answer.cell(), part.id());
+        if (part.canary().state() == api::Canary::waiting) follow_canary(answer.cell(), part);
+        if (!part.halt_id().empty()) spread_halt(answer.cell(), part);
+      }
+    });
+  }
+}
+
+// A first cell that ends with no verdict on the patch had no host to try it on.
+void Turns::follow_canary(const std::string& cell, const api::Job& part) {
+  Question question;
+  question.set_job(part.id());
+  leaders_.ask(part.cells(0), question, [=, this, job = part.id()](const Answer& answer) {
+    if (answer.jobs().empty()) return;
+    const bool passed = answer.jobs(0).canary().state() == api::Canary::passed;
+    if (!passed && !has_ended(answer.jobs(0))) return;
+    Question news;
+    news.mutable_command()->mutable_canary_ended()->set_job(job);
+    news.mutable_command()->mutable_canary_ended()->set_passed(passed);
+    leaders_.ask(cell, news, [](const Answer&) {});
+  });
+}
+
+// For as long as it stays halted, since any of them may be out of reach or have a new leader.
+void Turns::spread_halt(const std::string& cell, const api::Job& part) {
+  Question news;
+  api::Command::HaltJob& halt = *news.mutable_command()->mutable_halt_job();
+  halt.set_job(part.id());
+  halt.set_id(part.halt_id());
+  halt.set_reason(part.reason());
+  for (const std::string& other : part.cells()) {
+    if (other != cell) leaders_.ask(other, news, [](const Answer&) {});
+  }
+}
+
+void Turns::release_after(const std::string& earlier_cell, const std::string& cell,
+                          const std::string& job) {
+  Question question;
+  question.set_job(job);
+  leaders_.ask(earlier_cell, question, [=, this](const Answer& answer) {
+    if (answer.jobs().empty() || !has_ended(answer.jobs(0))) return;
+    // A part with nothing to do may end before its own turn has come.
+    const std::string& still_earlier = answer.jobs(0).after_cell();
+    if (!still_earlier.empty()) return release_after(still_earlier, cell, job);
+    Question release;
+    release.mutable_command()->set_release_job(job);
+    leaders_.ask(cell, release, [](const Answer&) {});
+  });
+}
+
+}  // namespace ferry::controller

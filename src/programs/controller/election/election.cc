@@ -1,0 +1,207 @@
+#include "programs/controller/election/election.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "io/store/cell_records.h"
+#include "io/store/keys.h"
+#include "programs/controller/crypto.h"
+
+namespace ferry::controller {
+namespace {
+
+namespace keys = store::keys;
+
+constexpr Duration kBeatInterval = 200ms;
+// Short enough to pass over a dead member of the store within the lease.
+constexpr Duration kPatience = 600ms;
+// A store that is merely slow must still be able to answer.
+constexpr Duration kPatienceAfterFailure = 1500ms;
+constexpr Duration kHandoverInterval = 2s;
+// So that a host that lies about its term can't use up the numbers.
+constexpr uint64_t kLongestTermStep = uint64_t{1} << 32;
+
+void raise(std::map<CellId, Term>& terms, const CellId& cell, Term term) {
+  terms[cell] = std::max(terms[cell], term);
+}
+
+}  // namespace
+
+Election::Election(store::Client& store, std::string name, std::string address)
+    : store_(store), name_(std::move(name)), address_(std::move(address)), boot_(random_number()) {}
+
+void Election::start(OnChange on_change) {
+  on_change_ = std::move(on_change);
+  loop_.post([this] { run_round(); });
+}
+
+void Election::withdraw() {
+  loop_.run_and_wait([this] {
+    timer_.cancel();
+    publish(Time::min());
+    if (store_failing_) return;
+    const auto erased =
+        store_.commit(store::Transaction().erase({keys::kControllers + name_}), kPatience);
+    if (!erased) log_warning("handover_failed", {{"reason", erased.error()}});
+  });
+}
+
+std::shared_ptr<const Leadership> Election::leadership() const {
+  const std::lock_guard lock(mutex_);
+  return leadership_;
+}
+
+void Election::note_term(const CellId& cell, Term term) {
+  const std::lock_guard lock(mutex_);
+  raise(highest_terms_, cell, term);
+}
+
+void Election::spend_term(const CellId& cell, Term term) {
+  const std::lock_guard lock(mutex_);
+  raise(highest_terms_, cell, term);
+  raise(spent_terms_, cell, term);
+}
+
+Term Election::spent(const CellId& cell) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = spent_terms_.find(cell);
+  return found == spent_terms_.end() ? Term() : found->second;
+}
+
+bool Election::is_ours(const Roster::Seat& seat) const {
+  return seat.office.controller() == name_ && seat.office.boot() == boot_;
+}
+
+std::string Election::reign_name(Term term) const {
+  return fmt::format("{}-{:016x}", term.value, boot_);
+}
+
+// We learn whether a claim worked only by reading the seat, so a lost answer is no special case.
+void Election::run_round() {
+  const Time start = now();
+  if (beat() && settle_seats()) beat();
+  timer_.after(start + kBeatInterval - now(), [this] { run_round(); });
+}
+
+bool Election::beat() {
+  Heartbeat heartbeat;
+  heartbeat.set_address(address_);
+  heartbeat.set_boot(boot_);
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [cell, term] : highest_terms_) {
+      (*heartbeat.mutable_highest_terms())[cell.value] = term.value;
+    }
+  }
+  const std::string key = keys::kControllers + name_;
+  const Time sent = now();
+  auto committed = store_.commit(store::Transaction()
+                                     .read({key})
+                                     .put(key, heartbeat.SerializeAsString())
+                                     .read(store::Keys::under(keys::kElection)),
+                                 store_failing_ ? kPatienceAfterFailure : kPatience);
+  if (std::exchange(store_failing_, !committed) != store_failing_) {
+    committed ? log_info("store_back") : log_warning("store_away", {{"reason", committed.error()}});
+  }
+  if (!committed) return false;
+
+  // First comes our previous heartbeat, if the store still has it.
+  std::vector<store::Entry>& entries = committed->entries;
+  const bool kept = entries.at(0).key == key && entries[0].written_at < committed->revision;
+  const store::Revision previous = kept ? entries[0].written_at : 0;
+  if (kept) entries.erase(entries.begin());
+  if (previous < std::exchange(last_beat_, committed->revision)) notice_amnesia();
+
+  roster_.observe(entries, now());
+  for (const auto& [cell, seat] : roster_.seats()) note_term(cell, Term(seat.office.term()));
+  publish(sent + kLease);
+  return true;
+}
+
+// A store that has lost our last heartbeat may have lost anything. Each reign of ours ends, and the
+// next one writes afresh what the hosts report.
+void Election::notice_amnesia() {
+  log_warning("store_lost_writes");
+  for (const auto& [cell, seat] : roster_.seats()) {
+    if (is_ours(seat)) spend_term(cell, Term(seat.office.term()));
+  }
+}
+
+// Says whether it tried to change anything.
+bool Election::settle_seats() {
+  if (const auto cell = roster_.cell_to_give_up(name_); cell && now() >= next_handover_) {
+    next_handover_ = now() + kHandoverInterval;
+    spend_term(*cell, Term(roster_.seats().at(*cell).office.term()));
+    publish(leadership()->lease_end);
+  }
+  bool changed = false;
+  for (const auto& [cell, seat] : roster_.seats()) {
+    if (!is_ours(seat) || Term(seat.office.term()) > spent(cell)) continue;
+    resign(cell);
+    changed = true;
+  }
+  for (const CellId& cell : roster_.cells_to_claim(name_)) {
+    claim(cell);
+    changed = true;
+  }
+  return changed;
+}
+
+void Election::claim(const CellId& cell) {
+  const Roster::Seat& seat = roster_.seats().at(cell);
+  const uint64_t stored = seat.office.term();
+  const uint64_t heard = std::min(seat.highest_term.value, stored + kLongestTermStep);
+  const Term term(std::max({stored, heard, spent(cell).value}) + 1);
+  Office office;
+  office.set_controller(name_);
+  office.set_boot(boot_);
+  office.set_term(term.value);
+
+  store::Transaction transaction;
+  transaction.if_written_at(keys::kLeaders + cell.value, seat.written_at)
+      .put(keys::kLeaders + cell.value, office.SerializeAsString())
+      .put(keys::fence(cell), store::CellRecords::opening_fence(reign_name(term)));
+  // A heartbeat since we last looked would have renewed the old holder's lease.
+  const auto old = roster_.members().find(seat.office.controller());
+  if (old != roster_.members().end() && !old->second.is_alive()) {
+    transaction.if_written_at(keys::kControllers + old->first, old->second.written_at);
+  }
+  std::ignore = store_.commit(transaction, kPatienceAfterFailure);
+}
+
+void Election::resign(const CellId& cell) {
+  Office vacant;
+  vacant.set_term(spent(cell).value);
+  const std::string key = keys::kLeaders + cell.value;
+  std::ignore = store_.commit(store::Transaction()
+                                  .if_written_at(key, roster_.seats().at(cell).written_at)
+                                  .put(key, vacant.SerializeAsString()),
+                              kPatienceAfterFailure);
+}
+
+void Election::publish(Time lease_end) {
+  auto leadership = std::make_shared<Leadership>();
+  leadership->lease_end = lease_end;
+  for (const auto& [name, member] : roster_.members()) {
+    if (member.is_alive()) leadership->controllers.push_back(name);
+  }
+  for (const auto& [cell, seat] : roster_.seats()) {
+    Leadership::Leader& leader = leadership->cells[cell];
+    leader.term = Term(seat.office.term());
+    const Roster::Member* holder = roster_.holder(seat);
+    if (holder == nullptr || (is_ours(seat) && leader.term <= spent(cell))) continue;
+    leader.controller = seat.office.controller();
+    leader.address = holder->heartbeat.address();
+    if (is_ours(seat)) leader.reign = reign_name(leader.term);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    leadership_ = leadership;
+  }
+  on_change_(leadership);
+}
+
+}  // namespace ferry::controller

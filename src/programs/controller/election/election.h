@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "io/net/event_loop.h"
+#include "io/store/client.h"
+#include "programs/controller/election/leadership.h"
+#include "programs/controller/election/roster.h"
+
+namespace ferry::controller {
+
+// This controller's part in choosing a leader for each cell, on a thread of its own. It uses only
+// compare-and-swap, so it behaves the same on a store that was restored or emptied. Thread-safe.
+class Election {
+ public:
+  using OnChange = std::function<void(const std::shared_ptr<const Leadership>&)>;
+
+  Election(store::Client& store, std::string name, std::string address);
+
+  // `on_change` runs on the election's thread, at every heartbeat.
+  void start(OnChange on_change);
+  // Hands over every cell, and takes no further part.
+  void withdraw();
+
+  std::shared_ptr<const Leadership> leadership() const;
+
+  // A host of this cell has obeyed this term. The cell needs a leader, and the next is above it.
+  void note_term(const CellId& cell, Term term);
+  // We won't lead the cell in this term or any below.
+  void spend_term(const CellId& cell, Term term);
+
+ private:
+  void run_round();
+  bool beat();
+  void notice_amnesia();
+  bool settle_seats();
+  void claim(const CellId& cell);
+  void resign(const CellId& cell);
+  void publish(Time lease_end);
+  bool is_ours(const Roster::Seat& seat) const;
+  Term spent(const CellId& cell) const;
+  std::string reign_name(Term term) const;
+
+  store::Client& store_;
+  const std::string name_;
+  const std::string address_;
+  const uint64_t boot_;
+
+  mutable std::mutex mutex_;
+  std::map<CellId, Term> highest_terms_;
+  std::map<CellId, Term> spent_terms_;
+  std::shared_ptr<const Leadership> leadership_ = std::make_shared<Leadership>();
+
+  net::EventLoop loop_;
+  // The rest belongs to that loop.
+  net::Timer timer_{loop_};
+  OnChange on_change_;
+  Roster roster_;
+  store::Revision last_beat_ = 0;
+  bool store_failing_ = false;
+  Time next_handover_;
+};
+
+}  // namespace ferry::controller

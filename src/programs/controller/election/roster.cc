@@ -1,0 +1,95 @@
+#include "programs/controller/election/roster.h"
+
+#include <algorithm>
+
+#include "io/store/keys.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kDeadAfter = kLease + 100ms;
+// A longer gap between readings means that we or the store were away: no fault of the others.
+constexpr Duration kLongestCountedGap = 300ms;
+constexpr Duration kSteadyAfter = 5s;
+
+}  // namespace
+
+bool Roster::Member::is_alive() const { return silent_for < kDeadAfter; }
+
+void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
+  const Duration gap = std::min(now - last_reading_.value_or(now), kLongestCountedGap);
+  last_reading_ = now;
+  auto before = std::exchange(members_, {});
+  seats_.clear();
+
+  for (const store::Entry& entry : entries) {
+    if (entry.key.starts_with(store::keys::kLeaders)) {
+      Seat& seat = seats_[CellId(entry.key.substr(store::keys::kLeaders.size()))];
+      seat.office.ParseFromString(entry.value);
+      seat.written_at = entry.written_at;
+    } else if (entry.key.starts_with(store::keys::kControllers)) {
+      const std::string name = entry.key.substr(store::keys::kControllers.size());
+      const Member& old = before[name];
+      Member& member = members_[name];
+      member.heartbeat.ParseFromString(entry.value);
+      member.written_at = entry.written_at;
+      if (member.written_at == old.written_at) member.silent_for = old.silent_for + gap;
+      if (member.is_alive() && member.heartbeat.boot() == old.heartbeat.boot()) {
+        member.alive_for = old.alive_for + gap;
+      }
+    }
+  }
+
+  for (const auto& [name, member] : members_) {
+    if (!member.is_alive()) continue;
+    for (const auto& [cell, term] : member.heartbeat.highest_terms()) {
+      Term& highest = seats_[CellId(cell)].highest_term;
+      highest = std::max(highest, Term(term));
+    }
+  }
+}
+
+const Roster::Member* Roster::holder(const Seat& seat) const {
+  const auto found = members_.find(seat.office.controller());
+  if (found == members_.end()) return nullptr;
+  const Member& member = found->second;
+  return member.is_alive() && member.heartbeat.boot() == seat.office.boot() ? &member : nullptr;
+}
+
+std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
+  std::map<std::string, std::vector<CellId>> cells;
+  for (const auto& [name, member] : members_) {
+    if (member.is_alive()) cells[name];
+  }
+  for (const auto& [cell, seat] : seats_) {
+    if (holder(seat) != nullptr) cells[seat.office.controller()].push_back(cell);
+  }
+  return cells;
+}
+
+std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const {
+  auto cells = cells_of_the_living();
+  std::vector<CellId> ours;
+  for (const auto& [cell, seat] : seats_) {
+    if (holder(seat) != nullptr || cells.empty()) continue;
+    auto& [name, led] =
+        *std::ranges::min_element(cells, {}, [](const auto& pair) { return pair.second.size(); });
+    led.push_back(cell);
+    if (name == controller) ours.push_back(cell);
+  }
+  return ours;
+}
+
+std::optional<CellId> Roster::cell_to_give_up(const std::string& controller) const {
+  auto cells = cells_of_the_living();
+  const std::vector<CellId>& ours = cells[controller];
+  const bool all_led = std::ranges::all_of(seats_, [&](auto& pair) { return holder(pair.second); });
+  const bool uneven = std::ranges::any_of(cells, [&](const auto& pair) {
+    return pair.second.size() + 2 <= ours.size() &&
+           members_.at(pair.first).alive_for >= kSteadyAfter;
+  });
+  if (!all_led || !uneven) return std::nullopt;
+  return ours.back();
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,106 @@
+#include "programs/controller/election/roster.h"
+
+#include <gmock/gmock.h>
+
+#include "io/store/keys.h"
+
+namespace ferry::controller {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RosterTest : public testing::Test {
+ protected:
+  void beat(const std::string& controller, uint64_t boot = 1, uint64_t term_of_a = 0) {
+    Heartbeat heartbeat;
+    heartbeat.set_boot(boot);
+    for (const char* cell : {"a", "b", "c"}) (*heartbeat.mutable_highest_terms())[cell] = 0;
+    (*heartbeat.mutable_highest_terms())["a"] = term_of_a;
+    put(store::keys::kControllers + controller, heartbeat);
+  }
+
+  void seat(const std::string& controller, const std::vector<std::string>& cells) {
+    Office office;
+    office.set_controller(controller);
+    office.set_boot(1);
+    for (const std::string& cell : cells) put(store::keys::kLeaders + cell, office);
+  }
+
+  void read_after(Duration gap) {
+    std::vector<store::Entry> entries;
+    for (const auto& [key, entry] : stored_) entries.push_back(entry);
+    roster.observe(entries, now_ += gap);
+  }
+
+  void keep_beating(const std::vector<std::string>& controllers, Duration length) {
+    for (Duration passed{}; passed < length; passed += 100ms) {
+      for (const std::string& controller : controllers) beat(controller);
+      read_after(100ms);
+    }
+  }
+
+  Roster roster;
+
+ private:
+  void put(const std::string& key, const google::protobuf::Message& value) {
+    stored_[key] = {key, value.SerializeAsString(), ++revision_};
+  }
+
+  std::map<std::string, store::Entry> stored_;
+  store::Revision revision_ = 0;
+  Time now_;
+};
+
+TEST_F(RosterTest, VacantCellsGoToWhoeverHasTheFewest) {
+  seat("c0", {"b"});
+  keep_beating({"c0", "c1", "c2"}, 1s);
+  EXPECT_THAT(roster.cells_to_claim("c0"), IsEmpty());
+  EXPECT_THAT(roster.cells_to_claim("c1"), ElementsAre(CellId("a")));
+  EXPECT_THAT(roster.cells_to_claim("c2"), ElementsAre(CellId("c")));
+}
+
+TEST_F(RosterTest, ASilentLeaderKeepsItsCellsForItsWholeLease) {
+  seat("c0", {"a", "b", "c"});
+  keep_beating({"c0", "c1"}, 1s);
+  keep_beating({"c1"}, kLease);
+  EXPECT_THAT(roster.cells_to_claim("c1"), IsEmpty());
+  keep_beating({"c1"}, 200ms);
+  EXPECT_EQ(roster.cells_to_claim("c1").size(), 3);
+}
+
+TEST_F(RosterTest, OurOwnAbsenceKillsNobody) {
+  seat("c0", {"a", "b", "c"});
+  keep_beating({"c0", "c1"}, 1s);
+  beat("c1");
+  read_after(60s);
+  EXPECT_THAT(roster.cells_to_claim("c1"), IsEmpty());
+}
+
+TEST_F(RosterTest, ARestartVacatesAtOnce) {
+  seat("c0", {"a", "b", "c"});
+  beat("c0", /*boot=*/2);
+  read_after(0s);
+  EXPECT_EQ(roster.cells_to_claim("c0").size(), 3);
+}
+
+TEST_F(RosterTest, ATermHeardAnywhereIsKnownToAll) {
+  beat("c0", 1, /*term_of_a=*/3);
+  beat("c1", 1, /*term_of_a=*/9);
+  read_after(0s);
+  EXPECT_EQ(roster.seats().at(CellId("a")).highest_term, Term(9));
+}
+
+TEST_F(RosterTest, ANewcomerIsGivenACellOnceItIsSteady) {
+  seat("c0", {"a", "b", "c"});
+  keep_beating({"c0", "c1"}, 1s);
+  EXPECT_EQ(roster.cell_to_give_up("c0"), std::nullopt);
+  keep_beating({"c0", "c1"}, 5s);
+  EXPECT_EQ(roster.cell_to_give_up("c0"), CellId("c"));
+  seat("c1", {"c"});
+  read_after(0s);
+  EXPECT_EQ(roster.cell_to_give_up("c0"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace ferry::controller

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/fleet/api.pb.h"
+
+namespace ferry::controller {
+
+// The course of each job, for charts: a bounded series that grows coarser as the job goes on.
+// It does no I/O.
+class JobHistory {
+ public:
+  struct Sample {
+    double time = 0;
+    double bytes_done = 0;
+    double stall_s = 0;
+    uint32_t paused = 0;  // the most seen since the sample before
+  };
+
+  static constexpr size_t kMostSamples = 600;
+
+  // `jobs` are all that exist, each whole. The history of any other is dropped.
+  void note(const std::vector<api::Job>& jobs, double time);
+
+  // Oldest first, and empty if the job was never seen running.
+  std::vector<Sample> of(const std::string& job) const;
+
+ private:
+  struct Series {
+    void add(Sample sample);
+
+    std::vector<Sample> samples;
+    double step_s = 0;
+    bool ended = false;
+  };
+
+  std::map<std::string, Series> series_;
+};
+
+}  // namespace ferry::controller

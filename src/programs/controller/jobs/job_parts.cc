@@ -1,0 +1,186 @@
+#include "programs/controller/jobs/job_parts.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "programs/controller/jobs/shares.h"
+
+namespace ferry::controller {
+namespace {
+
+// The job is in the first of these that any of its parts is in.
+constexpr std::array kStatesByWeight{api::Job::cancelling, api::Job::running, api::Job::paused,
+                                     api::Job::cancelled,  api::Job::failed,  api::Job::completed};
+
+void add_reason(api::Job& job, const std::string& reason) {
+  if (reason.empty() || job.reason().find(reason) != std::string::npos) return;
+  job.set_reason(job.reason().empty() ? reason : job.reason() + "; " + reason);
+}
+
+void add_part(api::Job& job, const api::Job& part) {
+  const auto weight = [](auto state) { return std::ranges::find(kStatesByWeight, state); };
+  if (weight(part.state()) < weight(job.state())) job.set_state(part.state());
+  add_reason(job, part.reason());
+  job.set_halted(job.halted() || part.halted());
+  job.set_stuck(job.stuck() || part.stuck());
+  if (job.resume_after().empty()) job.set_resume_after(part.resume_after());
+  job.mutable_failures()->MergeFrom(part.failures());
+  // The canary that counts is the one that is on trial now, or else the one that passed.
+  const auto rank = [](const api::Job& one) {
+    const api::Canary::State state = one.canary().state();
+    return std::pair(state < api::Canary::passed && !has_ended(one), !one.canary().hosts().empty());
+  };
+  if (part.has_canary() && rank(part) > rank(job)) *job.mutable_canary() = part.canary();
+  job.set_created_at(std::min(job.created_at(), part.created_at()));
+  job.set_ended_at(std::max(job.ended_at(), part.ended_at()));
+
+  api::Job::Vms& vms = *job.mutable_vms();
+  vms.set_total(vms.total() + part.vms().total());
+  vms.set_waiting(vms.waiting() + part.vms().waiting());
+  vms.set_moving(vms.moving() + part.vms().moving());
+  vms.set_paused(vms.paused() + part.vms().paused());
+  vms.set_moved(vms.moved() + part.vms().moved());
+  vms.set_lost(vms.lost() + part.vms().lost());
+  api::Job::Hosts& hosts = *job.mutable_hosts();
+  hosts.set_total(hosts.total() + part.hosts().total());
+  hosts.set_done(hosts.done() + part.hosts().done());
+
+  job.set_bytes_total(job.bytes_total() + part.bytes_total());
+  job.set_bytes_done(job.bytes_done() + part.bytes_done());
+  job.set_bytes_per_s(job.bytes_per_s() + part.bytes_per_s());
+  job.set_time_left_s(std::max(job.time_left_s(), part.time_left_s()));
+  job.set_stall_s(job.stall_s() + part.stall_s());
+  job.set_stall_at_most_s(job.stall_at_most_s() + part.stall_at_most_s());
+  job.mutable_waiting()->MergeFrom(part.waiting());
+}
+
+}  // namespace
+
+bool has_ended(const api::Job& job) {
+  return job.state() == api::Job::completed || job.state() == api::Job::cancelled ||
+         job.state() == api::Job::failed;
+}
+
+std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& whole,
+                                               const std::vector<CellShare>& cells) {
+  const api::JobRequest& request = whole.request();
+  size_t at_once = cells.size();
+  for (const uint32_t ceiling : {request.max_in_flight(), request.max_hosts_down()}) {
+    if (ceiling != 0) at_once = std::min<size_t>(at_once, ceiling);
+  }
+  std::vector<uint32_t> weights(at_once);
+  for (size_t index = 0; index < cells.size(); ++index) {
+    weights[index % at_once] += cells[index].hosts;
+  }
+  const auto in_flight = share_out(request.max_in_flight(), weights);
+  const auto hosts_down = share_out(request.max_hosts_down(), weights);
+
+  std::vector parts(cells.size(), whole);
+  for (size_t index = 0; index < cells.size(); ++index) {
+    api::Command::SubmitJob& part = parts[index];
+    part.set_max_in_flight(in_flight[index % at_once]);
+    part.set_max_hosts_down(hosts_down[index % at_once]);
+    if (index >= at_once) part.set_after_cell(cells[index - at_once].cell);
+    part.set_wait_for_canary(index > 0 && request.canary_hosts() > 0);
+    for (const CellShare& share : cells) part.add_cells(share.cell);
+  }
+  return parts;
+}
+
+Result<std::map<std::string, api::Command::ChangeJob>> split_change(
+    const api::JobChange& change, const std::map<std::string, api::Job>& parts) {
+  // A part that waits for its turn will take over the shares of the one that it waits for.
+  const auto head_of = [&](std::string cell) {
+    std::string head = cell;
+    while (parts.contains(cell) && !(cell = parts.at(cell).after_cell()).empty()) {
+      if (parts.contains(cell) && !has_ended(parts.at(cell))) head = cell;
+    }
+    return head;
+  };
+  std::map<std::string, size_t> heads;
+  std::vector<uint32_t> weights;
+  for (const auto& [cell, part] : parts) {
+    if (has_ended(part)) continue;
+    const auto [head, added] = heads.try_emplace(head_of(cell), weights.size());
+    if (added) weights.push_back(0);
+    weights[head->second] += part.hosts().total();
+  }
+  for (const uint32_t ceiling : {change.max_in_flight(), change.max_hosts_down()}) {
+    if (ceiling == 0 || ceiling >= weights.size()) continue;
+    return fail("a ceiling can't be lower than the number of cells at work, which is " +
+                std::to_string(weights.size()));
+  }
+  const auto in_flight = share_out(change.max_in_flight(), weights);
+  const auto hosts_down = share_out(change.max_hosts_down(), weights);
+  std::map<std::string, api::Command::ChangeJob> changes;
+  for (const auto& [cell, part] : parts) {
+    api::Command::ChangeJob& command = changes[cell];
+    command.set_job(part.id());
+    *command.mutable_change() = change;
+    if (has_ended(part)) continue;
+    command.set_max_in_flight(in_flight[heads.at(head_of(cell))]);
+    command.set_max_hosts_down(hosts_down[heads.at(head_of(cell))]);
+  }
+  return changes;
+}
+
+std::optional<api::Job> join_job(const std::vector<api::Job>& parts) {
+  if (parts.empty()) return std::nullopt;
+  api::Job job = parts[0];
+  for (size_t index = 1; index < parts.size(); ++index) add_part(job, parts[index]);
+  job.clear_after_cell();
+  job.clear_halt_id();
+  // The cells that still run are about to hear of it.
+  if (job.halted() && job.state() == api::Job::running) job.set_state(api::Job::paused);
+  if (job.state() == api::Job::paused || job.stuck()) job.clear_time_left_s();
+  if (!has_ended(job)) job.clear_ended_at();
+
+  if (job.cells_size() > std::ssize(parts)) {
+    if (has_ended(job)) return std::nullopt;
+    add_reason(job, "some of its cells don't have it; submit it again with the same key");
+  }
+  if (parts.size() > 1 && job.time_left_s() > 0 && job.bytes_per_s() > 0) {
+    // Cells that wait their turn have no estimate of their own.
+    const double at_this_rate = (job.bytes_total() - job.bytes_done()) / job.bytes_per_s();
+    job.set_time_left_s(std::max(job.time_left_s(), at_this_rate));
+  }
+  return job;
+}
+
+std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts) {
+  std::map<std::string, std::vector<api::Job>> parts_by_id;
+  for (const api::Job& part : parts) parts_by_id[part.id()].push_back(part);
+  std::vector<api::Job> jobs;
+  for (const auto& [id, own_parts] : parts_by_id) {
+    if (auto job = join_job(own_parts)) jobs.push_back(std::move(*job));
+  }
+  return jobs;
+}
+
+bool page_waiting(api::Job& job, const fleet::Query& page) {
+  auto& waiting = *job.mutable_waiting();
+  const auto first = waiting.pointer_begin();
+  const auto last = std::partition(first, waiting.pointer_end(), [&](const api::Waiting* guest) {
+    return page.spans(guest->vm());
+  });
+  const int kept = std::min<size_t>(last - first, page.limit);
+  const bool more = first + kept != last;
+  std::partial_sort(first, first + kept, last,
+                    [](const api::Waiting* a, const api::Waiting* b) { return a->vm() < b->vm(); });
+  waiting.DeleteSubrange(kept, waiting.size() - kept);
+  return more;
+}
+
+api::Plan join_plans(const std::vector<api::Plan>& parts) {
+  api::Plan plan;
+  plan.set_fits(std::ranges::all_of(parts, &api::Plan::fits));
+  for (const api::Plan& part : parts) {
+    plan.set_bytes_total(plan.bytes_total() + part.bytes_total());
+    plan.mutable_moves()->MergeFrom(part.moves());
+    plan.mutable_unplaced()->MergeFrom(part.unplaced());
+  }
+  return plan;
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "core/fleet/api.pb.h"
+#include "core/fleet/cell.h"
+
+// A job has one part in each cell that it concerns. These split and join them; they do no I/O.
+namespace ferry::controller {
+
+bool has_ended(const api::Job& job);
+
+struct CellShare {
+  std::string cell;
+  uint32_t hosts = 0;
+};
+
+// One for each cell, in order. Together they never exceed the job's ceilings: if those are too low
+// for every cell to have a share, cells take turns.
+std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& whole,
+                                               const std::vector<CellShare>& cells);
+
+// Nothing if a part is missing and the others have ended: the job was never wholly accepted, or is
+// being forgotten, and must not pass for completed.
+std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
+// The same for the parts of many jobs.
+std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);
+
+// Keeps the waiting guests that are on the page, in order. Says whether its limit left some out.
+bool page_waiting(api::Job& job, const fleet::Query& page);
+
+api::Plan join_plans(const std::vector<api::Plan>& parts);
+
+// The change for each cell's part, with its shares of any new ceilings. Fails if a ceiling is lower
+// than the number of cells that are at work.
+Result<std::map<std::string, api::Command::ChangeJob>> split_change(
+    const api::JobChange& change, const std::map<std::string, api::Job>& parts);
+
+}  // namespace ferry::controller

@@ -1,0 +1,57 @@
+#include "programs/controller/jobs/job_parts.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::controller {
+namespace {
+
+api::Job part(api::Job::State state, uint32_t moved) {
+  api::Job job;
+  job.set_state(state);
+  job.add_cells("a");
+  job.add_cells("b");
+  job.mutable_vms()->set_moved(moved);
+  if (state == api::Job::completed) job.set_ended_at(100);
+  return job;
+}
+
+TEST(SplitJob, PartsThatRunTogetherUseTheWholeCeilingAndNoMore) {
+  const std::vector<CellShare> cells{{"a", 500}, {"b", 1}, {"c", 0}, {"d", 37}};
+  for (uint32_t ceiling = 1; ceiling < 300; ++ceiling) {
+    api::Command::SubmitJob whole;
+    whole.mutable_request()->set_max_in_flight(ceiling);
+    uint32_t at_once = 0;
+    for (const auto& part : split_job(whole, cells)) {
+      EXPECT_GE(part.max_in_flight(), 1);
+      EXPECT_EQ(part.max_hosts_down(), 0);
+      if (part.after_cell().empty()) at_once += part.max_in_flight();
+    }
+    EXPECT_EQ(at_once, ceiling);
+  }
+}
+
+TEST(SplitJob, CellsTakeTurnsUnderTheLowestCeiling) {
+  api::Command::SubmitJob whole;
+  whole.mutable_request()->set_max_in_flight(8);
+  whole.mutable_request()->set_max_hosts_down(1);
+  const auto parts = split_job(whole, {{"a", 3}, {"b", 3}, {"c", 3}});
+  EXPECT_EQ(parts[0].after_cell(), "");
+  EXPECT_EQ(parts[1].after_cell(), "a");
+  EXPECT_EQ(parts[2].after_cell(), "b");
+  EXPECT_EQ(parts[2].max_in_flight(), 8);
+}
+
+TEST(JoinJob, EndsWithItsLastPart) {
+  const auto job = join_job({part(api::Job::completed, 2), part(api::Job::running, 1)});
+  EXPECT_EQ(job->state(), api::Job::running);
+  EXPECT_EQ(job->ended_at(), 0);
+  EXPECT_EQ(job->vms().moved(), 3);
+}
+
+TEST(JoinJob, NeverCompletesWithAPartMissing) {
+  EXPECT_NE(join_job({part(api::Job::running, 1)})->reason(), "");
+  EXPECT_FALSE(join_job({part(api::Job::completed, 1)}));
+}
+
+}  // namespace
+}  // namespace ferry::controller

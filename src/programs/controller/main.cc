@@ -1,0 +1,171 @@
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "programs/controller/api/router.h"
+#include "programs/controller/api/webhooks.h"
+#include "programs/controller/cells/fleet_port.h"
+#include "programs/controller/cells/job_sampler.h"
+#include "programs/controller/cells/turns.h"
+#include "programs/controller/election/housekeeping.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kProbesAtOnce = 32;
+constexpr Duration kMoveCommandTimeLimit = 60s;
+constexpr Duration kProbeTimeLimit = 10s;
+constexpr size_t kPatchesAtOnce = 1000;
+constexpr size_t kApiConnections = 1024;
+constexpr size_t kApiBodyBytes = 512 * kKiB;  // room to name every host of a large fleet
+
+// A controller has nothing to save, so it ends without waiting for its threads.
+[[noreturn]] void exit_now(int code) {
+  flush_log();
+  std::_Exit(code);
+}
+
+template <typename Value>
+Value or_exit(Result<Value> result) {
+  if (!result) {
+    log_error("failed", {{"reason", result.error()}});
+    exit_now(1);
+  }
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
+
+// Before any thread starts, so that all of them inherit it.
+sigset_t hold_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void allow_most_descriptors() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+}
+
+size_t cells_without_leader(const Leadership& leadership) {
+  return std::ranges::count_if(leadership.cells,
+                               [](const auto& cell) { return cell.second.controller.empty(); });
+}
+
+net::Monitoring monitoring_of(const Services& services) {
+  return {.metrics =
+              [&services] {
+                const auto leadership = services.election.leadership();
+                return services.metrics.text(leadership->store_reachable(now()),
+                                             cells_without_leader(*leadership));
+              },
+          .readiness = [&services]() -> Result<> {
+            const auto leadership = services.election.leadership();
+            if (!leadership->store_reachable(now())) return fail("the store is out of reach");
+            if (cells_without_leader(*leadership) > 0) return fail("a cell is electing a leader");
+            return {};
+          }};
+}
+
+[[noreturn]] void run(const Options& options) {
+  const sigset_t signals = hold_signals();
+  allow_most_descriptors();
+  start_log_thread();
+
+  const auto credentials =
+      or_exit(net::Credentials::load(options.tls_dir, FleetPort::thread_count()));
+  const net::Identity identity = credentials->identity();
+  const std::string& name = identity.name;
+  if (identity.kind != "controller" || !is_valid_name(name)) {
+    or_exit<void>(fail("the certificate's common name must be controller:NAME"));
+  }
+  Tokens tokens;
+  or_exit(tokens.load(options.tokens));
+  HostsFile hosts_file;
+  or_exit(hosts_file.load(options.hosts_file));
+  HostKeys host_keys(name);
+  or_exit(host_keys.load(options.tls_dir, options.revoked_keys));
+  const auto store = or_exit(store::Client::open(options.tls_dir, options.store));
+
+  Election election(*store, name, options.advertise);
+  EventLog events(*store, name, options.events_kept);
+  Metrics metrics;
+  HostCommand power_probe(options.power_probe, kProbesAtOnce, kProbeTimeLimit);
+  const Duration patch_time_limit = from_seconds(options.patch_time_limit_s);
+  HostCommand patch_command(options.patch_command, kPatchesAtOnce, patch_time_limit);
+  PatchLocks patch_locks(*store, name + " at " + options.advertise, patch_time_limit);
+  HostCommand health_command(options.health_command, kPatchesAtOnce, patch_time_limit);
+  HostCommand before_move_command(options.before_move_command, kProbesAtOnce,
+                                  kMoveCommandTimeLimit);
+  HostCommand after_move_command(options.after_move_command, kProbesAtOnce, kMoveCommandTimeLimit);
+  RulesFile rules_file;
+  or_exit(rules_file.load(options.rules_file));
+  const Services services{options,
+                          name,
+                          *credentials,
+                          *store,
+                          election,
+                          events,
+                          metrics,
+                          power_probe,
+                          patch_command,
+                          patch_locks,
+                          hosts_file,
+                          host_keys,
+                          rules_file,
+                          health_command,
+                          before_move_command,
+                          after_move_command};
+  Housekeeping housekeeping(*store, election, name);
+  Webhooks webhooks(services);
+  or_exit(webhooks.load(options.webhooks));
+  Desks desks(services);
+  FleetPort port(services, desks);
+  or_exit(port.listen());
+
+  net::EventLoop api_loop;
+  net::EventLoop api_store_loop;
+  Leaders leaders(services, desks, api_loop);
+  Turns turns(election, leaders, api_loop);
+  JobSampler sampler(leaders, api_loop);
+  const ApiParts api_parts{services, leaders, sampler.history(), api_loop, api_store_loop};
+  const Router router(api_parts, tokens, monitoring_of(services));
+  const auto api_server = or_exit(net::HttpServer::open(
+      api_loop, {options.api_listen, credentials.get(), kApiConnections, kApiBodyBytes},
+      std::bind_front(&Router::handle, &router)));
+  std::unique_ptr<net::HttpServer> metrics_server;
+  if (!options.metrics_listen.empty()) {
+    metrics_server =
+        or_exit(net::serve_monitoring(api_loop, options.metrics_listen, monitoring_of(services)));
+  }
+
+  election.start(std::bind_front(&Desks::follow, &desks));
+  log_info("up", {{"controller", name}, {"listen", options.listen}, {"api", options.api_listen}});
+
+  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+    Result<> reloaded = credentials->reload();
+    if (reloaded) reloaded = store->reload();
+    if (reloaded) reloaded = tokens.load(options.tokens);
+    if (reloaded) reloaded = hosts_file.load(options.hosts_file);
+    if (reloaded) reloaded = rules_file.load(options.rules_file);
+    if (reloaded) reloaded = host_keys.load(options.tls_dir, options.revoked_keys);
+    if (reloaded) reloaded = webhooks.load(options.webhooks);
+    reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});
+  }
+  election.withdraw();
+  log_info("down");
+  exit_now(0);
+}
+
+}  // namespace
+}  // namespace ferry::controller
+
+int main(int argc, char** argv) {
+  ferry::controller::run(ferry::controller::parse_options(argc, argv));
+}

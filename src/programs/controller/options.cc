@@ -1,0 +1,80 @@
+#include "programs/controller/options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "io/net/tcp.h"
+
+namespace ferry::controller {
+
+Options parse_options(int argc, char** argv) {
+  const CLI::Validator address(
+      [](const std::string& text) {
+        const auto checked = net::check_address(text);
+        return checked ? "" : checked.error();
+      },
+      "IP:PORT");
+
+  Options options;
+  CLI::App app("Plans and watches migrations for a fleet of ferry-agents.", "ferry-controller");
+  app.option_defaults()->always_capture_default();
+  app.set_version_flag("--version", "ferry-controller " FERRY_VERSION);
+  app.set_config("--config", "", "A TOML file with any of these options");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.add_option("--tls-dir", options.tls_dir, "ca.pem, cert.pem and key.pem")->required();
+  app.add_option("--tokens", options.tokens, "The API's tokens")->required();
+  app.add_option("--hosts-file", options.hosts_file, "Every host, with its rack and cell");
+  app.add_option("--revoked-keys", options.revoked_keys, "The list that 'ferry revoke' keeps");
+  app.add_option("--webhooks", options.webhooks, "URLs to post events to, with their secrets");
+  app.add_option("--store", options.store, "etcd's client ports")->required()->delimiter(',');
+  app.add_option("--listen", options.listen, "For agents and other controllers")->check(address);
+  app.add_option("--advertise", options.advertise, "That port as they reach it")->check(address);
+  app.add_option("--fallback-listen", options.fallback_listen,
+                 "For agents, on the management network")
+      ->check(address);
+  app.add_option("--api-listen", options.api_listen, "For the API and dashboard")->check(address);
+  app.add_option("--metrics-listen", options.metrics_listen, "For monitoring, in plain HTTP")
+      ->check(address);
+  app.add_option("--power-probe", options.power_probe,
+                 "A command that prints on or off for a host");
+  app.add_option("--patch-command", options.patch_command, "A command that patches a host");
+  app.add_option("--patch-time-limit-s", options.patch_time_limit_s,
+                 "Time after which the patch command is killed")
+      ->check(CLI::Range(1.0, 1e6));
+  app.add_option("--health-command", options.health_command,
+                 "A command that succeeds if a host is well after its patch");
+  app.add_option("--before-move-command", options.before_move_command,
+                 "A command that must succeed before a guest is moved");
+  app.add_option("--after-move-command", options.after_move_command,
+                 "A command that runs once a guest's move has ended");
+  app.add_option("--rules-file", options.rules_file, "Disruption budgets and migration policies");
+  app.add_option("--max-in-flight", options.max_in_flight, "Migrations at once in the whole fleet")
+      ->check(CLI::PositiveNumber);
+  app.add_option_function<std::string>(
+         "--default-mode",
+         [&](const std::string& mode) {
+           options.default_mode = mode == "postcopy" ? api::postcopy : api::warm;
+         },
+         "For jobs that name no mode; by default, postcopy")
+      ->check(CLI::IsMember({"postcopy", "hybrid"}));
+  app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
+                 "Silence after which a guest is reported presumed_lost")
+      ->check(CLI::Range(0.1, 1e9));
+  // A batch of events is dropped whole, and may hold thousands.
+  app.add_option("--events-kept", options.events_kept, "How many of the newest events are kept")
+      ->check(CLI::Range(10'000, 10'000'000));
+  app.add_option("--migrations-kept", options.migrations_kept, "Ended migrations, in each cell")
+      ->check(CLI::Range(100, 1'000'000));
+
+  try {
+    app.parse(argc, argv);
+    if (options.advertise.empty()) options.advertise = options.listen;
+    if (options.advertise.starts_with("0.0.0.0:") || options.advertise.starts_with("[::]:")) {
+      throw CLI::ValidationError("give --listen or --advertise an address that agents can dial");
+    }
+  } catch (const CLI::ParseError& error) {
+    std::exit(app.exit(error) == 0 ? 0 : 2);
+  }
+  return options;
+}
+
+}  // namespace ferry::controller

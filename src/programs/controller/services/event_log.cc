@@ -1,0 +1,166 @@
+#include "programs/controller/services/event_log.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <regex>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "io/store/keys.h"
+#include "programs/controller/crypto.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr Duration kExchangeInterval = 150ms;
+constexpr size_t kFullBatchBytes = 512 * kKiB;
+constexpr int kTriesAtOnce = 4;
+
+std::string key_of(uint64_t batch) { return fmt::format("{}{:014}", store::keys::kEvents, batch); }
+
+void write_to_log(const api::Event& event) {
+  LogFields fields;
+  using Field = std::pair<std::string_view, const std::string&>;
+  for (const auto& [key, text] :
+       {Field{"state", event.state()}, Field{"cell", event.cell()}, Field{"host", event.host()},
+        Field{"vm", event.vm()}, Field{"job", event.job()}, Field{"migration", event.migration()},
+        Field{"user", event.user()}, Field{"message", event.message()}}) {
+    if (!text.empty()) fields.emplace_back(key, text);
+  }
+  if (!event.migration().empty()) fields.emplace_back("epoch", event.epoch());
+  if (event.term() != 0) fields.emplace_back("term", event.term());
+  log_info(event.kind(), fields);
+}
+
+}  // namespace
+
+EventLog::EventLog(store::Client& store, std::string controller, size_t events_kept)
+    : store_(store), controller_(std::move(controller)), events_kept_(events_kept) {
+  loop_.post([this] { exchange(); });
+}
+
+void EventLog::add(api::Event event) {
+  event.set_controller(controller_);
+  if (event.time() == 0) event.set_time(unix_seconds());
+  write_to_log(event);
+  const std::lock_guard lock(mutex_);
+  unsent_.push_back(std::move(event));
+  if (unsent_.size() > events_kept_) unsent_.pop_front();
+}
+
+std::string EventLog::cursor_at(double unix_seconds) {
+  return fmt::format("{:014}", static_cast<uint64_t>(unix_seconds * 1000));
+}
+
+bool EventLog::is_id(const std::string& text) {
+  static const std::regex pattern("[0-9]{14}-[0-9]{5}");
+  return text.size() < 32 && std::regex_match(text, pattern);
+}
+
+EventLog::Found EventLog::after(const std::string& id, size_t limit, const Filter& filter) const {
+  const std::lock_guard lock(mutex_);
+  Found found{.cursor = id};
+  const auto first = std::ranges::upper_bound(events_, id, {}, &api::Event::id);
+  auto next = first;
+  for (; next != events_.end() && found.events.size() < limit; ++next) {
+    if (filter(*next)) found.events.push_back(*next);
+  }
+  if (next != first) found.cursor = std::prev(next)->id();
+  found.more = next != events_.end();
+  return found;
+}
+
+EventLog::Found EventLog::newest(size_t limit, const Filter& filter) const {
+  const std::lock_guard lock(mutex_);
+  Found found{.cursor = events_.empty() ? "" : events_.back().id()};
+  for (auto next = events_.rbegin(); next != events_.rend() && found.events.size() < limit;
+       ++next) {
+    if (filter(*next)) found.events.push_back(*next);
+  }
+  std::ranges::reverse(found.events);
+  return found;
+}
+
+store::Keys EventLog::unseen_keys() const {
+  store::Keys keys = store::Keys::under(store::keys::kEvents);
+  if (!batches_.empty()) keys.first = key_of(batches_.back().number + 1);
+  return keys;
+}
+
+void EventLog::exchange() {
+  for (int tries = 0; tries < kTriesAtOnce && fetch(); ++tries) {
+    if (!sending_) {
+      const std::lock_guard lock(mutex_);
+      if (unsent_.empty()) break;
+      sending_.emplace().set_nonce(random_number());
+      for (size_t bytes = 0; !unsent_.empty() && bytes < kFullBatchBytes; unsent_.pop_front()) {
+        bytes += unsent_.front().ByteSizeLong();
+        *sending_->add_events() = std::move(unsent_.front());
+      }
+    }
+    // Numbered by the clock where it allows, so that ids go on rising in an emptied store.
+    const uint64_t number = std::max(static_cast<uint64_t>(unix_seconds() * 1000),
+                                     batches_.empty() ? 0 : batches_.back().number + 1);
+    store::Transaction transaction = if_in_step();
+    transaction.if_missing(unseen_keys()).put(key_of(number), sending_->SerializeAsString());
+    if (!batches_.empty()) transaction.erase({key_of(0), key_of(batches_.front().number)});
+    const auto committed = store_.commit(transaction);
+    if (!committed) break;
+    if (!committed->succeeded) continue;
+    const std::lock_guard lock(mutex_);
+    keep(number, committed->revision, *std::exchange(sending_, std::nullopt));
+    break;
+  }
+  timer_.after(net::jittered(kExchangeInterval), [this] { exchange(); });
+}
+
+// Our copy is the start of the store's list only while the store has our newest batch.
+store::Transaction EventLog::if_in_step() const {
+  store::Transaction transaction;
+  if (batches_.empty()) return transaction;
+  return transaction.if_written_at(key_of(batches_.back().number), batches_.back().written_at);
+}
+
+Result<> EventLog::fetch() {
+  if (!batches_.empty()) {
+    const auto news = store_.commit(if_in_step().read(unseen_keys()));
+    if (!news) return fail(news.error());
+    if (news->succeeded) {
+      const std::lock_guard lock(mutex_);
+      take(news->entries);
+      return {};
+    }
+  }
+  const auto all = store_.list(store::Keys::under(store::keys::kEvents));
+  if (!all) return fail(all.error());
+  const std::lock_guard lock(mutex_);
+  batches_.clear();
+  events_.clear();
+  take(*all);
+  return {};
+}
+
+void EventLog::take(const std::vector<store::Entry>& entries) {
+  for (const store::Entry& entry : entries) {
+    EventBatch batch;
+    batch.ParseFromString(entry.value);
+    if (sending_ && sending_->nonce() == batch.nonce()) sending_.reset();
+    keep(std::strtoull(&entry.key[store::keys::kEvents.size()], nullptr, 10), entry.written_at,
+         std::move(batch));
+  }
+}
+
+void EventLog::keep(uint64_t number, store::Revision written_at, EventBatch batch) {
+  batches_.push_back({number, written_at, static_cast<size_t>(batch.events_size())});
+  for (int index = 0; api::Event & event : *batch.mutable_events()) {
+    event.set_id(fmt::format("{:014}-{:05}", number, index++));
+    events_.push_back(std::move(event));
+  }
+  for (; events_.size() > events_kept_; batches_.pop_front()) {
+    events_.erase(events_.begin(), events_.begin() + batches_.front().events);
+  }
+}
+
+}  // namespace ferry::controller

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/net/event_loop.h"
+#include "io/store/client.h"
+#include "programs/controller/controller.pb.h"
+
+namespace ferry::controller {
+
+// The fleet's recent history. Controllers append batches to one list in the store, and each keeps a
+// copy, so an event's id means the same at all of them; what the store forgets, they forget.
+// Nothing is decided from it: a crash may lose the last moment's events. Thread-safe.
+class EventLog {
+ public:
+  using Filter = std::function<bool(const api::Event&)>;
+
+  struct Found {
+    std::vector<api::Event> events;
+    std::string cursor;  // the id of the last event looked at
+    bool more = false;
+  };
+
+  EventLog(store::Client& store, std::string controller, size_t events_kept);
+
+  // Also writes it to the log.
+  void add(api::Event event);
+
+  // Ids sort as text, and all come after "".
+  Found after(const std::string& id, size_t limit, const Filter& filter) const;
+  Found newest(size_t limit, const Filter& filter) const;
+
+  // Events that are stored from that moment on come after it.
+  static std::string cursor_at(double unix_seconds);
+  static bool is_id(const std::string& text);
+
+ private:
+  struct Batch {
+    uint64_t number;
+    store::Revision written_at;
+    size_t events;
+  };
+
+  void exchange();
+  Result<> fetch();
+  store::Transaction if_in_step() const;
+  store::Keys unseen_keys() const;
+  // Both with the mutex held.
+  void take(const std::vector<store::Entry>& entries);
+  void keep(uint64_t number, store::Revision written_at, EventBatch batch);
+
+  store::Client& store_;
+  const std::string controller_;
+  const size_t events_kept_;
+
+  mutable std::mutex mutex_;
+  std::deque<api::Event> events_;
+  std::deque<api::Event> unsent_;
+
+  net::EventLoop loop_;
+  // The rest belongs to that loop.
+  net::Timer timer_{loop_};
+  std::deque<Batch> batches_;
+  std::optional<EventBatch> sending_;
+};
+
+}  // namespace ferry::controller

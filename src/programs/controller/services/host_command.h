@@ -1,0 +1,69 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "io/net/event_loop.h"
+
+namespace ferry::controller {
+
+// An operator's shell command that takes a host's name, such as the power probe. Thread-safe.
+class HostCommand {
+ public:
+  struct Target {
+    HostId host;
+    RackId rack;
+    CellId cell;
+    std::shared_ptr<const Fd> lock;  // if there is one, the run holds it for as long as it lasts
+    // For a command about a move: the guest takes the host's place as its argument.
+    std::string vm;
+    std::vector<std::string> environment;
+
+    const std::string& subject() const { return vm.empty() ? host.value : vm; }
+  };
+  // The first line that it printed, if it exited with 0. Runs on this object's thread.
+  using Done = std::function<void(const Result<std::string>&)>;
+
+  // A run is killed at the time limit, even if the controller has gone by then.
+  HostCommand(std::string command, size_t most_at_once, Duration time_limit);
+  ~HostCommand();
+
+  bool exists() const { return !command_.empty(); }
+
+  // Each call gets a run of its own that starts after it: an earlier run may tell of an earlier
+  // boot. Runs for one subject never overlap.
+  void run(Target target, Done done);
+
+ private:
+  struct Request {
+    Target target;
+    Done done;
+  };
+  struct Running {
+    pid_t process;
+    Fd output;
+    Done done;
+  };
+
+  void advance();
+  Result<Running> spawn(const Request& request) const;
+
+  const std::string command_;
+  const size_t most_at_once_;
+  const Duration time_limit_;
+  net::EventLoop loop_;
+  net::Timer timer_{loop_};
+  std::deque<Request> waiting_;
+  std::map<std::string, Running> running_;
+};
+
+}  // namespace ferry::controller

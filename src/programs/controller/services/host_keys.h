@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "core/fleet/api.pb.h"
+#include "io/net/certificates.h"
+#include "wire/link.pb.h"
+
+namespace ferry::controller {
+
+// Which hosts' keys are revoked, whose certificates are due for renewal, and which authorities they
+// should trust. All of it comes from the operator's files, so no loss of the store can bring a
+// revoked key back. Thread-safe.
+class HostKeys {
+  struct Files;
+
+ public:
+  // What is known of the keys on one connection from a host.
+  struct Session {
+    CellId cell;
+    std::string host;
+    net::Certificate certificate;  // that it called with
+    std::string key = certificate.key_id();
+    std::optional<wire::HeldKeys> held;  // by its own word
+
+    Time next_review;
+    Time next_offer;
+    std::shared_ptr<const Files> offered_from;
+
+    void set_held(const wire::HeldKeys& keys);
+  };
+
+  explicit HostKeys(std::string controller) : controller_(std::move(controller)) {}
+
+  // `revoked` may be empty, for no list. A failure changes nothing.
+  Result<> load(const std::filesystem::path& tls_dir, const std::filesystem::path& revoked);
+
+  Result<> admit(const Session& session, const Validity& chain);
+  // Cheap enough for every report. Fails if the key has been revoked meanwhile.
+  Result<std::optional<wire::KeyOffer>> review(Session& session);
+
+  void add_concerns(api::CellStatus& status);
+
+ private:
+  struct Concern {
+    std::string detail;
+    Time seen_at;
+  };
+
+  std::shared_ptr<const Files> files() const;
+  Result<> refuse(const Session& session, const std::string& reason);
+  void note(const Session& session, api::Concern::Kind kind, std::optional<std::string> detail);
+
+  const std::string controller_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Files> files_;
+  std::map<CellId, std::map<std::pair<api::Concern::Kind, std::string>, Concern>> concerns_;
+};
+
+}  // namespace ferry::controller

@@ -1,0 +1,50 @@
+#include "programs/controller/services/hosts_file.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/files.h"
+
+namespace ferry::controller {
+
+Result<> HostsFile::load(const std::filesystem::path& file) {
+  if (file.empty()) return {};
+  const Result<std::string> text = read_file(file);
+  if (!text) return fail(text.error());
+
+  Cells cells;
+  std::set<std::string> names;
+  std::istringstream lines(*text);
+  std::string line;
+  for (int number = 1; std::getline(lines, line); ++number) {
+    std::istringstream words(line.substr(0, line.find('#')));
+    fleet::ListedHost host{.rack = "default"};
+    std::string cell = "default";
+    std::string extra;
+    if (!(words >> host.name)) continue;
+    words >> host.rack >> cell >> extra;
+    const auto at = [&](std::string_view what) {
+      return fail(fmt::format("{}:{}: {}", file.string(), number, what));
+    };
+    if (!is_valid_name(host.name) || !is_valid_name(host.rack) || !is_valid_name(cell) ||
+        !extra.empty()) {
+      return at("expected the names of a host, its rack and its cell");
+    }
+    if (!names.insert(host.name).second) return at("this host is listed twice");
+    cells[CellId(cell)].push_back(std::move(host));
+  }
+  // More likely a copy that failed than a fleet with no hosts.
+  if (names.empty()) return fail(file.string() + " lists no host");
+  const std::lock_guard lock(mutex_);
+  cells_ = std::make_shared<const Cells>(std::move(cells));
+  return {};
+}
+
+std::shared_ptr<const HostsFile::Cells> HostsFile::cells() const {
+  const std::lock_guard lock(mutex_);
+  return cells_;
+}
+
+}  // namespace ferry::controller

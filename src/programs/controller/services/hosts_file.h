@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/result.h"
+#include "core/fleet/cell.h"
+
+namespace ferry::controller {
+
+// The hosts that the operator says there are; docs/reference/controller.md has the format.
+// Thread-safe.
+class HostsFile {
+ public:
+  using Cells = std::map<CellId, std::vector<fleet::ListedHost>>;
+
+  // A failure changes nothing, and neither does an empty path.
+  Result<> load(const std::filesystem::path& file);
+
+  // Null if there is no file. Each load gives another pointer.
+  std::shared_ptr<const Cells> cells() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Cells> cells_;
+};
+
+}  // namespace ferry::controller

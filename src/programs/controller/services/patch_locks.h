@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/ids.h"
+#include "io/net/event_loop.h"
+#include "io/store/client.h"
+
+namespace ferry::controller {
+
+// Keeps two runs of the patch command for one host from overlapping. A run outlives the controller
+// that started it, since firmware must not be left half written, so the lock has two parts:
+// - On this machine it is a descriptor that the run inherits. The kernel frees it when the run
+// ends.
+// - For other controllers it is a key in the store. Its owner erases the key once the descriptor is
+//   free. If the owner is away, the others wait until the run's time limit must have ended it.
+// Thread-safe.
+class PatchLocks {
+ public:
+  using Lock = std::shared_ptr<const Fd>;
+  using OnLocked = std::function<void(Lock)>;  // runs on this object's thread
+
+  // `owner` names this controller, and stays the same when it restarts.
+  PatchLocks(store::Client& store, std::string owner, Duration time_limit);
+
+  // Takes the place of an earlier call for that host which is still waiting.
+  void lock(HostId host, OnLocked on_locked);
+
+ private:
+  struct Sighting {
+    store::Revision written_at = 0;
+    Time first_seen;
+  };
+  struct Claim {
+    HostId host;
+    store::Revision replaces = 0;
+    Lock lock;
+  };
+
+  Result<> take_turn();
+  Result<> claim(const std::vector<Claim>& claims);
+  Lock lock_here(const HostId& host) const;  // null while a run on this machine has it
+
+  store::Client& store_;
+  const std::string owner_;
+  const Duration time_limit_;
+  net::EventLoop loop_;
+  net::Timer timer_{loop_};
+  net::Timer soon_{loop_};
+  std::map<HostId, OnLocked> waiting_;
+  std::map<HostId, Sighting> keys_;
+};
+
+}  // namespace ferry::controller

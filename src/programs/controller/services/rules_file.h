@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "base/result.h"
+#include "core/fleet/api.pb.h"
+
+namespace ferry::controller {
+
+// The operator's budgets and policies (fleet/rules.h), from a JSON file. Thread-safe.
+class RulesFile {
+ public:
+  // An empty path gives no rules. After a failure the last good ones stay.
+  Result<> load(const std::filesystem::path& file);
+  // A new pointer after each load.
+  std::shared_ptr<const api::Rules> rules() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const api::Rules> rules_ = std::make_shared<const api::Rules>();
+};
+
+}  // namespace ferry::controller

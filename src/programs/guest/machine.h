@@ -1,0 +1,62 @@
+#pragma once
+
+#include <latch>
+#include <string>
+
+#include "base/result.h"
+#include "programs/guest/memory.h"
+#include "programs/guest/page_tables.h"
+#include "programs/guest/record.h"
+#include "programs/guest/run_gate.h"
+#include "programs/guest/state.h"
+
+namespace ferry::guest {
+
+// The vCPUs, with their memory and record. For the main thread, and no call blocks. A vCPU may be
+// waiting for a page for ever, so a machine is never destroyed: it ends with its process.
+class Machine {
+ public:
+  enum class Hold { kNone, kForAgent, kForVerifier };
+
+  // The threads are made now, so that starting them later costs one wake-up each.
+  static Result<Machine*> create(Shape shape, Memory memory, Record record);
+
+  // Once only. Nothing runs until the hold is kNone.
+  Result<> load(State state);
+  bool is_loaded() const { return !state_.vcpus.empty(); }
+
+  // Lets the vCPUs run, or asks them to stop. Until they are still, call it again whenever
+  // progress_fd is readable.
+  void set_hold(Hold hold);
+  bool is_still() const { return phase_ == Phase::kStill; }
+  int progress_fd() const { return gate_.left_fd(); }
+  void clear_progress_fd() const { gate_.clear_left_fd(); }
+
+  // Only while loaded and still.
+  std::string save() const;
+
+  const Memory& memory() const { return memory_; }
+  PageTables& page_tables() { return page_tables_; }
+  const Record& record() const { return record_; }
+
+ private:
+  enum class Phase { kStill, kRunning, kStopping };
+
+  Machine(Shape shape, Memory memory, Record record, Fd eventfd);
+
+  void release();
+  void stop(Hold hold);
+  void record_run(Event::Kind kind, Hold hold) const;
+
+  Shape shape_;
+  Memory memory_;
+  PageTables page_tables_{memory_};
+  Record record_;
+  RunGate gate_;
+  std::latch threads_up_;
+  State state_;
+  Phase phase_ = Phase::kStill;
+  Hold held_for_ = Hold::kNone;
+};
+
+}  // namespace ferry::guest

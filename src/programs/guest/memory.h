@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/fd.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "programs/guest/mapping.h"
+#include "programs/guest/page.h"
+#include "programs/guest/program.h"
+
+namespace ferry::guest {
+
+// The guest's view of its image and its page log.
+class Memory {
+ public:
+  static Result<Memory> map(int image_fd, int page_log_fd, uint64_t pages);
+
+  // Exactly one of these two comes first. Filling leaves holes where nothing is written.
+  Result<> fill(const Workload& workload);
+  // From now on a touch blocks until the agent maps that very page, or unregisters the image.
+  Result<> await_pages();
+
+  bool is_incoming() const { return static_cast<bool>(userfaultfd_); }
+  bool is_awaiting_pages() const;
+  int userfaultfd() const { return userfaultfd_.get(); }
+  uint64_t address() const { return reinterpret_cast<uint64_t>(image_.get()); }
+  std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(image_.get()), pages_ * kPageBytes};
+  }
+  std::span<uint64_t> dirty_bits() const;
+  bool has_huge_pages() const { return has_huge_pages_; }
+
+  // These three are for any thread.
+  Page& page(PageIndex index) const { return static_cast<Page*>(image_.get())[index.value]; }
+  void log_access(PageIndex page, Workload::AccessedBits accessed_bits) const;
+  void log_write(PageIndex page) const;
+
+ private:
+  Memory(Mapping image, Mapping page_log, uint64_t pages, bool has_huge_pages);
+
+  Mapping image_;
+  Mapping page_log_;
+  uint64_t pages_;
+  bool has_huge_pages_;
+  Fd userfaultfd_;  // kept for life: if the last copy closed, missing pages would read as zeros
+};
+
+}  // namespace ferry::guest

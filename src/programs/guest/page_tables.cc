@@ -1,0 +1,67 @@
+#include "programs/guest/page_tables.h"
+
+#include <thread>
+
+#include "io/memory/huge_mappings.h"
+
+namespace ferry::guest {
+namespace {
+
+// The kernel doesn't tell a process that its image has been unregistered.
+constexpr Duration kLookInterval = 100ms;
+
+}  // namespace
+
+PageTables::PageTables(const Memory& memory)
+    : memory_(memory), arrived_(!memory.is_incoming()), disturbed_(memory.is_incoming()) {
+  // A sparse image would need page tables for all of its holes.
+  if (!memory.has_huge_pages()) return;
+  Result<memory::WriteTracker> tracker = memory::WriteTracker::for_this_process(memory.bytes());
+  if (tracker) tracker_.emplace(std::move(*tracker));
+}
+
+std::vector<int> PageTables::descriptors() const {
+  return tracker_ ? tracker_->descriptors() : std::vector<int>();
+}
+
+// Once false it stays so, since the kernel's answer would be about the tracker's userfaultfd.
+bool PageTables::is_awaiting_pages() {
+  if (!arrived_ && !memory_.is_awaiting_pages()) arrived_ = true;
+  return !arrived_;
+}
+
+Result<> PageTables::track(bool on) {
+  if (tracker_ && on && tracking_) {
+    update_dirty_bits();
+  } else if (tracker_ && on) {
+    if (is_awaiting_pages()) return fail("the guest is still missing pages");
+    disturbed_ = true;
+    if (const Result<> started = tracker_->start(memory_.dirty_bits()); !started) return started;
+  } else if (tracker_ && tracking_.exchange(false)) {
+    tracker_->stop();
+    restore_huge_mappings();
+  }
+  tracking_ = on;
+  return {};
+}
+
+void PageTables::update_dirty_bits() {
+  if (tracker_ && tracking_) tracker_->collect(memory_.dirty_bits());
+}
+
+void PageTables::restore_huge_mappings() {
+  restore_requested_ = true;
+  restore_requested_.notify_one();
+}
+
+// The kernel itself refuses to join the pages of a mapping that is being tracked.
+void PageTables::restore_on_request() {
+  while (true) {
+    restore_requested_.wait(false);
+    restore_requested_ = false;
+    while (is_awaiting_pages()) std::this_thread::sleep_for(kLookInterval);
+    if (!tracking_) memory::restore_huge_mappings(memory_.bytes());
+  }
+}
+
+}  // namespace ferry::guest

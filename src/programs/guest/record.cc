@@ -1,0 +1,59 @@
+#include "programs/guest/record.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <chrono>
+#include <cstdio>
+#include <string>
+
+#include "base/clock.h"
+
+namespace ferry::guest {
+
+uint64_t unix_time_ns() { return unix_time().count(); }
+
+Result<Record> Record::create(const std::filesystem::path& folder, const Identity& identity) {
+  const uint64_t now_ns = unix_time_ns();
+  const std::string path =
+      folder / fmt::format("{}.{}.{}.record", identity.vm.value, identity.generation.value, now_ns);
+  const std::string draft = path + ".new";  // readers never meet a file without its header
+
+  Fd file(folder.empty()
+              ? ::memfd_create("record", MFD_CLOEXEC)
+              : ::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644));
+  const size_t bytes = sizeof(RecordHeader) + identity.shape.vcpus * sizeof(VcpuSlot);
+  if (!file || ::fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) {
+    return fail_with_errno(draft);
+  }
+  Result<Mapping> mapping = map_file(file.get(), bytes, draft);
+  if (!mapping) return fail(mapping.error());
+  Record record(folder.empty() ? Fd() : std::move(file), std::move(*mapping));
+
+  RecordHeader& header = record.header();
+  header.magic = {'F', 'E', 'R', 'R', 'Y', 'G', 'R', '1'};
+  identity.vm.value.copy(header.vm.data(), kMaxNameBytes);
+  identity.host.value.copy(header.host.data(), kMaxNameBytes);
+  header.generation = identity.generation.value;
+  header.pages = identity.shape.pages;
+  header.vcpus = identity.shape.vcpus;
+  header.pid = ::getpid();
+  header.created_ns = now_ns;
+  header.incoming = identity.incoming ? 1 : 0;
+  if (!folder.empty() && std::rename(draft.c_str(), path.c_str()) != 0) {
+    return fail_with_errno(path);
+  }
+  return record;
+}
+
+void Record::append(std::span<const Event> events) const {
+  if (!file_) return;
+  // After a short write, later events would be out of step with the format.
+  if (header().events_dropped > 0 ||
+      std::cmp_not_equal(::write(fd(), events.data(), events.size_bytes()), events.size_bytes())) {
+    header().events_dropped += events.size();
+  }
+}
+
+}  // namespace ferry::guest

@@ -1,0 +1,169 @@
+#include "programs/guest/server.h"
+
+#include <poll.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "wire/packet.h"
+
+namespace ferry::guest {
+namespace {
+
+using Command = wire::GuestCommand;
+using Status = wire::GuestStatus;
+
+constexpr size_t kMaxConnections = 64;
+// Run follows Load within microseconds, and going to sleep between them would lengthen the
+// blackout.
+constexpr Duration kRunSpin = 300us;
+
+}  // namespace
+
+void Server::run() {
+  while (true) {
+    machine_.set_hold(hold());
+    for (Connection& connection : connections_) {
+      if (can_answer(connection)) answer(connection);
+    }
+    // A verifier that has gone no longer holds the guest, so look again before sleeping.
+    if (std::erase_if(connections_, [](const Connection& each) { return !each.socket; }) == 0) {
+      wait_and_receive();
+    }
+  }
+}
+
+void Server::wait_and_receive() {
+  std::vector<pollfd> watched;
+  watched.reserve(connections_.size() + 2);
+  for (const Connection& connection : connections_) {
+    // Answers go in order, so a connection that is owed one is watched only for closing.
+    watched.push_back({connection.socket.get(), connection.unanswered ? short{0} : short{POLLIN}});
+  }
+  const pollfd& listener = watched.emplace_back(kListenerFd, POLLIN);
+  const pollfd& progress = watched.emplace_back(machine_.progress_fd(), POLLIN);
+  const bool expects_run = awaits_run_ && now() < loaded_at_ + kRunSpin;
+  const int ready = ::poll(watched.data(), watched.size(), expects_run ? 0 : -1);
+  if (ready == 0) ::sched_yield();
+  if (ready <= 0) return;
+
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    if (watched[index].revents != 0) receive(connections_[index]);
+  }
+  if (listener.revents != 0) accept_connection();
+  if (progress.revents != 0) machine_.clear_progress_fd();
+}
+
+void Server::accept_connection() {
+  Fd socket(::accept4(kListenerFd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket && connections_.size() < kMaxConnections) {
+    connections_.push_back({.socket = std::move(socket), .number = ++accepted_});
+  }
+}
+
+void Server::receive(Connection& connection) {
+  Command command;
+  const wire::Transfer transfer = connection.unanswered
+                                      ? wire::Transfer::kClosed
+                                      : wire::receive_packet(connection.socket.get(), command)
+                                            .value_or(wire::Transfer::kClosed);
+  if (transfer == wire::Transfer::kClosed) connection = {};
+  if (transfer != wire::Transfer::kDone) return;
+
+  const Result<> obeyed = obey(command, connection);
+  connection.unanswered = command.command_case();
+  connection.refusal = obeyed ? "" : obeyed.error();
+}
+
+Result<> Server::obey(const Command& command, Connection& connection) {
+  if (command.has_stop() || command.has_run() || command.has_load() || command.has_track()) {
+    if (connection.number < agent_) return fail("a newer connection has taken over");
+    agent_ = connection.number;
+  }
+  switch (command.command_case()) {
+    case Command::kAttach:
+    case Command::kQuery:
+      return {};
+    case Command::kStop:
+      stopped_ = machine_.is_loaded() && !awaits_run_;
+      return {};
+    case Command::kRun:
+      stopped_ = awaits_run_ = false;
+      return {};
+    case Command::kLoad:
+      return load(command.load().state());
+    case Command::kTrack:
+      return machine_.page_tables().track(command.track().on());
+    case Command::kInspect:
+      if (!machine_.is_loaded() || awaits_run_) return fail("the guest has not started");
+      if (machine_.page_tables().is_awaiting_pages())
+        return fail("the guest is still missing pages");
+      connection.inspecting = true;
+      return {};
+    case Command::kSample:  // the model keeps its accessed bits all the time
+    case Command::COMMAND_NOT_SET:
+      break;
+  }
+  return fail("unknown command");
+}
+
+Result<> Server::load(const std::string& bytes) {
+  if (machine_.is_loaded()) return {};
+  if (load_failure_.empty()) {
+    Result<State> state = decode_state(bytes);
+    const Result<> loaded = state ? machine_.load(std::move(*state)) : fail(state.error());
+    awaits_run_ = loaded.has_value();
+    loaded_at_ = now();
+    if (loaded) return {};
+    load_failure_ = loaded.error();
+  }
+  return fail(load_failure_);
+}
+
+// A verifier's hold is hidden from others: an agent must not take it for a Stop of its own.
+Status::Run Server::run_state(const Connection& connection) const {
+  if (!machine_.is_loaded()) return load_failure_.empty() ? Status::EMPTY : Status::UNLOADABLE;
+  if (awaits_run_) return Status::LOADED;
+  return stopped_ || connection.inspecting ? Status::STOPPED : Status::RUNNING;
+}
+
+Machine::Hold Server::hold() const {
+  if (stopped_ || awaits_run_) return Machine::Hold::kForAgent;
+  return std::ranges::any_of(connections_, &Connection::inspecting) ? Machine::Hold::kForVerifier
+                                                                    : Machine::Hold::kNone;
+}
+
+bool Server::can_answer(const Connection& connection) const {
+  if (!connection.unanswered) return false;
+  const bool needs_stillness =
+      connection.inspecting || (connection.unanswered == Command::kStop && stopped_);
+  return !needs_stillness || machine_.is_still();
+}
+
+void Server::answer(Connection& connection) const {
+  Status status;
+  status.set_image_address(machine_.memory().address());
+  status.set_refusal(connection.refusal);
+  status.set_run(run_state(connection));
+  status.set_tracking(machine_.page_tables().is_tracking());
+  const bool wants_state = connection.inspecting || connection.unanswered == Command::kStop;
+  if (wants_state && status.run() == Status::STOPPED && machine_.is_still()) {
+    machine_.page_tables().update_dirty_bits();
+    status.set_state(machine_.save());
+  }
+
+  std::vector<int> fds;
+  if (connection.refusal.empty() &&
+      (connection.unanswered == Command::kAttach || connection.unanswered == Command::kInspect)) {
+    fds = {kImageFd, kPageLogFd, kControlBlockFd};
+    if (machine_.memory().is_incoming()) fds.push_back(machine_.memory().userfaultfd());
+  }
+  connection.unanswered.reset();
+  // A peer that lets its answers pile up is dropped like one that has gone.
+  const Result<wire::Transfer> sent = wire::send_packet(connection.socket.get(), status, fds);
+  if (!sent || *sent != wire::Transfer::kDone) connection = {};
+}
+
+}  // namespace ferry::guest

@@ -1,0 +1,99 @@
+#include "programs/guest/state.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <algorithm>
+
+namespace ferry::guest {
+namespace {
+
+Result<> check_workload(const Workload& workload) {
+  struct Range {
+    const char* key;
+    double value;
+    double least;
+    double most;
+  };
+  const double rate = workload.accesses_per_s();
+  for (const Range& range : {
+           Range{"skew", workload.skew(), 0, 100},
+           Range{"hot_percent", workload.hot_percent(), 0, 100},
+           Range{"hot_access_percent", workload.hot_access_percent(), 0, 100},
+           Range{"run_pages", static_cast<double>(workload.run_pages()), 1, 1e9},
+           Range{"shift_every_s", workload.shift_every_s(), 0, 1e9},
+           Range{"write_percent", workload.write_percent(), 0, 100},
+           Range{"accesses_per_s", rate, rate == 0 ? 0 : 1e-6, 1e9},
+           Range{"zero_percent", workload.zero_percent(), 0, 100},
+           Range{"zeroing_percent", workload.zeroing_percent(), 0, 100},
+       }) {
+    const bool in_range = range.value >= range.least && range.value <= range.most;  // NaN is not
+    if (!in_range) {
+      return fail(
+          fmt::format("workload: {} must be from {} to {}", range.key, range.least, range.most));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_shape(Shape shape) {
+  if (shape.vcpus < 1 || shape.vcpus > kMaxVcpus) {
+    return fail(fmt::format("a guest has from 1 to {} vCPUs", kMaxVcpus));
+  }
+  if (shape.pages < shape.vcpus || shape.pages > kMaxPages) {
+    return fail(fmt::format("a guest has a page for each vCPU, and at most {}", kMaxPages));
+  }
+  return {};
+}
+
+Result<Workload> parse_workload(const std::string& json) {
+  Workload workload;
+  const auto status = google::protobuf::util::JsonStringToMessage(json, &workload);
+  if (!status.ok()) {
+    std::string why(status.message());
+    std::ranges::replace(why, '\n', ' ');
+    return fail("workload: " + why);
+  }
+  if (Result<> valid = check_workload(workload); !valid) return fail(valid.error());
+  return workload;
+}
+
+State boot_state(const Workload& workload, Shape shape) {
+  State state{.workload = workload, .pages = shape.pages};
+  for (uint32_t vcpu = 0; vcpu < shape.vcpus; ++vcpu) {
+    state.vcpus.push_back({.generator = {fold(workload.seed(), vcpu)}});
+  }
+  return state;
+}
+
+std::string encode_state(const State& state) {
+  SavedState saved;
+  *saved.mutable_workload() = state.workload;
+  saved.set_pages(state.pages);
+  for (const VcpuState& vcpu : state.vcpus) {
+    SavedState::Vcpu& out = *saved.add_vcpus();
+    out.set_steps(vcpu.steps);
+    out.set_generator(vcpu.generator.state);
+    out.set_run_start(vcpu.run_start);
+    out.set_digest(vcpu.digest);
+  }
+  return saved.SerializeAsString();
+}
+
+Result<State> decode_state(const std::string& bytes) {
+  SavedState saved;
+  if (bytes.size() > kMaxStateBytes || !saved.ParseFromString(bytes) || !saved.has_workload()) {
+    return fail("the state is malformed");
+  }
+  State state{.workload = saved.workload(), .pages = saved.pages()};
+  for (const SavedState::Vcpu& vcpu : saved.vcpus()) {
+    state.vcpus.push_back({vcpu.steps(), {vcpu.generator()}, vcpu.run_start(), vcpu.digest()});
+  }
+  if (Result<> valid = check_shape(state.shape()); !valid) return fail(valid.error());
+  if (Result<> valid = check_workload(state.workload); !valid) return fail(valid.error());
+  return state;
+}
+
+}  // namespace ferry::guest

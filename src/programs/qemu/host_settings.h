@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
+namespace ferry::qemu {
+
+// What a host's operator allows real VMs. The agent takes these options, and passes them on to
+// ferry-qemu. docs/reference/agent.md explains each.
+struct HostSettings {
+  std::vector<std::string> folders;  // with none, the host runs no real VM
+  std::vector<std::string> bridges;
+  std::string user;
+  std::string accelerator = "auto";
+  std::string qemu = "/usr/bin/qemu-system-x86_64";
+
+  void declare_options(CLI::App& app);
+  std::vector<std::string> to_arguments() const;
+};
+
+}  // namespace ferry::qemu

@@ -1,0 +1,144 @@
+#include "programs/qemu/qmp.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <cerrno>
+#include <cstring>
+
+#include "base/clock.h"
+
+namespace ferry::qemu {
+namespace {
+
+constexpr size_t kLongestLine = kMiB;
+
+bool send_text(int socket, const std::string& text, int passed_fd) {
+  iovec bytes{const_cast<char*>(text.data()), text.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &bytes, .msg_iovlen = 1};
+  if (passed_fd >= 0) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(header), &passed_fd, sizeof(int));
+  }
+  return ::sendmsg(socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT) == std::ssize(text);
+}
+
+}  // namespace
+
+const Json& json_at(const Json& json, std::string_view pointer) {
+  static const Json kNull;
+  boost::json::error_code ignored;
+  const Json* found = json.find_pointer(pointer, ignored);
+  return found != nullptr ? *found : kNull;
+}
+
+std::string text_at(const Json& json, std::string_view pointer) {
+  const boost::json::string* text = json_at(json, pointer).if_string();
+  return text != nullptr ? std::string(*text) : "";
+}
+
+int64_t number_at(const Json& json, std::string_view pointer) {
+  const int64_t* number = json_at(json, pointer).if_int64();
+  return number != nullptr ? *number : 0;
+}
+
+bool flag_at(const Json& json, std::string_view pointer) { return json_at(json, pointer) == true; }
+
+const boost::json::array& items_at(const Json& json, std::string_view pointer) {
+  static const boost::json::array kNone;
+  const boost::json::array* items = json_at(json, pointer).if_array();
+  return items != nullptr ? *items : kNone;
+}
+
+// A guest agent may answer here what it was asked on its last host, so ids start from the time.
+Qmp::Qmp(Fd socket, std::optional<Duration> patience)
+    : socket_(std::move(socket)), patience_(patience), last_id_(unix_time() / 1us) {}
+
+Result<Json> Qmp::call(std::string_view command, boost::json::object arguments) {
+  return exchange(command, std::move(arguments), -1);
+}
+
+Result<> Qmp::give_fd(std::string_view name, int fd) {
+  const Result<Json> given = exchange("getfd", {{"fdname", name}}, fd);
+  return given ? Result<>() : fail(given.error());
+}
+
+Result<> Qmp::set_migration_capability(std::string_view name, bool on) {
+  const boost::json::object capability{{"capability", name}, {"state", on}};
+  const Result<Json> set =
+      call("migrate-set-capabilities", {{"capabilities", boost::json::array{Json(capability)}}});
+  return set ? Result<>() : fail(set.error());
+}
+
+Result<Json> Qmp::exchange(std::string_view command, boost::json::object arguments, int passed_fd) {
+  const int64_t id = ++last_id_;
+  // QEMU reads a byte for each turn of its main loop, and some commands are inside the blackout.
+  boost::json::object request{{"execute", command}};
+  if (!arguments.empty()) request["arguments"] = std::move(arguments);
+  if (patience_) request["id"] = id;  // only then can an answer to an earlier command still come
+  if (!send_text(fd(), boost::json::serialize(request) + "\n", passed_fd)) {
+    return fail_with_errno("can't write to QEMU's monitor");
+  }
+  std::optional<Time> deadline;
+  if (patience_) deadline = now() + *patience_;
+  while (true) {
+    while (const std::optional<Json> message = take_message()) {
+      if (patience_ && number_at(*message, "/id") != id) continue;
+      if (const Json& value = json_at(*message, "/return"); !value.is_null()) return value;
+      if (!json_at(*message, "/error").is_null()) return fail(text_at(*message, "/error/desc"));
+    }
+    const Result<bool> more = fill(deadline);
+    if (!more) return fail(more.error());
+    if (!*more || (deadline && now() > *deadline + 1s)) {
+      return fail("QEMU did not answer '" + std::string(command) + "'");
+    }
+  }
+}
+
+Result<> Qmp::wait_until(const std::function<bool()>& condition) {
+  while (!condition()) {
+    if (take_message()) continue;
+    if (const Result<bool> more = fill({}); !more) return fail(more.error());
+  }
+  return {};
+}
+
+Result<> Qmp::read_events() {
+  const Result<bool> more = fill(now());
+  while (take_message()) {
+  }
+  return more ? Result<>() : fail(more.error());
+}
+
+std::optional<Json> Qmp::take_message() {
+  const size_t end = unread_.find('\n');
+  if (end == std::string::npos) {
+    if (unread_.size() > kLongestLine) unread_.clear();
+    return std::nullopt;
+  }
+  boost::json::error_code ignored;
+  Json message = boost::json::parse(std::string_view(unread_).substr(0, end), ignored);
+  unread_.erase(0, end + 1);
+  if (on_event_ && json_at(message, "/event").is_string()) on_event_(message);
+  return message;
+}
+
+Result<bool> Qmp::fill(std::optional<Time> deadline) {
+  pollfd readable{fd(), POLLIN};
+  const int timeout_ms = deadline ? static_cast<int>(std::max(*deadline - now(), 0ns) / 1ms) : -1;
+  if (::poll(&readable, 1, timeout_ms) == 0) return false;
+  std::array<char, 16 * kKiB> bytes;  // NOLINT(*-member-init): recv fills it
+  const ssize_t count = ::recv(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  if (count > 0) unread_.append(bytes.data(), count);
+  if (count > 0 || (count < 0 && (errno == EAGAIN || errno == EINTR))) return true;
+  return fail("QEMU closed its monitor");
+}
+
+}  // namespace ferry::qemu

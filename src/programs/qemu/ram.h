@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+
+#include "io/memory/write_tracker.h"
+#include "programs/guest/mapping.h"
+#include "programs/qemu/access_sampler.h"
+
+namespace ferry::qemu {
+
+// QEMU's mapping of the image, which we manage from outside: its missing pages, its writes, its
+// accesses and the size of its pages. For one thread at a time, except where it says otherwise.
+class Ram {
+ public:
+  // QEMU must have mapped the image, and its vCPUs must not have run. If it is incoming, a touch
+  // from now on blocks until the agent maps that very page, or unregisters the image.
+  static Result<Ram> attach(Child& child, int image_fd, int page_log_fd, uint64_t pages);
+
+  // These two never change. The second is -1 unless the VM is incoming.
+  uint64_t address() const { return address_; }
+  int userfaultfd() const { return page_userfault_.get(); }
+
+  // Asks the kernel, until the agent has once let go.
+  bool is_awaiting_pages();
+  // Does any userfaultfd have the image? Thread-safe, and only for an incoming VM.
+  bool is_registered() const;
+
+  bool is_tracking() const { return tracker_ && tracker_->is_tracking(); }
+  Result<> start_tracking();
+  void stop_tracking();
+  // Brings the page log's dirty bits up to date. Without tracking, every page is dirty.
+  void collect_writes();
+
+  // Sets the page log's accessed bits for a while, by steps. Each says whether another is wanted.
+  Result<> start_sampling();
+  bool sample_accesses();
+
+  // Pages that arrived or were tracked one by one are mapped one by one, which slows the VM. This
+  // restores some of its huge mappings, and says whether any are left to do.
+  bool restore_huge_mappings();
+
+ private:
+  Ram(const Child& child, uint64_t address, uint64_t pages, guest::Mapping page_log);
+  Result<> await_pages();
+  std::span<uint64_t> dirty_bits() const;
+
+  const Child* child_;
+  uint64_t address_;
+  uint64_t pages_;
+  guest::Mapping page_log_;
+  Fd page_userfault_;
+  bool awaiting_pages_ = false;
+  Result<memory::WriteTracker> tracker_ = fail("");
+  std::optional<AccessSampler> sampler_;
+  bool image_is_huge_ = false;
+  uint64_t restored_bytes_;  // the mappings after this may be small
+};
+
+}  // namespace ferry::qemu

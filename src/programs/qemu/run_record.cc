@@ -1,0 +1,120 @@
+#include "programs/qemu/run_record.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <array>
+
+namespace ferry::qemu {
+namespace {
+
+using guest::Event;
+
+// Each sample that finds a vCPU blocked stands for this long, so short waits are right on average.
+constexpr Duration kSampleInterval = 1ms;
+
+// One of QEMU's threads, as /proc shows it.
+class Thread {
+ public:
+  Thread(pid_t process, pid_t thread)
+      : sleeping_in_(open(process, thread, "wchan")), turns_(open(process, thread, "schedstat")) {}
+
+  std::string sleeping_in() const { return read(sleeping_in_); }
+  // Changes whenever the thread gets a turn on a CPU.
+  std::string turns() const { return read(turns_); }
+
+ private:
+  static Fd open(pid_t process, pid_t thread, const char* file) {
+    const std::string path = fmt::format("/proc/{}/task/{}/{}", process, thread, file);
+    return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+
+  static std::string read(const Fd& file) {
+    std::array<char, 96> text{};
+    std::ignore = ::pread(file.get(), text.data(), text.size() - 1, 0);
+    return text.data();
+  }
+
+  Fd sleeping_in_;
+  Fd turns_;
+};
+
+constexpr std::string_view kOnAPage = "handle_userfault";
+constexpr std::string_view kAwake = "0";
+
+}  // namespace
+
+void RunRecord::on_run(Duration unix_time) {
+  if (running_) return;
+  append_for_each_vcpu(Event::Kind::kRunStarts, unix_time.count(), 0);
+  for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) {
+    guest::VcpuSlot& slot = record_.slot(vcpu);
+    if (slot.first_access_ns == 0) slot.first_access_ns = unix_time.count();
+  }
+  running_ = true;
+  on_alive(unix_time);
+}
+
+void RunRecord::on_stop(Duration unix_time) {
+  on_alive(unix_time);
+  if (!running_.exchange(false)) return;
+  append_for_each_vcpu(Event::Kind::kRunStops, unix_time.count(), unix_time.count());
+}
+
+void RunRecord::on_alive(Duration unix_time) const {
+  for (uint32_t vcpu = 0; running_ && vcpu < vcpus_; ++vcpu) {
+    guest::VcpuSlot& slot = record_.slot(vcpu);
+    if (slot.access_began_ns == 0) slot.last_access_ns = unix_time.count();
+  }
+}
+
+void RunRecord::append_for_each_vcpu(Event::Kind kind, uint64_t time_ns, uint64_t a) const {
+  std::vector<Event> events;
+  events.reserve(vcpus_);
+  for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) events.push_back({kind, vcpu, time_ns, 0, a, 0});
+  record_.append(events);
+}
+
+void RunRecord::start_sampling(pid_t qemu, const std::vector<pid_t>& vcpu_threads) {
+  if (vcpu_threads.size() != vcpus_) return;
+  sampler_ = std::jthread([this, qemu, vcpu_threads](const std::stop_token& token) {
+    sample(token, qemu, vcpu_threads);
+  });
+}
+
+void RunRecord::sample(const std::stop_token& token, pid_t qemu,
+                       const std::vector<pid_t>& vcpu_threads) {
+  const Thread main_loop(qemu, qemu);
+  std::vector<Thread> vcpus;
+  vcpus.reserve(vcpus_);
+  for (const pid_t thread : vcpu_threads) vcpus.emplace_back(qemu, thread);
+  std::vector<std::string> turns(vcpus_);  // of each blocked vCPU, when its wait began
+
+  for (; !token.stop_requested(); std::this_thread::sleep_for(kSampleInterval)) {
+    const uint64_t time_ns = guest::unix_time_ns();
+    // A blocked main loop holds QEMU's big lock, so no sleeping vCPU can be woken.
+    const bool all_held = running_ && main_loop.sleeping_in() == kOnAPage;
+    for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) {
+      const std::string place = running_ ? vcpus[vcpu].sleeping_in() : std::string(kAwake);
+      const bool blocked = place == kOnAPage || (all_held && place != kAwake);
+      const std::string before = std::exchange(turns[vcpu], blocked ? vcpus[vcpu].turns() : "");
+      if (!blocked || turns[vcpu] != before) end_wait(vcpu, time_ns);
+      guest::VcpuSlot& slot = record_.slot(vcpu);
+      if (blocked && slot.access_began_ns == 0) slot.access_began_ns = time_ns;
+    }
+  }
+  for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) end_wait(vcpu, guest::unix_time_ns());
+}
+
+void RunRecord::end_wait(uint32_t vcpu, uint64_t time_ns) const {
+  guest::VcpuSlot& slot = record_.slot(vcpu);
+  const uint64_t began_ns = slot.access_began_ns;
+  if (began_ns == 0) return;
+  const uint64_t took_ns = std::max(time_ns, began_ns) - began_ns;
+  record_.append({Event::Kind::kWait, vcpu, began_ns, 0, took_ns, 0});
+  slot.waits += 1;
+  slot.waited_ns += took_ns;
+  slot.access_began_ns = 0;
+}
+
+}  // namespace ferry::qemu

@@ -1,0 +1,145 @@
+#include "programs/qemu/server.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include "programs/guest/server.h"
+#include "wire/packet.h"
+
+namespace ferry::qemu {
+namespace {
+
+using Command = wire::GuestCommand;
+
+constexpr size_t kMaxConnections = 64;
+constexpr size_t kMaxTasks = 256;
+constexpr uint64_t kMaxStateBytes = 64 * kMiB;
+
+}  // namespace
+
+Server::Server(Vm& vm) : vm_(vm), task_added_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+void Server::run() {
+  std::thread([this] { work(); }).detach();
+  enum { kQemu, kListener, kConsole, kFirstConnection };
+  int console = vm_.console().fd();
+  while (true) {
+    std::vector<pollfd> watched{
+        {vm_.child().exit_fd(), POLLIN}, {guest::kListenerFd, POLLIN}, {console, POLLIN}};
+    for (const auto& connection : connections_)
+      watched.push_back({connection->socket.get(), POLLIN});
+    if (::poll(watched.data(), watched.size(), -1) < 0) continue;
+
+    if (watched[kConsole].revents != 0 && !vm_.console().read()) console = -1;
+    if (watched[kQemu].revents != 0) return;
+    for (size_t index = 0; index < connections_.size(); ++index) {
+      if (watched[kFirstConnection + index].revents != 0 && !receive(connections_[index])) {
+        connections_[index].reset();
+      }
+    }
+    std::erase(connections_, nullptr);
+    if (watched[kListener].revents != 0) accept_connection();
+  }
+}
+
+void Server::accept_connection() {
+  Fd socket(::accept4(guest::kListenerFd, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket && connections_.size() < kMaxConnections) {
+    connections_.push_back(std::make_shared<Connection>(std::move(socket), ++accepted_));
+  }
+}
+
+// False if the connection is to be forgotten.
+bool Server::receive(const std::shared_ptr<const Connection>& connection) {
+  Task task{connection};
+  const wire::Transfer transfer =
+      wire::receive_packet(connection->socket.get(), task.command, &task.fds)
+          .value_or(wire::Transfer::kClosed);
+  if (transfer != wire::Transfer::kDone) return transfer == wire::Transfer::kWouldBlock;
+
+  if (task.command.has_attach()) {
+    std::vector<int> fds{guest::kImageFd, guest::kPageLogFd, guest::kControlBlockFd};
+    if (vm_.userfaultfd() >= 0) fds.push_back(vm_.userfaultfd());
+    answer(*connection, {}, fds);
+  } else if (task.command.has_query()) {
+    answer(*connection, {});
+  } else if (task.command.has_inspect()) {
+    answer(*connection, fail("a real VM can't be checked against a replay"));
+  } else {
+    agent_ = std::max(agent_.load(), connection->number);
+    const std::lock_guard lock(mutex_);
+    // While QEMU is blocked, each new connection of an agent's leaves a task here.
+    if (tasks_.size() >= kMaxTasks) tasks_.pop_front();
+    tasks_.push_back(std::move(task));
+    ::eventfd_write(task_added_.get(), 1);
+  }
+  return true;
+}
+
+void Server::work() {
+  while (true) {
+    while (const std::optional<Task> task = take_task()) obey(*task);
+    const Result<Duration> rest = vm_.tend();
+    // If the monitor has closed, QEMU is on its way out, and run() will see it go.
+    std::array<pollfd, 2> watched{{{task_added_.get(), POLLIN}, {vm_.monitor_fd(), POLLIN}}};
+    ::poll(watched.data(), rest ? 2 : 1, rest ? static_cast<int>(*rest / 1ms) : -1);
+    eventfd_t ignored = 0;
+    ::eventfd_read(task_added_.get(), &ignored);
+  }
+}
+
+std::optional<Server::Task> Server::take_task() {
+  const std::lock_guard lock(mutex_);
+  if (tasks_.empty()) return std::nullopt;
+  Task task = std::move(tasks_.front());
+  tasks_.pop_front();
+  return task;
+}
+
+void Server::obey(const Task& task) {
+  const Connection& connection = *task.connection;
+  if (connection.number < agent_) return answer(connection, fail("a newer agent has taken over"));
+  switch (task.command.command_case()) {
+    case Command::kRun:
+      return answer(connection, vm_.run());
+    case Command::kLoad:
+      return answer(connection, load(task));
+    case Command::kTrack:
+      return answer(connection, vm_.track(task.command.track().on()));
+    case Command::kSample:
+      return answer(connection, vm_.sample());
+    case Command::kStop: {
+      const Result<Fd> state = vm_.stop();
+      if (!state) return answer(connection, fail(state.error()));
+      if (!*state) return answer(connection, {});
+      return answer(connection, {}, std::array{state->get()}, ::lseek(state->get(), 0, SEEK_END));
+    }
+    default:
+      return answer(connection, fail("unknown command"));
+  }
+}
+
+Result<> Server::load(const Task& task) {
+  const uint64_t bytes = task.command.load().state_file_bytes();
+  if (bytes == 0) return vm_.load(task.command.load().state());
+  // A state that can't be read is loaded as an empty one, which makes the VM UNLOADABLE.
+  std::string state(std::min(bytes, kMaxStateBytes), '\0');
+  const bool whole =
+      !task.fds.empty() &&
+      std::cmp_equal(::pread(task.fds[0].get(), state.data(), state.size(), 0), bytes);
+  return vm_.load(whole ? state : std::string_view());
+}
+
+void Server::answer(const Connection& connection, const Result<>& done, std::span<const int> fds,
+                    uint64_t state_file_bytes) const {
+  wire::GuestStatus status = vm_.status();
+  status.set_state_file_bytes(state_file_bytes);
+  if (!done) status.set_refusal(done.error().substr(0, kKiB));
+  // A peer that lets its answers pile up is dropped like one that has gone.
+  if (wire::send_packet(connection.socket.get(), status, fds) != wire::Transfer::kDone) {
+    ::shutdown(connection.socket.get(), SHUT_RDWR);
+  }
+}
+
+}  // namespace ferry::qemu

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "programs/qemu/vm.h"
+
+namespace ferry::qemu {
+
+// Answers the commands of wire/guest.proto. The calling thread reads them, and answers those that
+// change nothing. A second thread takes the others in turn to the Vm, and may wait there for long.
+class Server {
+ public:
+  explicit Server(Vm& vm);
+
+  // Returns once QEMU has ended. The second thread runs on, so the caller must exit the process.
+  void run();
+
+ private:
+  struct Connection {
+    Fd socket;
+    uint64_t number;  // in the order of accepting
+  };
+  struct Task {
+    std::shared_ptr<const Connection> connection;
+    wire::GuestCommand command;
+    std::vector<Fd> fds;
+  };
+
+  // The first thread.
+  void accept_connection();
+  bool receive(const std::shared_ptr<const Connection>& connection);
+
+  // The second.
+  void work();
+  std::optional<Task> take_task();
+  void obey(const Task& task);
+  Result<> load(const Task& task);
+
+  void answer(const Connection& connection, const Result<>& done, std::span<const int> fds = {},
+              uint64_t state_file_bytes = 0) const;
+
+  Vm& vm_;
+  std::vector<std::shared_ptr<const Connection>> connections_;
+  uint64_t accepted_ = 0;
+  const Fd task_added_;
+  std::atomic<uint64_t> agent_ = 0;  // the newest connection that has tried to change anything
+  std::mutex mutex_;
+  std::deque<Task> tasks_;  // under mutex_
+};
+
+}  // namespace ferry::qemu

@@ -1,0 +1,106 @@
+#include "programs/store_member/etcd.h"
+
+#include <fmt/format.h>
+
+#include "programs/cli/client/http.h"
+
+namespace ferry::store_member {
+
+using namespace cli;
+
+namespace {
+
+std::vector<EtcdMember> seats_in(const Json& answer) {
+  std::vector<EtcdMember> members;
+  for (const auto& member : items(answer, "members")) {
+    for (const auto& url : items(member, "peerURLs")) {
+      members.push_back({text(member, "ID"), url.as_string().c_str(), flag(member, "isLearner")});
+    }
+  }
+  return members;
+}
+
+}  // namespace
+
+Result<Json> Etcd::call(const std::string& path, const Json& request) const {
+  const auto response = fetch({.method = "POST",
+                               .url = url_ + "/v3/" + path,
+                               .body = to_string(request),
+                               .ca_file = tls_dir_ / "ca.pem",
+                               .identity = tls_dir_});
+  if (!response) return fail(url_ + ": " + response.error());
+  auto answer = parse_json(response->body);
+  if (answer && response->status != 200) return fail(text(*answer, "error"));
+  return answer;
+}
+
+Result<EtcdStatus> Etcd::status() const {
+  const auto answer = call("maintenance/status", boost::json::object());
+  if (!answer) return fail(answer.error());
+  return EtcdStatus{
+      .is_leader = text(*answer, "leader") == text(field(*answer, "header"), "member_id"),
+      .is_learner = flag(*answer, "isLearner"),
+      .applied_index = std::strtoull(text(*answer, "raftAppliedIndex").c_str(), nullptr, 10)};
+}
+
+Result<std::vector<EtcdMember>> Etcd::current_members() const {
+  // The list is answered from local state, which a linearizable read brings up to date.
+  if (const auto read = call("kv/range", {{"key", "AA=="}}); !read) return fail(read.error());
+  const auto answer = call("cluster/member/list", boost::json::object());
+  if (!answer) return fail(answer.error());
+  return seats_in(*answer);
+}
+
+Result<> Etcd::remove(const EtcdMember& listed) const {
+  const auto answer = call("cluster/member/remove", {{"ID", listed.id}});
+  if (!answer) return fail(answer.error());
+  return {};
+}
+
+Result<std::vector<EtcdMember>> Etcd::add_learner(const std::string& raft_url) const {
+  const auto answer =
+      call("cluster/member/add", {{"peerURLs", boost::json::array{raft_url}}, {"isLearner", true}});
+  if (!answer) return fail(answer.error());
+  return seats_in(*answer);
+}
+
+Result<> Etcd::promote(const EtcdMember& listed) const {
+  const auto answer = call("cluster/member/promote", {{"ID", listed.id}});
+  if (!answer) return fail(answer.error());
+  return {};
+}
+
+std::vector<std::string> etcd_flags(const StoreSettings& settings,
+                                    const std::filesystem::path& etcd_folder) {
+  std::vector<std::string> flags{
+      "--name=" + settings.self.name,
+      "--data-dir=" + etcd_folder.string(),
+      "--listen-client-urls=" + settings.self.url(),
+      "--advertise-client-urls=" + settings.self.url(),
+      "--listen-peer-urls=" + settings.self.url(kRaftPortOffset),
+      "--initial-advertise-peer-urls=" + settings.self.url(kRaftPortOffset),
+      "--pre-vote",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=5m",
+      "--snapshot-count=10000",
+      // The check refuses a learner while any voter is down. We only ever remove a member that is
+      // down and promote one that is up, and neither can cost a majority.
+      "--strict-reconfig-check=false",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  for (const std::string side : {"--", "--peer-"}) {
+    flags.push_back(side + "client-cert-auth");
+    flags.push_back(side + "trusted-ca-file=" + (settings.tls_dir / "ca.pem").string());
+    flags.push_back(side + "cert-file=" + (settings.tls_dir / "cert.pem").string());
+    flags.push_back(side + "key-file=" + (settings.tls_dir / "key.pem").string());
+  }
+  return flags;
+}
+
+std::vector<std::string> founding_flags(const Server& self, uint64_t store) {
+  return {fmt::format("--initial-cluster={}={}", self.name, self.url(kRaftPortOffset)),
+          fmt::format("--initial-cluster-token=ferry-{}", store)};
+}
+
+}  // namespace ferry::store_member

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "programs/cli/json.h"
+#include "programs/store_member/settings.h"
+
+namespace ferry::store_member {
+
+// One member as etcd lists it.
+struct EtcdMember {
+  std::string id;
+  std::string raft_url;
+  bool is_learner = false;
+};
+
+struct EtcdStatus {
+  bool is_leader = false;
+  bool is_learner = false;
+  uint64_t applied_index = 0;
+};
+
+// Calls to one member's etcd, through its JSON gateway. Each blocks for a few seconds at most.
+class Etcd {
+ public:
+  Etcd(const StoreSettings& settings, const Server& member)
+      : tls_dir_(settings.tls_dir), url_(member.url()) {}
+
+  Result<EtcdStatus> status() const;
+  // Answers only if the member has just heard from a leader that has a majority.
+  Result<std::vector<EtcdMember>> current_members() const;
+  Result<> remove(const EtcdMember& listed) const;
+  // Answers with all members, the new one included.
+  Result<std::vector<EtcdMember>> add_learner(const std::string& raft_url) const;
+  Result<> promote(const EtcdMember& listed) const;
+
+ private:
+  Result<cli::Json> call(const std::string& path, const cli::Json& request) const;
+
+  std::filesystem::path tls_dir_;
+  std::string url_;
+};
+
+// The flags for every start of this member's etcd.
+std::vector<std::string> etcd_flags(const StoreSettings& settings,
+                                    const std::filesystem::path& etcd_folder);
+
+// The flags, of etcd or of `etcdctl snapshot restore`, that make this member a new store's only
+// one.
+std::vector<std::string> founding_flags(const Server& self, uint64_t store);
+
+}  // namespace ferry::store_member

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "programs/store_member/member_status.pb.h"
+
+namespace ferry::store_member {
+
+// With no majority running there is nobody to catch up from, so some members must vote with the
+// disks that they have, any of which may be old. Given the status of EVERY member, this names
+// the stopped ones that may start: those with the most complete logs, and only as many as make a
+// bare majority. An election then needs the vote of each, so its winner's log is as complete as
+// any disk's. The rest join afterwards as learners. Fails if too few disks are left.
+Result<std::set<std::string>> choose_who_restarts(std::vector<MemberStatus> members);
+
+}  // namespace ferry::store_member

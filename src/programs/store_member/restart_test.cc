@@ -1,0 +1,81 @@
+#include "programs/store_member/restart.h"
+
+#include <gmock/gmock.h>
+
+namespace ferry::store_member {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+// Member "sN" has the id N.
+MemberStatus stopped(uint64_t id, uint64_t term, uint64_t index,
+                     const std::vector<uint64_t>& voters = {1, 2, 3}) {
+  MemberStatus member;
+  member.set_name("s" + std::to_string(id));
+  member.set_store(1);
+  member.mutable_log()->set_member_id(id);
+  member.mutable_log()->set_last_term(term);
+  member.mutable_log()->set_last_index(index);
+  member.mutable_log()->mutable_voters()->Add(voters.begin(), voters.end());
+  return member;
+}
+
+MemberStatus running(MemberStatus member) {
+  member.set_running(true);
+  return member;
+}
+
+MemberStatus empty(const std::string& name) {
+  MemberStatus member;
+  member.set_name(name);
+  return member;
+}
+
+TEST(Restart, LeavesOutTheOldDisk) {
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 90), stopped(2, 2, 91), stopped(3, 2, 10)}),
+              UnorderedElementsAre("s1", "s2"));
+}
+
+TEST(Restart, ALaterTermBeatsALongerLog) {
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 3, 50), stopped(2, 3, 50), stopped(3, 2, 99)}),
+              UnorderedElementsAre("s1", "s2"));
+}
+
+TEST(Restart, ALaggingSurvivorGetsTheBestDiskAndNoOther) {
+  EXPECT_THAT(
+      *choose_who_restarts({running(stopped(1, 2, 5)), stopped(2, 2, 91), stopped(3, 2, 10)}),
+      UnorderedElementsAre("s2"));
+}
+
+TEST(Restart, NobodyStartsWhileAMajorityElects) {
+  EXPECT_THAT(*choose_who_restarts(
+                  {running(stopped(1, 2, 9)), running(stopped(2, 2, 9)), stopped(3, 2, 9)}),
+              IsEmpty());
+}
+
+TEST(Restart, ALearnerIsNoVoter) {
+  EXPECT_THAT(*choose_who_restarts({running(stopped(1, 2, 9, {1, 2})), stopped(2, 2, 8, {1, 2}),
+                                    running(stopped(3, 2, 9, {1, 2}))}),
+              UnorderedElementsAre("s2"));
+}
+
+TEST(Restart, TheFoundersOldDiskCannotElectItself) {
+  EXPECT_FALSE(choose_who_restarts({stopped(1, 2, 4, {1}), stopped(2, 2, 90), empty("s3")}));
+}
+
+TEST(Restart, ADiskOfAnEarlierStoreCountsForNothing) {
+  MemberStatus earlier = stopped(3, 40, 9000);
+  earlier.set_store(0);
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 9), earlier}),
+              UnorderedElementsAre("s1", "s2"));
+}
+
+TEST(Restart, NamesTheSurvivorWhenAMajorityOfDisksAreGone) {
+  EXPECT_THAT(choose_who_restarts({empty("s1"), stopped(2, 2, 9), empty("s3")}).error(),
+              HasSubstr("stop s2"));
+}
+
+}  // namespace
+}  // namespace ferry::store_member

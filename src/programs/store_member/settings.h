@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "programs/cli/server.h"
+
+namespace ferry::store_member {
+
+using cli::Server;
+
+// A member's other ports follow the one that controllers use.
+constexpr int kRaftPortOffset = 1;
+constexpr int kStatusPortOffset = 2;
+
+struct StoreSettings {
+  std::filesystem::path tls_dir;
+  std::filesystem::path data_dir;
+  std::vector<Server> members;
+  Server self;
+};
+
+}  // namespace ferry::store_member

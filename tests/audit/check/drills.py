@@ -1,0 +1,155 @@
+"""What the runbook and the options promise an operator. Only the drills give these any cases."""
+
+import collections
+import itertools
+import math
+import re
+
+from tests.audit.check.order import told
+
+_HEARTBEAT_S = 1  # a silence may be counted from the last heartbeat before its fault
+_RETURN_S = 10  # for a host to report after a heal
+_FREEING_S = 1  # a process is listed for a moment after its migration has ended
+_SPAWN_S = 2  # a command that was rightly decided on may begin this much later
+
+
+def what_is_promised_comes(record):
+    for wait in record.waits:
+        yield wait.came, f"waited from {wait.began:.2f} in vain for {wait.what}"
+    for call in record.calls:
+        if call.prompt:
+            yield call.done, f"{told(call)} {call.status} during a flood"
+
+
+def a_loss_is_presumed_only_after_silence(record):
+    for drills in record.drills:
+        for vm, sightings in record.sightings("vms").items():
+            hosts = {p.host for p in record.processes if p.vm == vm}
+            for call, item in sightings:
+                if item["state"] == "presumed_lost":
+                    # A deleted guest that a backup brought back might be on any host of its cell.
+                    anywhere = record.deleted_since_the_backup(vm, 0, call)
+                    cell = [host for host, cell in drills.cells.items() if cell == item["cell"]]
+                    faults = record.faults_on(*(cell if anywhere else hosts))
+                    latest = call.got - drills.presume_s + _HEARTBEAT_S
+                    silent = any(
+                        f.time < latest and call.sent < f.healed + _RETURN_S for f in faults
+                    )
+                    yield silent, f"{told(call)} that {vm} was presumed lost"
+
+
+def quarantine_holds(record):
+    """Until an operator has looked, or the store forgets, such a host neither gains nor loses."""
+    hosts = record.sightings("hosts")
+    for order, before in record.wrong_declarations():
+        host = order.parts[1]
+        ends = [call.sent for call in record.writes("POST", "hosts", host, "uncordon")]
+        ends = [end for end in ends if end > order.sent]
+        ends += [loss.began for loss in record.amnesia if loss.time > order.sent]
+        until = min(ends, default=math.inf)
+        if not order.done:
+            continue
+        for call, item in hosts[host]:
+            if order.got < call.sent and call.got < until:
+                unheard = () if item["reachable"] else ("dead", "unreachable")
+                yield item["state"] in ("quarantined", *unheard), f"{told(call)} of {item}"
+        for sample in record.samples:
+            if order.got < sample.began and sample.time < until:
+                now = sample.hosts[host]
+                since = (order.sent - _FREEING_S, sample.time)
+                gone = [p[0] for p in before if p not in now]
+                gone = [vm for vm in gone if not _left_whole(record, vm, host, *since)]
+                gained = [p for p in now if p not in before]
+                yield not gone + gained, f"{host}, declared dead, lost {gone} and took {gained}"
+
+
+def _left_whole(record, vm, host, began, ended):
+    """Whether that host's agent let go of an image that it had no more need of."""
+    return any(
+        (line["vm"], line[line["role"]], line.get("result")) == (vm, host, result)
+        and line["role"] == role
+        and began < line["time"] < ended
+        for line in itertools.chain(*record.moves.values())
+        for role, result in (("source", "completed"), ("destination", "aborted"))
+    )
+
+
+def patches_are_safe_and_come_once(record):
+    patched = {}
+    for call in record.patch_calls:
+        host = call.host
+        place = [host, record.setup.racks[host], record.drills[0].cells[host]]
+        yield call.told == place, f"the patch command for {host} was told {call.told}"
+        last = next(s for s in reversed(record.samples) if s.time < call.asked + 0.1)
+        since = (last.began - _FREEING_S, call.asked)
+        held = [vm for vm, _, _ in last.hosts[host] if not _left_whole(record, vm, host, *since)]
+        yield not held, f"{host} was to be patched at {call.asked:.2f}, and held {held}"
+        # A restore may bring back a job for an earlier level.
+        if not any(loss.began < call.asked < loss.time + _SPAWN_S for loss in record.amnesia):
+            again = call.asked > patched.get((host, call.level), math.inf) + _SPAWN_S
+            yield not again, f"{host} was given {call.level} again at {call.asked:.2f}"
+        if not call.failed:
+            patched.setdefault((host, call.level), call.time)
+    for job, sightings in record.sightings("jobs").items():
+        call, item = next((s for s in sightings if s[1]["state"] == "completed"), (None, None))
+        if call and (level := item["request"].get("patch_level")):
+            for host in item["request"]["hosts"]:
+                done = patched.get((host, level), math.inf) < call.got + _SPAWN_S
+                yield done, f"{told(call)} that {job} completed, but {host} lacks {level}"
+
+
+def a_failed_patch_keeps_its_host_out(record):
+    hosts = record.sightings("hosts")
+    for patch in (patch for patch in record.patch_calls if patch.failed):
+        reopenings = record.writes("POST", "hosts", patch.host, "uncordon")
+        until = min((c.sent for c in reopenings if c.settled > patch.asked), default=math.inf)
+        for call, item in hosts[patch.host]:
+            if patch.time < call.sent and call.got < until and record.era(call) is not None:
+                yield item["state"] != "in_service", f"{told(call)} of {item}"
+
+
+def a_backup_keeps_jobs(record):
+    for command in record.store_commands:
+        said = f"store {command.verb} exited with {command.exit}: {command.err}"
+        yield (command.exit == 0) == command.due, said
+    if record.backups:
+        restored = min((loss.began for loss in record.amnesia), default=math.inf)
+        saved = max(backup.began for backup in record.backups if backup.began < restored)
+        jobs = record.last("jobs")
+        for call in record.writes("POST", "jobs"):
+            if call.status == 201 and call.got < saved:
+                yield call.answer["id"] in jobs, f"{call.answer['id']} is not in the backup"
+
+
+def renewal_drops_no_migration(record):
+    for renewal in record.renewals:
+        for migration, lines in record.moves.items():
+            if lines[0]["vm"] == renewal.vm:
+                pauses = [x for x in lines if x["event"] == "paused" and x["time"] > renewal.began]
+                yield not pauses, f"{migration} was paused by new certificates: {pauses}"
+
+
+def metrics_count_the_guests(record):
+    """As the alerts read them. A cell may be changing leaders, so one scrape of five must do."""
+    listed = collections.Counter((vm["cell"], vm["state"]) for vm in record.last("vms").values())
+    counts = []
+    for scrape in record.scrapes:
+        counts.append(collections.Counter())
+        for line in scrape.lines:
+            if line.startswith("ferry_vms{"):
+                labels = dict(re.findall(r'(\w+)="(\w+)"', line))
+                counts[-1] |= {(labels["cell"], labels["state"]): int(float(line.split()[-1]))}
+    if counts:
+        yield listed in counts, f"the metrics count {counts[-1]}, and the API {listed}"
+
+
+CHECKS = [
+    what_is_promised_comes,
+    a_loss_is_presumed_only_after_silence,
+    quarantine_holds,
+    patches_are_safe_and_come_once,
+    a_failed_patch_keeps_its_host_out,
+    a_backup_keeps_jobs,
+    renewal_drops_no_migration,
+    metrics_count_the_guests,
+]

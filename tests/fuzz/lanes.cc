@@ -1,0 +1,91 @@
+// A whole migration between the real Source and Destination, whose frames are delayed, bent and
+// forged. Whatever a peer says, no held page is written and no missing page is mapped (pair.cc).
+// If nobody lied, the guest also ends on one host with the right memory.
+#include "core/migration/testing/pair.h"
+#include "input.h"
+
+namespace ferry::fuzz {
+namespace {
+
+using migration::testing::Packet;
+using migration::testing::Pair;
+
+constexpr size_t kMaxSteps = 300;
+
+void tamper(Input& input, Pair& pair, size_t index) {
+  Packet& packet = pair.packets[index];
+  switch (input.below(5)) {
+    case 0:
+      return pair.receive(packet.lane, packet.to, input.some());
+    case 1:
+      if (wire::LaneMessage forged; forged.ParseFromString(input.some())) packet.message = forged;
+      return;
+    case 2:
+      return packet.pages.resize(input.below(wire::kMaxFramePages + 2));
+    case 3:
+      return pair.packets.push_back(packet);
+    default:
+      return input.bend(packet.message);
+  }
+}
+
+void disturb(Input& input, Pair& pair) {
+  const auto role = input.ConsumeBool() ? wire::SOURCE : wire::DESTINATION;
+  migration::Side* side = nullptr;
+  if (role == wire::SOURCE && pair.source) side = &*pair.source;
+  if (role == wire::DESTINATION && pair.destination) side = &*pair.destination;
+  if (side == nullptr) return;
+  FERRY_CHECK(side->report(pair.now).pages_missing() <= side->spec().vm().pages());
+  switch (input.below(6)) {
+    case 0:
+      return pair.restart(role);
+    case 1:
+      return side->on_lane_failed({side->epoch()}, "reset", pair.now);
+    case 2:
+      return side->on_verdict({});  // abort
+    case 3:
+      pair.guests_answer = !pair.guests_answer;
+      return;
+    case 4:
+      pair.dials_connect = !pair.dials_connect;
+      return;
+    default:
+      return pair.wait(input.below(20) * 100ms);
+  }
+}
+
+}  // namespace
+
+void fuzz(Input& input) {
+  const uint64_t pages = 1 + input.below(100);
+  const auto mode = input.ConsumeBool() ? wire::WARM : wire::POSTCOPY;
+  const bool may_lie = input.ConsumeBool();
+  Pair pair(Pair::order_for(pages, mode), 1 + input.below(2));
+
+  for (size_t step = 0; step < kMaxSteps && !input.done(); ++step) {
+    const size_t choice = input.below(8);
+    if (choice == 0) {
+      disturb(input, pair);
+    } else if (choice == 1) {
+      const uint64_t page = input.below(pages);
+      pair.touch(page, input.below(3));
+    } else if (pair.packets.empty()) {
+      pair.wait(10ms);
+    } else if (choice == 2 && may_lie) {
+      tamper(input, pair, input.below(pair.packets.size()));
+    } else {
+      pair.deliver(choice == 3 ? input.below(pair.packets.size()) : 0);
+    }
+    pair.poll();
+  }
+
+  pair.guests_answer = pair.dials_connect = true;
+  pair.run(may_lie ? 100ms : 10s);
+  if (may_lie) return;
+  FERRY_CHECK(!pair.ran_on_both && !pair.saw_a_wrong_page);
+  FERRY_CHECK(pair.source_outcome && pair.destination_outcome);
+  FERRY_CHECK(pair.source_outcome->result() == pair.destination_outcome->result());
+  FERRY_CHECK(pair.runs_on_source || (pair.runs_on_destination && pair.destination_has_it_all()));
+}
+
+}  // namespace ferry::fuzz

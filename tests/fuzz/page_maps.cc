@@ -1,0 +1,37 @@
+// Lists of ranges, as a source takes them in a full map, against one flag for each page.
+#include "core/migration/testing/pair.h"
+#include "input.h"
+
+namespace ferry::fuzz {
+
+using namespace migration;
+
+void fuzz(Input& input) {
+  const uint64_t pages = 1 + input.below(256);
+  wire::LaneMessage::MapPart part;
+  if (!part.ParseFromString(input.rest())) return;
+  testing::ModelMemory memory(pages);
+  PageServer server(memory, PageSet(pages));
+  const Result<PageRanges> ranges = decode_ranges(part.held(), pages);
+  FERRY_CHECK(server.take_map_part(part).has_value() == ranges.has_value());
+  if (!ranges) return;
+
+  CodedRanges coded;
+  encode_ranges(*ranges, coded);
+  FERRY_CHECK(std::ranges::equal(coded, part.held()));
+
+  std::vector<bool> held(pages);
+  Tally tally;
+  for (const PageRange& range : *ranges) {
+    for (uint64_t page = range.begin; page < range.end; ++page) {
+      if (!held.at(page)) tally.add({page, page + 1});
+      held[page] = true;
+    }
+  }
+  wire::Ledger ledger;
+  ledger.set_held_count(tally.count);
+  ledger.set_held_digest(tally.digest);
+  FERRY_CHECK(server.missing() == pages - tally.count && server.reconcile(ledger));
+}
+
+}  // namespace ferry::fuzz

@@ -1,0 +1,160 @@
+"""Real members of `ferry-store` on loopback, and a client that remembers what they confirmed."""
+
+import base64
+import contextlib
+import http.client
+import itertools
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.integration.rigs.programs import BIN, ferry, ferry_store, loopback_addresses, wait_until
+
+
+def encoded(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()
+
+
+class StoreCluster:
+    def __init__(self, folder, size):
+        self.folder = folder
+        self.addresses = {f"s{index}": ip for index, ip in enumerate(loopback_addresses(size))}
+        self.members = [f"{name}={ip}" for name, ip in self.addresses.items()]
+        self.processes = {}
+        self.confirmed = set()
+        self.keys = itertools.count()
+        ferry(
+            "init", folder, "--host", "h0", "--controller", "c0=localhost", "--store", *self.members
+        )
+        self.tls = self.identity("controllers/c0")
+
+    def identity(self, path):
+        tls = ssl.create_default_context(cafile=self.folder / "ca.pem")
+        tls.load_cert_chain(self.folder / path / "cert.pem", self.folder / path / "key.pem")
+        return tls
+
+    def disk(self, name):
+        return self.folder / "disks" / name
+
+    def flags(self, name):
+        tls_dir = self.folder / "store" / name
+        return ["--tls-dir", tls_dir, "--data-dir", self.disk(name), "--member", *self.members]
+
+    def log(self, name):
+        return self.folder / f"{name}.log"
+
+    def start(self, *names):
+        for name in names or self.addresses:
+            with self.log(name).open("a") as log:
+                command = [BIN / "ferry-store", "run", *self.flags(name)]
+                self.processes[name] = subprocess.Popen(command, stderr=log, start_new_session=True)
+
+    def signal(self, name, number):
+        os.killpg(self.processes[name].pid, number)
+
+    def kill(self, *names):
+        names = names or list(self.processes)
+        for name in names:
+            self.signal(name, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def stop(self, name):
+        """As systemd does."""
+        process = self.processes.pop(name)
+        process.terminate()
+        process.wait()
+
+    def copy_disk(self, name):
+        self.signal(name, signal.SIGSTOP)
+        shutil.copytree(self.disk(name), self.folder / "old" / name)
+        self.signal(name, signal.SIGCONT)
+
+    def set_disk(self, name, kind):
+        if kind != "kept":
+            shutil.rmtree(self.disk(name))
+        if kind == "old":
+            shutil.copytree(self.folder / "old" / name, self.disk(name))
+
+    def status(self):
+        return ferry_store("status", *self.flags("s0"), code=None)
+
+    def wait_until_whole(self):
+        wait_until(lambda: self.status().returncode == 0, "every member votes")
+
+    def call(self, name, path, request, tls=None):
+        url = f"https://{self.addresses[name]}:2379/v3/{path}"
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls or self.tls)
+        )
+        with opener.open(url, json.dumps(request).encode(), timeout=1) as answer:
+            return json.load(answer)
+
+    def try_write(self, name) -> bool:
+        key = encoded(f"k{next(self.keys)}")
+        try:
+            self.call(name, "kv/put", {"key": key})
+        except OSError:
+            return False
+        self.confirmed.add(key)
+        return True
+
+    def write(self, name, count=20):
+        for _ in range(count):
+            wait_until(lambda: self.try_write(name), f"{name} takes a write")
+
+    def churn(self, name, count):
+        """Fills the log with writes that nobody remembers."""
+
+        def write_on_one_connection(share):
+            connection = http.client.HTTPSConnection(self.addresses[name], 2379, context=self.tls)
+            for _ in range(share):
+                connection.request("POST", "/v3/kv/put", json.dumps({"key": encoded("churn")}))
+                connection.getresponse().read()
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(write_on_one_connection, [count // 32] * 32))
+
+    def missing_at(self, name) -> set:
+        """The confirmed writes that a linearizable read lacks."""
+        expected = set(self.confirmed)
+        answer = self.call(name, "kv/range", {"key": encoded("k"), "range_end": encoded("l")})
+        return expected - {pair["key"] for pair in answer.get("kvs", [])}
+
+    def check_whole(self):
+        self.wait_until_whole()
+        assert self.confirmed
+        for name in self.addresses:
+            assert not self.missing_at(name), f"{name} has lost confirmed writes"
+
+    @contextlib.contextmanager
+    def under_load(self):
+        """Writes to every member and reads from it, and fails on any answer that forgets a write."""
+        stop = threading.Event()
+        forgetful = []
+
+        def work(name):
+            while not stop.is_set():
+                with contextlib.suppress(OSError):
+                    if self.missing_at(name):
+                        forgetful.append(name)
+                if not all(self.try_write(name) for _ in range(10)):
+                    time.sleep(0.02)
+
+        threads = [threading.Thread(target=work, args=[name]) for name in self.addresses]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            for thread in threads:
+                thread.join()
+        assert not forgetful

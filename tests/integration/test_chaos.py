@@ -1,0 +1,26 @@
+"""A minute of tests/lab/chaos/README.md."""
+
+import json
+import subprocess
+import sys
+
+from tests.lab import system
+
+
+def test_a_minute_of_chaos(tmp_path):
+    path = tmp_path / "report.json"
+    command = [
+        sys.executable,
+        "-m",
+        "tests.lab",
+        "chaos",
+        "--minutes=1",
+        "--seed=1",
+        f"--report={path}",
+    ]
+    done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr + done.stdout
+    report = json.loads(path.read_text())
+    assert report["migrations"]["verified"] >= 50 and report["faults"]["total"] >= 30
+    assert report["false_reports"] >= 10
+    assert report["hosts_seen_safe"] and {"c0", "r0h0"} <= report["quarters"].keys()

@@ -1,0 +1,101 @@
+"""Lies by which one host's key could once harm guests and jobs on other hosts."""
+
+import threading
+import time
+
+import pytest
+
+from tests.lab import system
+from tests.lab.fleet.liar import Liar
+from tests.integration.rigs.managed import Managed, managed
+
+
+class Fleet(Managed):
+    """`vm` runs on `a`. The attacker has the key of `c`, and knows the guest's id."""
+
+    def __init__(self):
+        super().__init__()
+        self.c = list(self.hosts.values())[2]
+        self.create("vm", self.a, mib=16)
+        self.spec = {"vm": self.vm("vm")["uid"], "name": "vm", "pages": 4096, "vcpus": 1}
+        self._boots = {host: int(host.ask()["incarnation"]) for host in (self.a, self.c)}
+        self.liar = Liar(self.c.name, "r0", "cell0", self._boots[self.c])
+        self.fault("crash", self.c.name)
+
+    def keep_claiming(self, claim, is_heard=None):
+        def report():
+            while True:
+                self.liar.report(self.controllers["c0"], lambda: [claim], for_s=60)
+                time.sleep(0.05)
+
+        threading.Thread(target=report, daemon=True).start()
+        soon(is_heard or (lambda: self.liar.reports_heeded >= 5), "the leader to hear the lie")
+
+    def move_to_liar(self, vm, **side):
+        """The destination's side of a move from `a` that nobody ordered."""
+        spec = {"id": "lie", "vm": vm, "generation": 1}
+        for end, host in (("source", self.a), ("destination", self.c)):
+            spec |= {end: host.name, f"{end}_incarnation": self._boots[host]}
+        return {"spec": spec, "role": "DESTINATION"} | side
+
+
+def soon(condition, what):
+    return system.wait_until(condition, what, 20)
+
+
+@pytest.mark.parametrize(
+    "claim", [{"highest_term": 2**64 - 1}, {"orders_sequence": 2**60}], ids=str
+)
+@managed
+def test_a_host_that_claims_to_know_a_later_leader_ends_only_one_term(claim):
+    fleet = Fleet()
+    terms_ended = lambda: fleet.controllers["c0"].log_path.read_text().count("stepped_down")
+    fleet.keep_claiming(claim, is_heard=terms_ended)
+    time.sleep(5)
+    assert terms_ended() == 1
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+@managed
+def test_a_move_that_a_host_invents_keeps_no_job_open(new_leader):
+    fleet = Fleet()
+    ghost = fleet.spec | {"vm": "ghost", "name": "ghost"}
+    side = fleet.move_to_liar(ghost, committed=True, state="TRANSFERRING")
+    image = {"spec": ghost, "generation": 2, "state": "SPLIT"}
+    fleet.keep_claiming({"migrations": [side], "guests": [image]})
+    if new_leader:  # who finds the move in the store
+        fleet.fault("crash", "c0").end()
+        heard = fleet.liar.reports_heeded
+        soon(lambda: fleet.liar.reports_heeded >= heard + 5, "the new leader to hear the lie")
+    job = fleet.submit(kind="evacuate", hosts=[fleet.a.name])
+    soon(lambda: fleet.api.get(f"/v1/jobs/{job}")["state"] == "completed", "the job to end")
+    assert fleet.api.get(f"/v1/jobs/{job}")["vms"]["total"] == 1
+
+
+@managed
+def test_a_host_cannot_invent_guests_without_end():
+    fleet = Fleet()
+    specs = [{"vm": f"ghost{number}", "pages": 1, "vcpus": 1} for number in range(5000)]
+    fleet.keep_claiming(
+        {"guests": [{"spec": s, "generation": 1, "state": "RUNNING"} for s in specs]}
+    )
+    assert fleet.api.get("/v1/status")["vms"]["total"] == 1 + 4096
+    assert "false_report" in fleet.concerns()
+
+
+@pytest.mark.parametrize("with_move", [False, True])
+@managed
+def test_a_host_that_claims_to_wait_for_a_guest_does_not_hide_its_loss(with_move):
+    fleet = Fleet()
+    claim = {"guests": [{"spec": fleet.spec, "generation": 2, "state": "INCOMING"}]}
+    fleet.keep_claiming(claim)
+    if with_move:
+        # While the guest's host is silent, it can't deny the move.
+        silence = fleet.fault("cut", fleet.a.name)
+        off = fleet.fault("power_off", fleet.a.name)
+        claim["migrations"] = [fleet.move_to_liar(fleet.spec)]
+        off.end()
+        silence.end()
+    else:
+        fleet.a.kill_guest()
+    soon(lambda: fleet.vm("vm")["state"] == "lost", "the loss")

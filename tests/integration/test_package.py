@@ -1,0 +1,64 @@
+"""The Debian package, unpacked: what is in it works as the deployment guide says."""
+
+import subprocess
+
+import pytest
+
+from tests.lab.linux.image import missing_rights
+from tests.integration.rigs.programs import BIN, ROOT, ferry
+
+pytestmark = pytest.mark.xdist_group("package")  # they share one build of it
+
+
+def run(*command, **options) -> subprocess.CompletedProcess:
+    return subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
+
+
+@pytest.fixture(scope="module")
+def tree(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    built = run(ROOT / "deploy/package/build.sh", BIN, folder)
+    assert built.returncode == 0, built.stderr
+    run("dpkg-deb", "--extract", built.stdout.strip(), folder / "tree", check=True)
+    return folder / "tree"
+
+
+@pytest.mark.parametrize("part", ["agent", "controller", "store"])
+def test_an_example_configuration_lacks_only_its_certificate(tree, tmp_path, part):
+    example = (tree / f"usr/share/ferry/{part}.toml").read_text()
+    every_key = "\n".join(
+        line[1:] if line[:1] == "#" and line[1:2].isalpha() else line
+        for line in example.replace("/etc/ferry/", "/nonexistent/").splitlines()
+    )
+    (tmp_path / "example.toml").write_text(every_key)
+    command = ["ferry-store", "run"] if part == "store" else [f"ferry-{part}"]
+    done = run(tree / "usr/bin" / command[0], *command[1:], "--config", tmp_path / "example.toml")
+    assert "/nonexistent/" in done.stderr
+
+
+def test_ferry_qemu_finds_its_library(tree):
+    if reason := missing_rights():
+        pytest.skip(reason)
+    assert "unavailable" not in run(tree / "usr/bin/ferry-qemu", "describe-host", check=True).stdout
+
+
+def test_the_manual_covers_every_command(tree):
+    page = run("zcat", tree / "usr/share/man/man1/ferry.1.gz").stdout.replace("\\-", "-")
+    for command in ferry("complete", "--", "").stdout.split():
+        assert f"Usage: ferry {command}" in page
+    assert "--max-hosts-down" in page
+
+
+def test_bash_completes(tree):
+    script = f"""
+        source {tree}/usr/share/bash-completion/completions/ferry
+        COMP_WORDS=(ferry host safe) COMP_CWORD=2
+        _ferry {tree}/usr/bin/ferry && echo "${{COMPREPLY[@]}}"
+    """
+    assert run("bash", "-c", script).stdout == "safe-to-reboot\n"
+
+
+def test_every_program_prints_the_version(tree):
+    version = ferry("--version").stdout.split()[1]
+    for program in (tree / "usr/bin").iterdir():
+        assert run(program, "--version").stdout == f"{program.name} {version}\n"

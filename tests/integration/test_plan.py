@@ -1,0 +1,41 @@
+"""`ferry plan`, on the example files and on what a running fleet lists."""
+
+import json
+
+from tests.integration.rigs.operator_desk import answer, create, on_fleet
+from tests.integration.rigs.programs import ROOT, ferry
+
+
+def test_a_window_that_is_too_short_names_the_spares_needed():
+    done = ferry("plan", ROOT / "deploy/inventories/small.json", code=1)
+    assert "1 spare host" in done.stdout
+
+
+def test_a_cut_is_ridden_out_by_the_protocol_and_warm_mode_stalls_less():
+    inventory = json.loads((ROOT / "deploy/inventories/small.json").read_text())
+    inventory |= {"window_hours": 0, "aimed_faults": [{"progress_percent": 30, "for_s": 25}]}
+
+    def forecast(**change):
+        given = json.dumps(inventory | change)
+        return json.loads(ferry("plan", "/dev/stdin", "-o", "json", input=given).stdout)
+
+    usual, exact, warm = forecast(), forecast(exact=True), forecast(mode="warm")
+    for found in usual, exact:
+        assert found["pauses"] == 1 and 0 < found["resume_s"]["max"] < 10
+        assert found["stall_s"]["max"] > 25 and 0 < found["reconcile_bytes"]["max"] < 4096
+    assert abs(usual["hours"]["mean"] - exact["hours"]["mean"]) < 1 / 3600
+    assert warm["pauses"] == 1 and warm["stall_s"]["max"] < 1
+
+
+def test_a_misspelt_key_is_refused(tmp_path):
+    (tmp_path / "inventory.json").write_text('{"host_link_mbits": 1000}')
+    assert "host_link_mbits" in ferry("plan", tmp_path / "inventory.json", code=2).stderr
+
+
+@on_fleet()
+def test_a_running_fleets_own_lists_are_an_inventory(_):
+    create("db", "r0h0")
+    inventory = {"hosts": answer("hosts"), "vms": answer("vms"), "host_link_mbit": 1000}
+    done = ferry("plan", "/dev/stdin", "-o", "json", input=json.dumps(inventory))
+    forecast = json.loads(done.stdout)
+    assert forecast["fits"] and forecast["guests"] == 1 and forecast["moves_per_guest"]["max"] == 1

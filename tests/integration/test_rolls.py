@@ -1,0 +1,230 @@
+"""Rolls that stop themselves, the operator's controls and guests' rules, on real processes."""
+
+import json
+import os
+import shlex
+import signal
+import subprocess
+import tempfile
+import time
+from types import SimpleNamespace
+
+from tests.lab import sandbox, system
+from tests.lab.chores import Chores
+from tests.lab.fleet import credentials
+from tests.lab.fleet.deployment import Deployment
+from tests.lab.plan.topology import API_PORT
+from tests.lab.run.runbook import PATCH_LEVEL, Patcher
+from tests.integration.rigs.agents import Agents, sandboxed, until
+
+ROLL = {"kind": "rolling", "hosts": ["all"], "patch_level": PATCH_LEVEL}
+
+
+class Fleet(Agents, Deployment):
+    """Hosts with two guests each. They are patched with `firmware` when they are called safe."""
+
+    def __init__(self, firmware=None, flags=(), guests=2, hold=(), **shape):
+        super().__init__(hold, memory_mib=128, link_mbit=0, start=False, **shape)
+        self.controllers["c0"].flags |= dict(flags)
+        for host in self.hosts.values():
+            host.flags["labels"] = f"disk={'ssd' if host is self.c else 'hdd'}"
+        self.start()
+        for host in self.hosts.values():
+            for number in range(guests):
+                self.create(f"{host.name}-{number}", host)
+        self.chores = Chores()
+        self.patcher = Patcher(self, SimpleNamespace(patch_s=0.2), self.chores, lambda _: None)
+        self.firmware = firmware
+        self.patcher.firmware = lambda host: self.firmware
+        self.chores.every(0.1, self.patcher.step_if_rolling)
+
+    def create(self, name, host, mib=8, **more):
+        request = {"id": name, "host": host.name, "memory_mib": mib} | more
+        self.api.insist("POST", "/v1/vms", request | {"workload": {"accesses_per_s": 20}})
+        until(lambda: self.api.get(f"/v1/vms/{name}")["state"] == "running", f"{name} to run")
+
+    def submit(self, request):
+        self.job_id = self.api.insist("POST", "/v1/jobs", request)["id"]
+        self.job_path = f"/v1/jobs/{self.job_id}"
+
+    def await_job(self, condition):
+        job = lambda: self.api.get(self.job_path)
+        return until(lambda: (seen := job()) and condition(seen) and seen, "the job to get there")
+
+    def halts(self, reason):
+        """The API, the CLI and the dashboard all say so."""
+        job = self.await_job(lambda job: job["halted"] or "ended_at" in job)
+        assert job["state"] == "paused" and reason in job["reason"] and "time_left_s" not in job
+        assert "A job has halted itself" in self.ferry("status").stdout
+        watch = self.ferry(f"job watch {self.job_id}")
+        assert watch.returncode == 1 and reason in watch.stderr
+        page = self.dashboard()
+        assert "No: it has halted itself" in page and "A job has halted itself" in page
+        return job
+
+    def ends(self, state="completed"):
+        assert self.await_job(lambda job: "ended_at" in job)["state"] == state
+
+    def ferry(self, line):
+        command = [system.program("ferry"), "--config", credentials.CLI_CONFIG, *shlex.split(line)]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def must(self, line):
+        assert (done := self.ferry(line)).returncode == 0, done.stderr
+        return done.stdout
+
+    def dashboard(self):
+        token = credentials.READ_ONLY_TOKEN.read_text().strip()
+        url = f"https://{self.controllers['c0'].place.address}:{API_PORT}/#token={token}"
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
+            flags = ["--headless", "--no-sandbox", "--ignore-certificate-errors", "--dump-dom"]
+            flags += ["--no-proxy-server", "--virtual-time-budget=2000"]
+            command = ["chromium", *flags, f"--user-data-dir={profile}", url]
+            return subprocess.run(command, capture_output=True, text=True, timeout=120).stdout
+
+    def patched(self):
+        return [patch["host"] for patch in self.records.read("patches")]
+
+    def moves(self, query=""):
+        return self.api.items("/v1/migrations", query) or []
+
+
+@sandboxed
+def test_firmware_that_kills_guests_costs_only_the_canarys_and_halts_every_cell():
+    fleet = Fleet("kills_guests", racks=2, racks_per_cell=1)
+    fleet.submit(ROLL | {"soak_s": 60})
+    job = fleet.halts("guests were lost")
+    (canary,) = fleet.patched()
+    assert [failure["host"] for failure in job["failures"]] == [canary]
+    until(lambda: not fleet.moves("&active=true"), "the moves to end")
+    lost = fleet.api.items("/v1/vms", "&state=lost")
+    assert {vm["host"] for vm in lost} == {canary} and len(lost) <= 4  # all that one host had
+    events = lambda: fleet.api.get("/v1/events?kind=job&state=paused")["items"]
+    until(lambda: {event["cell"] for event in events()} == {"cell0", "cell1"}, "both to halt")
+    assert not fleet.moves("&cell=cell1")
+
+    status, answer = fleet.api.call("POST", f"{fleet.job_path}/resume")
+    assert status == 409 and "retry or skip" in answer["error"]
+    fleet.firmware = None
+    fleet.must(f"host skip {canary}")
+    fleet.must(f"job change {fleet.job_id} --soak-s 1")
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.ends()
+    assert sorted(fleet.patched()) == sorted(fleet.hosts)
+
+
+@sandboxed
+def test_firmware_that_hangs_guests_does_not_pass_its_canary():
+    fleet = Fleet()
+    fleet.submit(ROLL | {"soak_s": 20})
+    fleet.await_job(lambda job: job["canary"]["state"] == "soaking")
+    (canary,) = fleet.patched()
+    running = {vm["id"] for vm in fleet.api.items("/v1/vms", f"&state=running&host={canary}")}
+    os.kill(
+        next(pid for vm, _, pid in fleet.hosts[canary].guests() if vm in running), signal.SIGSTOP
+    )
+    job = fleet.await_job(lambda job: job["halted"] or "ended_at" in job)
+    assert "unresponsive" in job["reason"] and fleet.patched() == [canary]
+
+
+@sandboxed
+def test_a_host_that_never_returns_halts_the_roll_at_its_deadline():
+    fleet = Fleet("never_returns", power_probe=False)
+    fleet.submit(ROLL | {"patch_deadline_s": 3, "soak_s": 0})
+    fleet.halts("not back from its patch after 3 s")
+    assert len(fleet.patched()) == 1
+    assert "failed their patch or are overdue" in fleet.ferry("status").stdout
+
+
+@sandboxed
+def test_a_patch_that_fails_and_then_a_bad_health_are_each_retried():
+    well = sandbox.ROOT / "well"
+    fleet = Fleet("fails", {"health-command": f"test -e {well} && true"})
+    fleet.submit(ROLL | {"soak_s": 0})
+    canary = fleet.halts("came back at level")["failures"][0]["host"]
+    fleet.firmware = None
+    fleet.must(f"host retry {canary}")
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.halts("health command failed")
+    assert fleet.patched() == [canary, canary]
+    well.touch()
+    fleet.must(f"host retry {canary}")
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.ends()
+    assert fleet.api.get("/v1/status").get("concerns", []) == []
+
+
+@sandboxed
+def test_a_window_a_fit_check_and_an_urgent_evacuation():
+    fleet = Fleet()
+    fleet.must(f"host cordon {fleet.b.name} {fleet.c.name} --reason 'bad fans'")
+    assert "bad fans" in fleet.must(f"host show {fleet.c.name}")
+    refused = fleet.ferry(f"evacuate {fleet.a.name}")
+    assert refused.returncode != 0 and "fit nowhere" in refused.stderr and not fleet.moves()
+    for host in (fleet.b, fleet.c):
+        fleet.must(f"host uncordon {host.name}")
+    until(lambda: not fleet.c.ask().get("cordoned") and not fleet.b.ask().get("cordoned"), "both")
+    for bad in ({"soak_s": -1}, {"selector": "a==b"}, {"urgent": True}, {"not_after": "soon"}):
+        assert fleet.api.call("POST", "/v1/jobs", ROLL | bad)[0] == 400
+
+    fleet.submit(ROLL | {"soak_s": 0, "not_before": time.time() + 3600})
+    assert "window opens" in fleet.must(f"job show {fleet.job_id}")
+    assert "urgent" in fleet.ferry(f"evacuate {fleet.a.name}").stderr
+    fleet.must(f"evacuate {fleet.a.name} --urgent --to-hosts disk=ssd")
+    assert {move["destination"] for move in fleet.moves()} == {fleet.c.name}
+    fleet.api.insist("POST", f"{fleet.job_path}/change", {"not_after": time.time() - 1})
+    fleet.halts("window closed")
+    fleet.api.insist("POST", f"{fleet.job_path}/change", {"not_before": 0, "not_after": 0})
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.ends()
+    assert sorted(fleet.patched()) == [fleet.b.name, fleet.c.name]
+
+
+@sandboxed
+def test_a_move_is_aborted_and_another_is_sped_up_in_flight():
+    fleet = Fleet(guests=0)
+    fleet.create("vm", fleet.a, mib=64)
+    fleet.submit({"kind": "migrate", "vm": "vm", "mode": "warm", "bandwidth_mbit": 2})
+    (move,) = until(lambda: [m for m in fleet.moves() if m["bytes_done"]], "the pre-copy")
+    assert "pre-copy" in fleet.must("migrations")
+    fleet.must(f"migration abort {move['id']}")
+    fleet.ends("cancelled")
+
+    fleet.submit({"kind": "migrate", "vm": "vm", "bandwidth_mbit": 1})  # over eight minutes
+    (move,) = until(lambda: fleet.moves("&state=postcopy"), "the handover")
+    assert fleet.api.call("POST", f"/v1/migrations/{move['id']}/abort")[0] == 409
+    fleet.must(f"job change {fleet.job_id} --bandwidth-mbit 0")
+    fleet.ends()
+
+
+@sandboxed
+def test_rules_and_the_commands_around_moves_hold_across_a_change_of_leader():
+    rules, log, gate = (sandbox.ROOT / name for name in ("rules.json", "moves.log", "gate"))
+    budget = {"name": "apps", "for_each": "app", "max_moving": 1}
+    slow = {"name": "db", "selector": "app=db", "bandwidth_mbit": 80, "hosts": "disk=ssd"}
+    pinned = {"name": "stay", "selector": "gpu", "never_move": True}
+    rules.write_text(json.dumps({"budgets": [budget], "policies": [pinned, slow]}))
+    flags = {"rules-file": rules, "before-move-command": f"test -e {gate} && true"}
+    fleet = Fleet(guests=0, flags=flags | {"after-move-command": f"echo >>{log} $FERRY_STATE"})
+    for number in range(4):
+        fleet.create(f"db{number}", fleet.c, labels=["app=db"])
+    fleet.create("cuda", fleet.b, labels=["gpu=yes"])
+    assert "policy stay forbids" in fleet.ferry("migrate cuda").stderr
+    assert "match disk=ssd" in fleet.ferry("evacuate all --selector disk=ssd").stderr
+
+    slow["hosts"] = f"name={fleet.a.name}"
+    rules.write_text(json.dumps({"budgets": [budget], "policies": [pinned, slow]}))
+    fleet.heal(fleet.fault("crash", "c0"))
+    fleet.submit({"kind": "evacuate", "hosts": ["all"], "selector": "disk=ssd", "fill": True})
+    until(lambda: fleet.moves("&state=aborted"), "a move that the command refuses")
+    assert not fleet.feed.find("committed")
+    gate.touch()
+    until(lambda: log.exists() and "completed" in log.read_text(), "the command after a move")
+    until(lambda: fleet.moves("&state=postcopy"), "another move")
+    fleet.heal(fleet.fault("crash", "c0"))
+    fleet.ends()
+    moves = [move for move in fleet.migrations.all() if move.has("finished")]
+    spans = sorted((move.first("committed"), move.first("finished")) for move in moves)
+    assert len(spans) == 4 and all(a[1] < b[0] for a, b in zip(spans, spans[1:]))
+    assert all(end - start > 0.5 for start, end in spans)  # 8 MiB at 80 Mbit/s
+    assert {move.destination for move in moves} == {fleet.a.name}

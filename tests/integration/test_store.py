@@ -1,0 +1,192 @@
+"""`ferry-store` on real etcd: no confirmed write is lost, whatever happens to a minority's disks."""
+
+import random
+import signal
+import time
+
+import pytest
+
+from tests.integration.rigs.programs import ferry_store, wait_until
+from tests.integration.rigs.store_cluster import StoreCluster
+
+pytestmark = pytest.mark.parallel
+
+
+@pytest.fixture
+def store(tmp_path, request):
+    cluster = StoreCluster(tmp_path, getattr(request, "param", 3))
+    try:
+        cluster.start()
+        cluster.wait_until_whole()
+        cluster.write("s0")
+        yield cluster
+    finally:
+        cluster.kill()
+
+
+def test_only_controllers_and_members_get_in(store):
+    store.call("s0", "kv/range", {"key": "AA=="}, store.identity("store/s1"))
+    with pytest.raises(OSError):
+        store.call("s0", "kv/range", {"key": "AA=="}, store.identity("hosts/h0"))
+
+
+def test_each_member_returns_with_any_disk(store):
+    store.copy_disk("s1")
+    with store.under_load():
+        for name, disk in [("s0", "empty"), ("s1", "old"), ("s2", "kept")]:
+            store.kill(name)
+            store.set_disk(name, disk)
+            store.start(name)
+            store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("store", [1, 3, 5], indirect=True)
+def test_all_members_lose_power_at_once(store):
+    with store.under_load():
+        for _ in range(2):
+            time.sleep(0.5)
+            store.kill()
+            store.start()
+            store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_forgetful_member_and_a_lagging_one_do_not_outvote_the_truth(store, disk):
+    store.copy_disk("s1")
+    store.kill("s2")
+    store.write("s0")  # held by s0 and s1 only
+    store.kill()
+    store.set_disk("s1", disk)
+    store.start("s1", "s2")
+    time.sleep(5)
+    assert not store.try_write("s1") and not store.try_write("s2")
+    assert "the newest disk may be with s0" in store.log("s1").read_text()
+    store.start("s0")
+    store.check_whole()
+
+
+def test_two_return_to_a_survivor_that_was_frozen(store):
+    store.copy_disk("s1")
+    store.signal("s2", signal.SIGSTOP)
+    store.write("s0")
+    store.kill("s0", "s1")
+    store.set_disk("s1", "old")
+    store.signal("s2", signal.SIGCONT)
+    with store.under_load():
+        store.start("s1")
+        time.sleep(4)
+        store.start("s0")
+        store.wait_until_whole()
+    store.check_whole()
+
+
+@pytest.mark.parametrize("store", [5], indirect=True)
+def test_one_of_five_rejoins_while_another_is_down(store):
+    with store.under_load():
+        store.kill("s0", "s1")
+        store.set_disk("s0", "empty")
+        store.start("s0")
+        store.write("s0")
+        store.start("s1")
+        store.wait_until_whole()
+    store.check_whole()
+
+
+def test_logs_are_compared_after_they_were_cut_short_by_snapshots(store):
+    store.copy_disk("s2")
+    store.churn("s0", 16000)
+    store.kill("s1")
+    store.start("s1")  # too far behind for the log, so it is sent a snapshot
+    store.wait_until_whole()
+    store.write("s0")
+    store.kill()
+    store.set_disk("s2", "old")
+    store.start()
+    store.check_whole()
+    assert "restarting" not in store.log("s2").read_text()
+
+
+@pytest.mark.parametrize("store", [3, 5], indirect=True)
+def test_restarts_that_overlap_at_random(store):
+    """Members stop in the middle of each other's returns; at most one disk is bad at a time."""
+    draw = random.Random(1)
+    names = list(store.addresses)
+    for name in names:
+        store.copy_disk(name)
+    with store.under_load():
+        for _ in range(2):
+            for _ in range(6):
+                victims = draw.sample(names, draw.randint(1, len(names)))
+                store.kill(*victims)
+                store.start(*victims)
+                time.sleep(draw.uniform(0, 2.5))
+            store.wait_until_whole()
+            victim = draw.choice(names)
+            store.kill(victim)
+            store.set_disk(victim, draw.choice(["old", "empty"]))
+            store.start(victim)
+        store.wait_until_whole()
+    store.check_whole()
+
+
+def test_a_new_store_keeps_what_the_survivor_held(store):
+    store.kill("s0", "s1")
+    for name in ("s0", "s1"):
+        store.set_disk(name, "empty")
+    store.start("s0", "s1")
+    wait_until(lambda: "stop s2" in store.log("s0").read_text(), "s0 asks for an operator")
+    status = store.status()
+    assert "no majority" in status.stderr and "stop s2" in status.stdout
+    assert "stop it first" in ferry_store("recover", *store.flags("s2"), code=1).stderr
+    store.kill("s2")
+    ferry_store("recover", *store.flags("s2"))
+    store.start("s2")
+    store.check_whole()
+
+
+def test_a_backup_replaces_a_store_that_still_runs_somewhere(store, tmp_path):
+    ferry_store("backup", tmp_path / "backup.db", *store.flags("s0"))
+    store.kill("s0")
+    assert "works at" in ferry_store("recover", *store.flags("s0"), code=1).stderr
+    store.kill("s1")
+    store.set_disk("s0", "empty")
+    ferry_store("recover", "--from", tmp_path / "backup.db", *store.flags("s0"))
+    store.start("s0", "s1")
+    store.check_whole()
+
+
+def test_all_disks_empty_start_a_new_store(store):
+    store.kill()
+    for name in store.addresses:
+        store.set_disk(name, "empty")
+    store.confirmed.clear()
+    store.start()
+    store.write("s2")
+    store.check_whole()
+
+
+def test_members_wait_for_an_operator_when_a_log_is_damaged(store):
+    store.kill()
+    (path,) = store.disk("s1").glob("current/etcd/member/wal/*.wal")
+    log = bytearray(path.read_bytes())
+    log[log.index(b"k1")] ^= 1  # in a key, where nothing but a checksum shows it
+    path.write_bytes(log)
+    store.start()
+    told = lambda: store.status().stdout.count("has a damaged record") == 3
+    wait_until(told, "every member says why it waits")
+
+    store.kill("s1")
+    store.set_disk("s1", "empty")
+    store.start("s1")
+    store.wait_until_whole()
+    store.check_whole()
+
+
+def test_an_unknown_release_of_etcd_is_refused(tmp_path):
+    flags = StoreCluster(tmp_path, 1).flags("s0")
+    (etcd := tmp_path / "etcd").write_text("#!/bin/sh\necho 'etcd Version: 3.6.1'\n")
+    etcd.chmod(0o755)
+    said = ferry_store("run", *flags, code=1, env={"PATH": tmp_path}).stderr
+    assert "only etcd 3.4 is supported" in said

@@ -1,0 +1,1 @@
+"""Real processes, real faults, and the checker that judges them. See tests/lab/README.md."""

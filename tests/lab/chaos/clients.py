@@ -1,0 +1,149 @@
+"""The API's clients, all at work at once. Like an operator, each repeats what got no answer."""
+
+import itertools
+import threading
+import time
+
+from tests.lab.chaos.mischief import SPARED
+from tests.lab.run.runbook import FINAL_STATES
+
+_POLL_S = 0.1
+# So long after a guest is reported lost it is deleted: one that ran on would show by then.
+_MOURNING_S = 5
+_PAGES = ("status", "hosts", "vms", "jobs", "migrations?active=true", "events?limit=50")
+
+
+class Clients:
+    def __init__(self, deployment, observer, guests, stopping):
+        self.closing = threading.Event()  # no more jobs are begun
+        self._deployment = deployment
+        self._api = deployment.api
+        self._records = deployment.records
+        self._observer = observer
+        self._guests = guests
+        self._stopping = stopping
+        self._keys = itertools.count()
+        self._lock = threading.Lock()
+        self._claimed = set()
+        self._replacing = set()
+
+    def evacuate_a_host(self, draws):
+        host = self._claim_host(draws)
+        if host is None:
+            self._stopping.wait(_POLL_S)
+            return
+        request = {"kind": "evacuate", "hosts": [host], "fill": draws.random() < 0.5}
+        if self._run_job(request | {"max_per_host": draws.randint(1, 4)}, draws):
+            self._look_into(host)
+            self._ask("POST", f"/v1/hosts/{host}/uncordon")
+        self._claimed.remove(host)
+
+    def move_a_guest(self, draws):
+        vm = draws.choice([vm for vm in list(self._guests) if vm not in self._observer.lost])
+        if not self._run_job({"kind": "migrate", "vm": vm}, draws):
+            self._stopping.wait(_POLL_S)
+
+    def browse(self, draws):
+        page = self._api.get(f"/v1/{(path := draws.choice(_PAGES))}") or {}
+        if page.get("items") and not path.startswith("events"):
+            self._api.get(f"/v1/{path.partition('?')[0]}/{draws.choice(page['items'])['id']}")
+        rack = draws.choice(list(self._deployment.topology.racks))
+        self._api.call("POST", "/v1/jobs", {"kind": "evacuate", "hosts": [rack], "dry_run": True})
+        self._stopping.wait(0.5)
+
+    def unreplaced(self):
+        return sorted(self._observer.lost | self._replacing)
+
+    def replace_the_lost(self, draws):
+        """Otherwise the faults would soon leave nothing to move. The new guest has the old name."""
+        lost = self.unreplaced()
+        if lost:
+            self._stopping.wait(_MOURNING_S)
+        for vm in lost:
+            # By its id: a request that is held up in a cut may arrive once the name is another's.
+            uid = self._ask("GET", f"/v1/vms/{vm}")[1].get("uid")
+            while uid and self._ask("DELETE", f"/v1/vms/{uid}")[0] not in (404, None):
+                self._stopping.wait(_POLL_S)
+            self._replacing.add(vm)
+            self._observer.forget(vm)
+            if self._deployment.tenants:
+                self._deployment.tenants.forget(vm)
+            self._create_like(self._guests[vm], draws)
+            self._replacing.remove(vm)
+
+    def _create_like(self, lost, draws):
+        name, seed = lost.name, draws.getrandbits(48)
+        guest = self._guests[name] = lost.successor(name, seed)
+        self._records.add("births", vm=name, seed=seed)
+        # A guest whose host is killed under it as it boots is neither alive nor lost.
+        hosts = sorted(SPARED & self._cell_of(lost.host))
+        while not self._stopping.wait(_POLL_S):
+            status, said = self._ask("GET", f"/v1/vms/{name}")
+            if status == 404 or said.get("state") == "failed":
+                self._ask(
+                    "POST",
+                    "/v1/vms",
+                    self._deployment.request_for(guest) | {"host": draws.choice(hosts)},
+                )
+            elif said.get("state") not in ("creating", "unknown"):
+                break
+        if guest.is_linux:
+            given_up = lambda: name in self._observer.lost or self._stopping.is_set()
+            self._deployment.tenants.serve(guest, given_up)
+
+    def _cell_of(self, host):
+        places = self._deployment.topology.hosts
+        return {name for name, place in places.items() if place.cell == places[host].cell}
+
+    def _is_free(self, host):
+        """Half of each cell stays open, so that there is always somewhere to go."""
+        cell = self._cell_of(host)
+        return host not in self._claimed and len(cell & self._claimed) < len(cell) / 2
+
+    def _claim_host(self, draws):
+        listed = [
+            h for h in self._api.items("/v1/hosts") or [] if h["id"] in self._deployment.hosts
+        ]
+        with self._lock:
+            free = [host for host in listed if host["reachable"] and self._is_free(host["id"])]
+            for host in draws.choices(free, [h["vms"] + 0.1 for h in free]) if free else []:
+                self._claimed.add(host["id"])
+                return host["id"]
+        return None
+
+    def _run_job(self, request, draws):
+        """Follows a job to its end, now and then meddling with it. False if it was refused."""
+        request["mode"] = draws.choice(("postcopy", "warm"))
+        key = f"chaos-{next(self._keys)}"
+        status, job = self._ask("POST", "/v1/jobs", request, {"Idempotency-Key": key})
+        if status != 201:
+            return False
+        path, submitted = f"/v1/jobs/{job['id']}", time.time()
+        meddling = draws.choices(((), ("cancel",), ("pause", "resume")), (8, 1, 1))[0]
+        for verb in meddling:
+            self._stopping.wait(draws.uniform(0, 0.5))
+            self._ask("POST", f"{path}/{verb}")
+        while status in (200, 201) and job["state"] not in FINAL_STATES:
+            self._stopping.wait(_POLL_S)
+            status, answer = self._ask("GET", path)
+            job = answer if status == 200 else job
+        self._records.add("jobs", submitted=submitted, meddling=meddling, status=status, job=job)
+        return True
+
+    def _look_into(self, name):
+        """Records what a host that is called safe to reboot really holds."""
+        _, said = self._ask("GET", f"/v1/hosts/{name}")
+        host = self._deployment.hosts[name]
+        if said.get("safe_to_reboot"):
+            guests = [vm for vm, _, _ in host.guests()]
+            if (host.ask(timeout_s=1) or {}).get("incarnation") == said["incarnation"]:
+                self._records.add("emptied", host=name, guests=guests)
+
+    def _ask(self, method, path, body=None, headers=None):
+        """Gives (None, {}) only if the run is over first."""
+        while not self._stopping.is_set():
+            status, answer = self._api.call(method, path, body, headers)
+            if status is not None:
+                return status, answer
+            time.sleep(_POLL_S)
+        return None, {}

@@ -1,0 +1,87 @@
+"""Looks at the hosts from outside: replays each guest that arrives, and finds what is left over."""
+
+import collections
+import contextlib
+import os
+import queue
+import time
+from pathlib import Path
+
+from tests.lab.fleet.host import guest_in, image_holder
+
+_REPLAY_PATIENCE_S = 5
+# Reading a real VM back takes seconds. A wrong value stays wrong, so it need not follow each move.
+_READ_BACK_EVERY_S = 20
+
+
+class Replayer:
+    def __init__(self, deployment, guests):
+        self.passed = 0
+        self._deployment = deployment
+        self._guests = guests
+        self._arrivals = queue.Queue()
+        self._read_back_at = collections.defaultdict(float)
+        deployment.feed.listeners.append(self._observe)
+
+    def step(self):
+        """A guest that is frozen, or has already moved on, is left to its next replay."""
+        try:
+            arrival = self._arrivals.get(timeout=0.2)
+        except queue.Empty:
+            return
+        host = self._deployment.hosts[arrival["host"]]
+        for vm, generation, _ in host.guests():
+            if vm == arrival["vm"] and self._is_due(guest := self._guests[vm]):
+                patience_s = _READ_BACK_EVERY_S if guest.is_linux else _REPLAY_PATIENCE_S
+                replay = self._deployment.verify(host, guest, generation, patience_s)
+                self._deployment.records.add(
+                    "replays", host=host.name, vm=vm, generation=generation, replay=replay
+                )
+                self.passed += replay["ok"]
+
+    def _is_due(self, guest):
+        if not guest.is_linux:
+            return True
+        rested = time.monotonic() > self._read_back_at[guest.name] + _READ_BACK_EVERY_S
+        if due := rested and self._deployment.tenants.is_filled(guest.name):
+            self._read_back_at[guest.name] = time.monotonic()
+        return due
+
+    def _observe(self, line):
+        if line["event"] == "finished":
+            self._arrivals.put(line)
+
+
+def leftovers(host):
+    """All that a host at rest has, and that belongs to none of its guests."""
+    guests = host.guests()
+    pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
+    found = [f"process {pid}" for pid in set(host.pids()) - pids - {host.process.pid}]
+    found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
+    in_use = {name for pid in pids for name in _nameless_files(pid)}
+    found += [f"memory {name}" for name in _nameless_files(host.process.pid) - in_use]
+    folders = collections.Counter(map(guest_in, (host.run_dir / "guests").iterdir()))
+    folders -= collections.Counter((vm, generation) for vm, generation, _ in guests)
+    found += [f"folder {vm}.{generation}" for vm, generation in folders]
+    return found + [f"file {path.name}" for path in host.data_dir.rglob("*") if path.is_file()]
+
+
+def _children(pid):
+    children = set()
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with contextlib.suppress(OSError):
+            if f"\nPPid:\t{pid}\n" in status.read_text():
+                children.add(int(status.parent.name))
+    return children
+
+
+def _nameless_files(pid):
+    """Images, page logs and control blocks, whether open or only mapped."""
+    process = Path(f"/proc/{pid}")
+    mapped = (line.split(maxsplit=5) for line in (process / "maps").read_text().splitlines())
+    files = {(fields[5], int(fields[4])) for fields in mapped if fields[5:]}
+    for descriptor in (process / "fd").iterdir():
+        with contextlib.suppress(OSError):
+            files.add((os.readlink(descriptor), descriptor.stat().st_ino))
+    ours = ("/memfd:", "/run/")  # and not a program that was built anew
+    return {f for f in files if f[0].startswith(ours) and f[0].endswith("(deleted)")}

@@ -1,0 +1,63 @@
+"""A transfer that only crawls after a fault has not resumed. This errs in its favour throughout."""
+
+import itertools
+import math
+
+from tests.lab.check.recovery import RESUME_LIMIT_S, overlap_s
+
+_PAGE_BITS = 8 * 4096
+_SHARE = 0.1  # of what the links would give it, if they were shared equally
+_FASTEST_MBIT = 1000  # beyond this, a busy machine may be the limit
+
+
+def crawls(history, recovery):
+    """(when, the most Mbit/s that it can have had, the least that were due) in its first crawl."""
+    migration = recovery.migration
+    if history.on_many_machines:  # whose links' rates are only hints
+        return
+    for began, ended in _calm_windows(history, recovery):
+        most_mbit = _most_pages(migration, began, ended) * _PAGE_BITS / 1e6 / (ended - began)
+        if most_mbit < (due_mbit := _SHARE * _fair_mbit(history, migration, began, ended)):
+            yield began, most_mbit, due_mbit
+            return
+
+
+def _calm_windows(history, recovery):
+    """Stretches of the limit's length, one after another, from the end of each recovery."""
+    landed = history.flight(recovery.migration)[1]
+    for _, began in sorted(recovery.disturbed):
+        began = max(began, recovery.migration.took_off, history.bulk_held_until)
+        while (ended := began + RESUME_LIMIT_S) < landed:
+            if overlap_s(began, ended, recovery.disturbed):
+                break
+            yield began, ended
+            began = ended
+
+
+def _most_pages(migration, began, ended):
+    """Progress is logged in steps, so this counts from the step before to the step after."""
+    steps = migration.of("progress")
+    before = [line["data_pages_arrived"] for line in steps if line["time"] <= began][-1:]
+    during = [line["data_pages_arrived"] for line in steps if began < line["time"] <= ended]
+    after = [line["data_pages_arrived"] for line in steps if line["time"] > ended][:1]
+    counts = (before or [0]) + during + after
+    # After a warm pass, pages come a second time, and the count says nothing of those.
+    recopying = migration.has("warming") and migration.first("started") < ended
+    if not after or recopying or any(a > b for a, b in itertools.pairwise(counts)):
+        return math.inf
+    return counts[-1] - counts[0]
+
+
+def _fair_mbit(history, migration, began, ended):
+    """As if every migration and cross flow at either of its racks shared its narrowest link."""
+    fleet, places = history.plan.scenario.fleet, history.plan.topology.hosts
+    racks = {places[host].rack for host in migration.pair}
+    crowd = sum(
+        any(places[host].rack in racks for host in pair)
+        for took_off, landed, pair in history.spans
+        if took_off < ended and landed > began
+    )
+    for entry in fleet.cross_traffic:
+        crowd += entry.flows * any(places[host].rack in racks for host in (entry.from_, entry.to))
+    link_mbit = min(filter(None, [fleet.host_link_mbit, fleet.rack_uplink_mbit, _FASTEST_MBIT]))
+    return min(link_mbit / crowd, history.plan.scenario.job.bandwidth_mbit or math.inf)

@@ -1,0 +1,116 @@
+"""A machine that runs an agent and its guests."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from tests.lab import sandbox, system
+from tests.lab.fleet.machine import Machine
+from tests.lab.plan.topology import LANE_PORT, METRICS_PORT
+
+HUGE_DIR = sandbox.ROOT / "huge"
+GUEST_RECORD_DIR = sandbox.ROOT / "guest-records"
+
+
+def guest_in(folder):
+    """The name and the generation of the guest in NAME.GENERATION or NAME@ID.GENERATION."""
+    guest, _, generation = folder.name.rpartition(".")
+    return guest.partition("@")[0], int(generation)
+
+
+def image_holder(pid):
+    """The process that maps a guest's image: a model itself, or the QEMU that ferry-qemu started."""
+    with contextlib.suppress(OSError):
+        if Path(f"/proc/{pid}/comm").read_text() == "ferry-qemu\n":
+            children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+            return int(children[-1]) if children else None
+    return pid
+
+
+class Host(Machine):
+    def __init__(self, place, filters, records, flags):
+        super().__init__(place, filters, records)
+        self.lane_address = f"{place.address}:{LANE_PORT}"
+        self.patch_level_file = self.folder / "patch-level"
+        self.patch_level_file.write_text("unpatched\n")
+        self.flags = {
+            "listen": self.lane_address,
+            "metrics-listen": f"{place.address}:{METRICS_PORT}",
+            "rack": place.rack,
+            "cell": place.cell,
+            "run-dir": self.run_dir,
+            "data-dir": self.data_dir,
+            "huge-dir": HUGE_DIR,
+            "record-dir": GUEST_RECORD_DIR,
+            "patch-level-file": self.patch_level_file,
+        } | flags
+
+    def command(self):
+        return self.command_line("ferry-agent")
+
+    def before_kill(self):
+        self.record_counters()
+
+    def record_counters(self):
+        """An agent's counters die with it."""
+        asked = time.time()
+        if self.process and self.undisturbed and (report := self.ask(timeout_s=1)):
+            counters = {name: int(value) for name, value in report["counters"].items()}
+            whose = {"host": self.name, "pid": self.process.pid}
+            self._records.add("counters", time=asked, counters=counters, **whose)
+
+    def ask(self, orders=None, timeout_s=10):
+        """Gives Orders over the local socket and returns the Report, or None if none comes."""
+        try:
+            with socket.socket(socket.AF_UNIX) as connection:
+                connection.settimeout(timeout_s)
+                connection.connect(str(self.run_dir / "agent.sock"))
+                connection.sendall(json.dumps(orders or {}).encode() + b"\n")
+                line = connection.makefile("rb").readline()
+        except OSError:
+            return None
+        return json.loads(line) if line else None
+
+    def guests(self):
+        """(vm, generation, pid) for each guest process that is alive here."""
+        found = []
+        for folder in sorted((self.run_dir / "guests").glob("*.*")):
+            vm, generation = guest_in(folder)
+            try:
+                pid = int((folder / "pid").read_text())
+                os.readlink(f"/proc/{pid}/exe")
+            except (OSError, ValueError):
+                continue
+            found.append((vm, generation, pid))
+        return found
+
+    def kill_guest(self, vm=None):
+        """Kills that guest's process, or every guest's. Returns the names of those that it hit."""
+        hit = []
+        for name, _, pid in self.guests():
+            if vm in (None, name):
+                with contextlib.suppress(ProcessLookupError):  # its migration has just ended
+                    os.kill(pid, signal.SIGKILL)
+                    hit.append(name)
+        return hit
+
+    def verify(self, vm, generation, workload=None, timeout_s=600):
+        """ferry-verify's line about one guest: `ok` is true, or false, or there is an `error`."""
+        folders = self.run_dir / "guests"
+        with_id = folders.glob(f"{vm}@*.{generation}")
+        path = next(with_id, folders / f"{vm}.{generation}") / "socket"
+        command = [system.program("ferry-verify"), "--socket", str(path)]
+        if workload is not None:
+            command += ["--workload", json.dumps(workload)]
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
+            return json.loads(done.stdout) | {"ok": done.returncode == 0}
+        except subprocess.TimeoutExpired:
+            return {"ok": False, "error": f"ferry-verify took over {timeout_s} s"}
+        except ValueError:
+            return {"ok": False, "error": f"ferry-verify said: {done.stderr.strip()}"}

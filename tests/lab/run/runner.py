@@ -1,0 +1,164 @@
+"""Runs one scenario in a sandbox, and leaves its records. It judges nothing."""
+
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.lab.chores import Chores
+from tests.lab.fleet import credentials
+from tests.lab.fleet.deployment import Deployment
+from tests.lab.network.cross_traffic import CrossTraffic
+from tests.lab.linux.tenants import count_data_bytes
+from tests.lab.run import director
+from tests.lab.run.kernel_view import KernelView
+from tests.lab.run.mappings import HugeMappings
+from tests.lab.run.narrator import ClientWatch
+from tests.lab.run.observer import Observer
+from tests.lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
+
+# For the last words of a migration, and for a death to be noticed, once every fault has ended.
+SETTLE_S = 30
+CLIENTS_LINGER_S = 2  # so that they see the last move's aftermath too
+
+
+class BaseRunner:
+    """How any run begins and ends."""
+
+    def __init__(self, plan, hold_points, keep, narrator, front_door):
+        self._plan = plan
+        self._narrator = narrator
+        self._front_door = front_door
+        self._fleet = Deployment(
+            plan.scenario.fleet, hold_points, keep, plan.scenario.seed, plan.has_linux
+        )
+        self.records = self._fleet.records
+        self._chores = Chores()
+        self._observer = Observer(self._fleet, narrator.say)
+
+    def _set_up(self, remember_disks):
+        self.records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
+        plan, fleet = self._plan, self._fleet
+        self._narrator.say(
+            f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers"
+        )
+        fleet.start()
+        address = self._front_door.open(fleet.topology, credentials.READ_ONLY_TOKEN)
+        self._narrator.say(f"dashboard: {address}")
+        self._narrator.say(f"booting {len(plan.guests)} guests")
+        fleet.create(plan.guests)
+        self._measure_real_vms()
+        if remember_disks:
+            for machine in fleet.machines.values():
+                machine.remember_disk()
+        self._chores.once(KernelView(fleet).follow, self._chores.stopping)
+        time.sleep(plan.scenario.job.warmup_s)
+
+    def _measure_real_vms(self):
+        for host in self._fleet.hosts.values():
+            for vm, _, pid in host.guests():
+                if self._plan.guests[vm].is_linux:
+                    self._plan.measure(vm, data_bytes := count_data_bytes(pid))
+                    self.records.add("images", vm=vm, data_bytes=data_bytes)
+
+    def _mark(self, moment, **facts):
+        self._fleet.watch()
+        self._fleet.network.check()
+        self.records.add("moments", moment=moment, sent=self._fleet.network.bytes_sent(), **facts)
+
+    def _wait(self, condition, timeout_s):
+        """Gives up at once if a program dies by itself, since the run has then failed."""
+        deadline = time.monotonic() + timeout_s
+        while not condition():
+            self._chores.raise_errors()
+            if time.monotonic() > deadline or any(m.died for m in self._fleet.machines.values()):
+                return False
+            time.sleep(0.02)
+        return True
+
+    def _settled(self):
+        """Whether the hosts have nothing in hand, and the API says what the hosts have."""
+        time.sleep(0.3)
+        reports = self._fleet.on_hosts(lambda host: host.ask() if host.powered else {})
+        if any(report is None or report.get("migrations") for report in reports.values()):
+            return False
+        homes = {}
+        for host in self._fleet.hosts.values():
+            for vm, _, _ in host.guests():
+                homes.setdefault(vm, []).append(host.name)
+        return all(
+            vm in self._observer.lost
+            or (said["state"], [said["host"]]) == ("running", homes.get(vm))
+            for vm, said in list(self._observer.latest.items())
+        )
+
+    def _take_stock(self):
+        fleet = self._fleet
+        self._observer.step()
+        fleet.on_hosts(lambda host: host.record_counters())
+        self._mark("end")
+        self._narrator.say("checking every guest's memory")
+        copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]
+        with ThreadPoolExecutor(max(2, os.cpu_count() // 2)) as pool:
+            list(pool.map(lambda copy: self._examine(*copy), copies))
+        fleet.collect_guest_records()
+
+    def _examine(self, host, vm, generation, pid):
+        replay = None
+        if vm not in self._observer.lost:
+            replay = self._fleet.verify(host, self._plan.guests[vm], generation)
+        self.records.add(
+            "copies", host=host.name, vm=vm, generation=generation, pid=pid, replay=replay
+        )
+
+
+class Runner(BaseRunner):
+    def __init__(self, plan, keep, narrator, front_door):
+        hold_points = director.hold_points(plan.scenario.faults)
+        super().__init__(plan, hold_points, keep, narrator, front_door)
+        self._director = director.Director(plan, self._fleet, self._chores, narrator.say)
+        self._job = JobKeeper(self._fleet, plan.scenario.job)
+
+    def run(self):
+        self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
+        mappings = HugeMappings(self._fleet, self._plan.to_move)
+        self._chores.every(0.5, mappings.step)
+        tenants = self._plan.scenario.fleet.cross_traffic and CrossTraffic(self.records)
+        self._begin_job()
+        went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
+        self._mark("job_end", job_ended=went_well)
+        if tenants:
+            tenants.stop()
+        self._director.job_ended()
+        if went_well:
+            self._narrator.say("the job has ended")
+            self._wait(self._director.finished, float("inf"))
+            self._wait(self._settled, SETTLE_S)
+            self._wait(mappings.step, SETTLE_S)
+            time.sleep(CLIENTS_LINGER_S if self._fleet.tenants else 0)
+        self._director.cut_short()
+        self._chores.stop()
+        self._take_stock()
+
+    def _begin_job(self):
+        fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say
+        self._observer.step()
+        self._mark("job_start")
+        self._narrator.job_began()
+        say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
+        self._director.begin()
+        self._chores.once(self._follow_job)
+        self._chores.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
+        self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
+        self._chores.every(0.5, StoreKeeper(fleet, say).step)
+        self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
+        if fleet.tenants and len(self._plan.guests) == 1:
+            self._chores.every(1, ClientWatch(fleet.tenants, self._observer, say).step)
+        if job.kind == "rolling":
+            self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
+        else:
+            self._chores.every(max(0.5, len(fleet.hosts) / 100), Inspector(fleet).step)
+
+    def _follow_job(self):
+        self._job.step()
+        self._chores.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)

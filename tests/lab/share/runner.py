@@ -1,0 +1,137 @@
+"""Runs one machine's share of a scenario, and leaves its records there.
+
+The first machine is also the operator: it submits the job and records what the API says. A machine
+that lost power is started again with the same command, and boots its hosts without their guests.
+"""
+
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.lab import system
+from tests.lab.chores import Chores
+from tests.lab.errors import LabError
+from tests.lab.run.observer import Observer
+from tests.lab.run.runbook import FINAL_STATES, JobKeeper, Patcher
+from tests.lab.share import clock
+from tests.lab.share.fleet import START_PATIENCE_S, FleetShare
+
+# For the last words of a migration, and for a machine that was cut off to catch up.
+_SETTLE_S = 60
+
+
+class ShareRunner:
+    def __init__(self, plan, layout, index, fleet: FleetShare, narrator):
+        self._plan = plan
+        self._layout = layout
+        self._index = index
+        self._fleet = fleet
+        self._records = fleet.records
+        self._narrator = narrator
+        self._chores = Chores()
+
+    def run(self):
+        plan, fleet, say = self._plan, self._fleet, self._narrator.say
+        if self._index == 0:
+            clock.tell_time(self._layout.addresses[0])
+        else:
+            self._chores.every(1, lambda: clock.measure(self._layout.addresses[0], self._records))
+        booted_before = self._describe()
+        say(f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers")
+        fleet.start()
+        if not booted_before:
+            fleet.create(plan.guests)
+        self._chores.every(max(0.5, len(fleet.hosts) / 40), fleet.watch)
+        self._chores.every(0.5, self._record_traffic)
+        if plan.scenario.job.kind == "rolling":
+            self._chores.every(1, Patcher(fleet, plan.scenario.job, self._chores, say).step)
+        if self._index == 0:
+            self._operate()
+        else:
+            self._wait(self._job_is_over, START_PATIENCE_S + plan.scenario.timeout_s, every_s=1)
+        self._wait(self._hosts_are_idle, _SETTLE_S, every_s=1)
+        self._chores.stop()
+        self._take_stock()
+
+    def _describe(self):
+        """Returns whether this share had been started before."""
+        if self._records.read("share"):
+            return True
+        self._records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
+        self._records.add(
+            "share",
+            index=self._index,
+            addresses=self._layout.addresses,
+            racks_from=self._layout.racks_from,
+        )
+        return False
+
+    def _operate(self):
+        plan, fleet, say = self._plan, self._fleet, self._narrator.say
+        observer, job = Observer(fleet, say), JobKeeper(fleet, plan.scenario.job)
+        fleet.wait_for_count("vms", len(plan.guests), "running")
+        observer.step()
+        say(f"every guest runs; the job starts at {time.time() + plan.scenario.job.warmup_s:.1f}")
+        time.sleep(plan.scenario.job.warmup_s)
+        self._records.add("moments", moment="job_start")
+        self._narrator.job_began()
+        watching = Chores()
+        watching.every(max(0.2, len(plan.guests) / 2000), observer.step)
+        watching.every(max(0.1, len(plan.guests) / 40000), job.step)
+        watching.every(2, self._record_status)
+        ended = self._wait(job.ended.is_set, plan.scenario.timeout_s)
+        self._records.add("moments", moment="job_end", job_ended=ended)
+        say("the job has ended" if ended else "the job has not ended")
+        watching.stop()
+
+        def all_at_rest():
+            observer.step()
+            return all(said["state"] in ("running", "lost") for said in observer.latest.values())
+
+        self._wait(all_at_rest, _SETTLE_S, every_s=1)
+
+    def _record_status(self):
+        if status := self._fleet.api.get("/v1/status"):
+            self._records.add("status", **status)
+
+    def _record_traffic(self):
+        address = self._layout.addresses[self._index]
+        for link in json.loads(system.run("ip", "-json", "-stats", "address")):
+            if any(given["local"] == address for given in link["addr_info"]):
+                self._records.add("traffic", sent=link["stats64"]["tx"]["bytes"])
+
+    def _job_is_over(self):
+        jobs = (self._fleet.api.get("/v1/jobs") or {}).get("items")
+        return jobs and all(job["state"] in FINAL_STATES for job in jobs)
+
+    def _hosts_are_idle(self):
+        reports = self._fleet.on_hosts(lambda host: host.ask())
+        return all(report and not report.get("migrations") for report in reports.values())
+
+    def _wait(self, condition, timeout_s, every_s=0.02):
+        try:
+            system.wait_until(
+                lambda: self._chores.raise_errors() or condition(), "", timeout_s, every_s
+            )
+        except LabError:
+            self._chores.raise_errors()
+            return False
+        return True
+
+    def _take_stock(self):
+        fleet = self._fleet
+        fleet.watch()
+        fleet.on_hosts(lambda host: host.record_counters())
+        self._records.add("moments", moment="end")
+        copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]
+        self._narrator.say(f"replaying {len(copies)} guests from their seeds")
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            list(pool.map(lambda copy: self._examine(*copy), copies))
+        self._records.add("moments", moment="recorded")
+
+    def _examine(self, host, vm, generation, pid):
+        replay = host.verify(vm, generation, self._plan.guests[vm].workload)
+        self._records.add(
+            "copies", host=host.name, vm=vm, generation=generation, pid=pid, replay=replay
+        )

@@ -1,0 +1,337 @@
+"""Bugs that the checks must catch. Each replaces text in a scratch copy of the tree.
+
+Spacing is ignored when looking for the text, and it must be there exactly once.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Bug:
+    name: str
+    what: str
+    edits: list[tuple[str, str, str]]  # file, old text, new text
+    lab_mode: str | None = None  # if it is also to be caught on real processes
+    lab_scenario: str = "scenario"  # in this folder
+    in_simulator: bool = True  # false if it is in code that only real processes run
+
+
+def core(file, old, new):
+    return (f"src/core/migration/{file}", old, new)
+
+
+def fleet(file, old, new):
+    return (f"src/core/fleet/{file}", old, new)
+
+
+def host(file, old, new):
+    return (f"src/core/host/{file}", old, new)
+
+
+BUGS = [
+    Bug(
+        "no-epoch-check",
+        "frames of a fenced epoch are let in",
+        [
+            core(
+                "side.cc",
+                "if (!is_current(lane)) { count_stale_frame",
+                "if (!open_) { count_stale_frame",
+            )
+        ],
+    ),
+    Bug(
+        "frame-epoch-ignored",
+        "a frame is believed whatever its own epoch, if its lane is current",
+        [core("side.cc", "if (frame.epoch != lane.epoch) {", "if (frame.epoch != frame.epoch) {")],
+    ),
+    Bug(
+        "hasty-fence",
+        "the next epoch doesn't wait for installs in progress",
+        [
+            core("destination_channel.cc", "|| !gate_.idle()", ""),
+            core("puller.cc", "FERRY_CHECK(!question.answered);", ""),
+            core("puller.cc", "FERRY_CHECK(!question.empty());", "if (!question) return {};"),
+        ],
+    ),
+    Bug(
+        "overwrite",
+        "a page that arrives twice overwrites the held one",
+        [core("gate.cc", "~held_.pages().word(i) &", "")],
+        "postcopy",
+    ),
+    Bug(
+        "early-word",
+        "the destination says that it has everything before the last install",
+        [
+            core(
+                "destination.cc",
+                "kStarted && gate_.held().missing() == 0",
+                "kStarted && gate_.held().missing() == gate_.pages_being_written()",
+            )
+        ],
+    ),
+    Bug(
+        "early-mapping",
+        "pages are mapped before they are held",
+        [
+            core(
+                "destination_transfer.cc",
+                "install.fetch = answer.fetch();",
+                "install.fetch = answer.fetch(); if (committed()) emit(MapPages{*data});",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "resume-on-timeout",
+        "a committed source takes the guest back after a silence",
+        [
+            core(
+                "source.cc",
+                "if (phase() == Phase::kCompleted) return leave",
+                "if (heard_started_ && report(now).paused_for_ms() > 0) "
+                "{ record_.phase = Phase::kAborted; } if (phase() == Phase::kCompleted) return leave",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "end-of-stream",
+        "the source takes the end of its channel for success",
+        [
+            core(
+                "source_channel.cc",
+                "start_sent_ = false;",
+                "if (heard_started_) record_.phase = SourcePhase::kCompleted;",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "zero-fill",
+        "a new agent lets a split guest read zeros for its missing pages",
+        [
+            core(
+                "destination.cc",
+                "if (phase() == Phase::kFinished || phase() == Phase::kCompleted) emit(Release",
+                "if (committed()) emit(Release",
+            )
+        ],
+        "postcopy",
+    ),
+    Bug(
+        "missed-dirty-page",
+        "the review overlooks one dirty page in 64",
+        [
+            core(
+                "page_server.cc",
+                "& ~memory_.dirty_word(index)",
+                "& (~memory_.dirty_word(index) | 1)",
+            )
+        ],
+        "warm",
+    ),
+    Bug(
+        "stale-zeroed-page",
+        "a page that the guest cleared after its pre-copy keeps the old data",
+        [
+            (
+                "src/programs/agent/inbound.cc",
+                "const Result<> written = memory_",
+                "const Result<> written = frame.payload.empty() ? Result<>() : memory_",
+            ),
+            (
+                "tests/sim/inbound.cc",
+                "write_range(range, [](uint64_t) { return kZeros; });",
+                "write_range(range, [&](uint64_t i) { auto old = guest_.pages[range.begin + i];"
+                "  return old == kGarbage ? kZeros : old; });",
+            ),
+        ],
+        "warm",
+    ),
+    Bug(
+        "dirty-bit-cleared-twice",
+        "a page that is asked for again has its dirty bit cleared again",
+        [core("page_server.cc", ": copied_.absent(range)", ": PageRanges{range}")],
+    ),
+    Bug(
+        "torn-warm-copy",
+        "a warm copy is still trusted while it is being overwritten",
+        [core("gate.cc", "provisional_.erase(range);", "provisional_.count(range);")],
+    ),
+    Bug(
+        "ragged-end",
+        "the last pages of an image that isn't a multiple of 64 count as held",
+        [
+            core(
+                "page_set.h",
+                "return pages_.all().size() - tally_.count;",
+                "return pages_.all().size() / 64 * 64 > tally_.count "
+                "? pages_.all().size() - tally_.count : 0;",
+            )
+        ],
+    ),
+    Bug(
+        "late-start",
+        "a guest that finishes loading after a refusal is started",
+        [
+            core(
+                "destination.cc",
+                "if (!loading()) return;",
+                "if (committed()) return;",
+            )
+        ],
+    ),
+    Bug(
+        "any-receiver",
+        "the source takes a second control block for the first",
+        [core("source_channel.cc", "|| is_second_block(hello)", "")],
+    ),
+    Bug(
+        "start-sent-once",
+        "the start is not sent again on a new channel",
+        [core("source_channel.cc", "start_sent_ = false;", "")],
+    ),
+    Bug(
+        "left-stopped",
+        "a source that aborts doesn't resume its guest",
+        [core("source.cc", "emit(AskGuest{GuestRequest::kResume}); return leave", "return leave")],
+    ),
+    Bug(
+        "refused-stop-commits",
+        "a source commits though its guest refused to stop",
+        [
+            core(
+                "source.cc",
+                "if (answer.kind != GuestAnswer::Kind::kDone) {",
+                "if (!is_stop && answer.kind != GuestAnswer::Kind::kDone) {",
+            )
+        ],
+    ),
+    Bug(
+        "runs-before-the-start",
+        "a guest is run as soon as it has loaded, though its destination may have refused",
+        [
+            host(
+                "supervisor.cc",
+                "ours ? Duty::kRun : Duty::kWait",
+                "ours || can_run(status_) ? Duty::kRun : Duty::kWait",
+            )
+        ],
+    ),
+    Bug(
+        "never-asks-again",
+        "an agent takes its guest's last answer to be true for ever",
+        [host("supervisor.cc", "else if (silent_ticks_ >= kQueryTicks)", "else if (false)")],
+    ),
+    Bug(
+        "growing-back-off",
+        "each failed dial waits longer than the last",
+        [
+            core(
+                "destination_channel.cc",
+                "failed_attempt ? now + wait : now",
+                "failed_attempt ? now + wait * (1 << std::min<int>(epoch().value, 10)) : now",
+            )
+        ],
+    ),
+    Bug(
+        "frozen-after-heal",
+        "pages flow again after a heal, but the agent wakes no vCPU for 15 s",
+        [
+            (
+                "src/programs/agent/inbound.cc",
+                "void Inbound::carry_out(const migration::Effect& effect) {",
+                """void Inbound::carry_out(const migration::Effect& effect) {
+                  static std::atomic<Time> thaws;
+                  const auto* redial = std::get_if<migration::Dial>(&effect);
+                  if (redial && redial->lane.epoch.value > 1) thaws = net::now() + 15s;
+                  if (std::holds_alternative<migration::MapPages>(effect)) {
+                    if (net::now() < thaws.load()) return;
+                    if (net::now() < thaws.load() + 1s) faults_->repeat_faults();
+                  }""",
+            )
+        ],
+        "postcopy",
+        lab_scenario="long-move",
+        in_simulator=False,
+    ),
+    Bug(
+        "forgetful-ledger",
+        "answers that were lost in a cut are taken as installed",
+        [core("page_server.cc", "unsettled_.erase(id);", "settle(id);")],
+    ),
+    Bug(
+        "old-leader",
+        "an agent obeys an old leader",
+        [host("state.cc", "if (orders.term() < state_.highest_term())", "if (orders.term() == 0)")],
+    ),
+    Bug(
+        "hasty-farewell",
+        "a new agent says that an image is gone before its guest has answered",
+        [host("host_guests.cc", "switchboard_.withhold_farewell(guest->key().first);", "")],
+    ),
+    Bug(
+        "forgotten-source",
+        "a new agent doesn't take up its guest's move",
+        [
+            host(
+                "host_guests.cc",
+                "if (found && guest->outbound_record()",
+                "if (!found && guest->outbound_record()",
+            )
+        ],
+    ),
+    Bug(
+        "cordon-tried-once",
+        "a cordon that met a full disk is never recorded",
+        [host("host.cc", "state_.record_service();", "")],
+    ),
+    Bug(
+        "silence-is-death",
+        "the controller takes a silent host for a dead one",
+        [fleet("observer.cc", "power != Power::kOff", "power == Power::kUnknown")],
+        "postcopy",
+    ),
+    Bug(
+        "no-census",
+        "a guest that an old record places on a dead host is lost at once",
+        [
+            fleet(
+                "judge_guests.cc",
+                "(model_.cell->resynced && model_.cell->hosts_are_listed);",
+                "model_.cell->ready;",
+            ),
+            fleet("observer.cc", "cell.resynced == before.resynced", "cell.ready == before.ready"),
+        ],
+    ),
+    Bug(
+        "census-from-memory",
+        "a census of the hosts that happen to be remembered proves a loss",
+        [fleet("judge_guests.cc", "resynced && model_.cell->hosts_are_listed", "resynced")],
+    ),
+    Bug(
+        "dead-for-ever",
+        "a stored declaration of death is taken to be about every boot of its host",
+        [fleet("observer.cc", "Liveness(RememberedDead{})", "Liveness(DeclaredDead{})")],
+    ),
+    Bug(
+        "any-attempt",
+        "a move is called completed if its guest reached its destination by any move",
+        [fleet("judge_guests.cc", "place.arrived_by != migration.id", "false")],
+    ),
+    Bug(
+        "safe-too-soon",
+        "a host is called safe to reboot while it still serves pages",
+        [
+            fleet(
+                "judge_hosts.cc",
+                "when(report.safe_to_reboot(), kSaysSafe)",
+                "when(report.cordoned() && host.vms->empty(), kSaysSafe)",
+            ),
+            fleet("reconciler.cc", "host.report->safe_to_reboot()", "true"),
+        ],
+        "postcopy",
+    ),
+]

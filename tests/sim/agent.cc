@@ -1,0 +1,172 @@
+#include "tests/sim/agent.h"
+
+#include "tests/sim/tenant.h"
+#include "tests/sim/world.h"
+
+namespace ferry::sim {
+
+Agent::Agent(World& world, sim::Machine& machine)
+    : world_(world), machine_(machine), host_(*this, open_state(), machine.saved_outcomes()) {
+  std::erase_if(machine_.guests, [this](const auto& entry) {
+    Guest& guest = *entry.second;
+    if (guest.process.alive()) {
+      host_.adopt(std::make_shared<Tenant>(world_, machine_, guest, /*found=*/true), guest.epitaph);
+    } else {
+      host_.bury(guest.epitaph);
+    }
+    return !guest.process.alive();
+  });
+  after(0ns, [this] { tick(); });
+}
+
+host::State Agent::open_state() {
+  wire::Report description;
+  description.set_host(machine_.name);
+  description.set_rack(fmt::format("r{}", machine_.node / 2));
+  description.set_address(machine_.address());
+  if (world_.mix.fallback) description.set_fallback_address(machine_.fallback_address());
+  description.set_fallback_bulk_mbit(100);
+  description.set_fallback_rack_bulk_mbit(100);
+  description.set_memory_pages(machine_.memory_pages);
+  description.set_patch_level(machine_.patch_level);
+  const bool rebooted = machine_.state.incarnation() == 0;
+  return *host::State::open(*this, description,
+                            rebooted ? std::nullopt : std::optional(machine_.state));
+}
+
+void Agent::tick() {
+  keep_link();
+  host_.tick();
+  after(host::kTickInterval, [this] { tick(); });
+}
+
+// It may well find a replica that only believes that it leads.
+void Agent::keep_link() {
+  if (link_ && link_->hears_peer()) link_heard_at_ = now();
+  const bool may_go_back = link_ && link_->path().fallback && world_.random.percent(10) &&
+                           world_.network.connects(machine_.node, link_->peer().node());
+  if (link_ && now() - link_heard_at_ < 2s && !may_go_back) return;
+  if (link_) link_->close();
+  linked_ = false;
+  link_heard_at_ = now();
+  link_ = nullptr;
+  for (size_t tries = 0; tries < world_.controllers.size() && !link_; ++tries) {
+    Controller& controller = world_.random.pick(world_.controllers);
+    link_ = controller.accept(machine_, false);
+    if (!link_ && world_.mix.fallback) link_ = controller.accept(machine_, true);
+  }
+  if (!link_) return;
+  link_->on_packet = [this](const Packet& packet) {
+    if (const auto* orders = std::get_if<wire::Orders>(&packet)) {
+      past_orders_.push_back(*orders);
+      return on_orders(*orders);
+    }
+    linked_ = std::holds_alternative<Handshake>(packet);
+    if (!linked_) link_ = nullptr;
+    if (linked_ && newest_report_) send_report();
+  };
+  link_->send(Handshake{});
+}
+
+void Agent::publish(wire::Report report) {
+  newest_report_ = std::move(report);
+  if (linked_) send_report();
+}
+
+void Agent::send_report() {
+  newest_report_->set_over_fallback(link_->path().fallback);
+  link_->send(*newest_report_);
+}
+
+void Agent::replay_orders() {
+  if (past_orders_.empty()) return;
+  after(0ns, [this] { on_orders(world_.random.pick(past_orders_)); });
+}
+
+void Agent::on_orders(const wire::Orders& orders) {
+  if (world_.tracing) world_.trace("{} is told {}", machine_.name, orders.ShortDebugString());
+  const bool superseded = orders.term() < machine_.state.highest_term();
+  refused_old_leader_ = false;
+  host_.on_leaders_orders(orders);
+  if (!superseded || orders.incarnation() != machine_.state.incarnation()) return;
+  demand(refused_old_leader_, "one leader", "{} heeded term {} after {}", machine_.name,
+         orders.term(), machine_.state.highest_term());
+  world_.reach("old leader's orders refused");
+}
+
+uint64_t Agent::random_name() { return world_.random.word() | 1; }
+
+void Agent::note(Level /*level*/, std::string_view event, const LogFields& fields) {
+  if (world_.tracing) world_.trace("{}: {}", machine_.name, describe(event, fields));
+  if (event == "guest_deleted") world_.reach("guest deleted");
+  if (event == "reopened") world_.reach("kept image served again");
+  if (event == "refused_order") refused_old_leader_ |= fields[0].json == R"("from an old leader")";
+}
+
+bool Agent::save_state(const wire::Report& state) {
+  return machine_.write([&] { machine_.state = state; });
+}
+
+void Agent::save_outcome(const wire::Outcome& outcome) {
+  machine_.write([&] { machine_.save(outcome); });
+}
+
+void Agent::erase_outcome(const std::string& id) {
+  machine_.record([&] { machine_.outcomes.erase(id); });
+}
+
+Result<host::GuestPtr> Agent::reserve(const wire::VmSpec& spec, Generation generation) {
+  return std::make_shared<Tenant>(world_, machine_, machine_.make_guest(spec, generation.value),
+                                  /*found=*/false);
+}
+
+Result<host::GuestPtr> Agent::make_stand_in(const wire::VmSpec& spec, Generation generation) {
+  world_.reach("refused for want of room");
+  return reserve(spec, generation);
+}
+
+void Agent::on_exit(Guest& guest) {
+  const auto found = host_.guests().find({VmId(guest.spec.vm()), Generation(guest.generation)});
+  if (found == host_.guests().end()) return;
+  const host::GuestPtr tenant = found->second;
+  if (static_cast<Tenant&>(*tenant).is(guest)) host_.on_exit(tenant, "it was killed");
+}
+
+std::shared_ptr<Outbound> Agent::make_outbound(Guest& guest) {
+  return outbounds_.emplace_back(std::make_shared<Outbound>(world_, machine_, guest));
+}
+
+std::shared_ptr<Inbound> Agent::make_inbound(Guest& guest) {
+  return inbounds_.emplace_back(std::make_shared<Inbound>(world_, machine_, guest));
+}
+
+Socket& Agent::accept_lane(sim::Machine& caller, migration::Path path) {
+  Socket& theirs = world_.network.connect(Socket::Use::kLane, caller.node, caller.process,
+                                          machine_.node, machine_.process, path);
+  theirs.peer().on_packet = [this, &socket = theirs.peer()](const Packet& packet) {
+    if (std::holds_alternative<Handshake>(packet)) socket.send(Handshake{});
+    if (const auto* parcel = std::get_if<Parcel>(&packet)) on_first_frame(socket, parcel->frame);
+  };
+  return theirs;
+}
+
+void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
+  if (frame.message.has_ping()) {
+    return socket.send(Parcel{{frame.epoch, migration::pong_for(frame.message.ping())}});
+  }
+  socket.on_packet = [](Packet&) {};
+  const auto [source, farewell] = host_.switchboard().route(frame.message.hello());
+  if (source) return static_cast<Outbound&>(*source).greet(socket, frame);
+  if (!farewell) {
+    world_.reach("farewell withheld");
+    return socket.close();
+  }
+  world_.reach("farewell from an agent with no record");
+  say_farewell(socket, frame.epoch);
+}
+
+void Agent::replay_hello() {
+  if (!inbounds_.empty()) inbounds_.back()->replay_hello();
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,32 @@
+// Checks that leaders keep to the operator's limits: a roll's canary and halts, and a budget.
+#pragma once
+
+#include <set>
+
+#include "core/fleet/cell.h"
+
+namespace ferry::sim {
+
+struct World;
+
+class Conduct {
+ public:
+  // It draws whether this run has a budget, which then covers every guest.
+  explicit Conduct(World& world);
+
+  const api::Rules& rules() const { return rules_; }
+
+  // For all that the true leader hands out at once.
+  void on_effects(const fleet::Cell& leader, const fleet::Effects& effects);
+  // A store that goes back forgets halts, and moves on hosts that are silent.
+  void on_amnesia() { amnesia_ = true; }
+  void on_commit() const;
+
+ private:
+  World& world_;
+  api::Rules rules_;
+  std::set<std::string> paused_;  // jobs, by the events
+  bool amnesia_ = false;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,271 @@
+#include "tests/sim/controller.h"
+
+#include "tests/sim/liar.h"
+#include "tests/sim/world.h"
+
+namespace ferry::sim {
+namespace {
+
+constexpr Duration kLease = 2s;
+// Longer than the lease, so that two replicas may both believe that they lead.
+constexpr Duration kPatienceForStore = 4s;
+
+}  // namespace
+
+void Store::apply(const fleet::Write& write) {
+  if (write.record) contents.records[write.key] = *write.record;
+  if (!write.record) contents.records.erase(write.key);
+  log.emplace_back(contents.term, write);
+}
+
+void Store::roll_back(size_t writes_kept) {
+  log.resize(writes_kept);
+  contents = {};
+  for (const auto& [term, write] : std::exchange(log, {})) {
+    contents.term = term;
+    apply(write);
+  }
+  seat = 0;
+  rolled_back = true;
+}
+
+Controller::Controller(World& world, Node node)
+    : node(node), process(world.scheduler), world_(world) {}
+
+void Controller::start() {
+  if (process.alive()) return;
+  process.start();
+  process.after(world_.random.up_to(100ms), [this] { keep_seat(); });
+}
+
+void Controller::kill() {
+  step_down("it was killed");
+  process.kill();
+  highest_term_ = 0;
+}
+
+const fleet::Cell* Controller::leading_cell() const {
+  return cell_ && seat_ == world_.store.seat && !process.frozen() ? &*cell_ : nullptr;
+}
+
+bool Controller::reaches_store() const { return world_.network.connects(node, world_.store_node); }
+
+void Controller::keep_seat() {
+  process.after(200ms + world_.random.up_to(300ms), [this] { keep_seat(); });
+  Store& store = world_.store;
+  if (!reaches_store()) {
+    if (process.now() - store_heard_at_ > kPatienceForStore) step_down("the store is out of reach");
+    return;
+  }
+  store_heard_at_ = process.now();
+  if (!cell_) {
+    if (world_.scheduler.now() >= store.lease_ends_at) take_seat();
+  } else if (store.seat == seat_) {
+    store.lease_ends_at = world_.scheduler.now() + kLease;
+  } else {
+    later(world_.random.up_to(1s), [this] { step_down("the seat is another's"); });
+  }
+}
+
+void Controller::take_seat() {
+  Store& store = world_.store;
+  for (const Controller& replica : world_.controllers) {
+    if (replica.reaches_store()) highest_term_ = std::max(highest_term_, replica.highest_term_);
+  }
+  highest_term_ = store.contents.term = std::max(store.contents.term, highest_term_) + 1;
+  seat_ = store.seat = world_.random.word() | 1;
+  store.lease_ends_at = world_.scheduler.now() + kLease;
+  if (std::exchange(store.rolled_back, false)) {
+    world_.conduct.on_amnesia();
+    world_.reach("leader from a rolled-back or empty store");
+  }
+  std::vector<records::Record> records;
+  for (const auto& [key, record] : store.contents.records) records.push_back(record);
+  world_.trace("c{} leads in term {}, from {} records", node, highest_term_, records.size());
+
+  // Its calendar may be minutes out, either way.
+  const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
+  cell_.emplace(fleet::Reign{CellId("default"), Term(highest_term_), process.now(), unix_s,
+                             [&random = world_.random] { return random.word(); }},
+                fleet::Settings{.power_probe = world_.mix.power_probe, .check_invariants = true},
+                records);
+  if (world_.mix.hosts_file) {
+    std::vector<fleet::ListedHost> hosts;
+    for (const Machine& machine : world_.machines) {
+      hosts.push_back({machine.name, machine.state.rack()});
+    }
+    cell_->set_hosts(hosts);
+  }
+  cell_->set_rules(world_.conduct.rules());
+  poll_due_ = false;
+  tick();
+}
+
+void Controller::step_down(std::string_view reason) {
+  if (!cell_) return;
+  world_.trace("c{} steps down: {}", node, reason);
+  cell_.reset();
+  seen_running_.clear();
+  seat_ = 0;
+  links_.clear();
+  world_.network.close_all(node);
+}
+
+void Controller::later(Duration delay, Task task) {
+  process.after(delay, [this, seat = seat_, task = std::move(task)] {
+    if (seat == seat_) task();
+  });
+}
+
+Socket* Controller::accept(Machine& host, bool fallback) {
+  if (!process.alive() || process.frozen() || !world_.network.connects(host.node, node, fallback)) {
+    return nullptr;
+  }
+  highest_term_ = std::max(highest_term_, host.state.highest_term());
+  if (!cell_) return nullptr;
+  Socket& theirs = world_.network.connect(Socket::Use::kControl, host.node, host.process, node,
+                                          process, {fallback});
+  theirs.peer().on_packet = [this, &host, &socket = theirs.peer()](const Packet& packet) {
+    on_packet(HostId(host.name), socket, packet);
+  };
+  return &theirs;
+}
+
+void Controller::on_packet(const HostId& host, Socket& socket, const Packet& packet) {
+  const Time now = process.now();
+  if (const auto* report = std::get_if<wire::Report>(&packet)) {
+    if (world_.tracing) world_.trace("      c{} hears {}", node, report->ShortDebugString());
+    hear(*report, now);
+  } else if (std::holds_alternative<Handshake>(packet)) {
+    if (links_.contains(host)) links_[host].socket->close();
+    links_[host] = {&socket, now};
+    socket.send(Handshake{});
+    cell_->handle_connected(host, now);
+  } else if (links_.contains(host) && links_[host].socket == &socket) {
+    links_.erase(host);
+    cell_->handle_disconnected(host, now);
+  }
+  if (std::exchange(poll_due_, true)) return;
+  later(world_.random.up_to(5ms), [this] {
+    poll_due_ = false;
+    poll();
+  });
+}
+
+// A leader that has yet to see a guest can't tell a false claim to it from a move that its store
+// has forgotten. So a liar is given a guest's id only while this leader, having seen that guest
+// run, has not deleted it.
+void Controller::hear(wire::Report report, Time now) {
+  const Machine& host = world_.machine(report.host());
+  if (host.liars > 0) {
+    std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
+    const wire::Report claims = invent_claims(world_, host, *cell_, seen_running_);
+    if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
+    report.MergeFrom(claims);
+  }
+  cell_->handle_report(std::move(report), now);
+  for (const auto& [key, guest] : host.guests) {
+    if (seen_running_.contains(key.first)) continue;
+    const std::optional<api::Vm> vm = cell_->vm(VmId(key.first));
+    if (vm && vm->state() == api::Vm::running) {
+      seen_running_.insert(key.first);
+    }
+  }
+}
+
+void Controller::command(const api::Command& command) {
+  if (world_.tracing) world_.trace("c{} is asked: {}", node, command.ShortDebugString());
+  cell_->handle_command(fleet::CommandId(), command, process.now());
+  if (const std::string& name = command.delete_vm(); world_.referee.knows(name)) {
+    const std::optional<api::Vm> vm = cell_->vm(VmId(name));
+    if (!vm || vm->state() == api::Vm::deleting) world_.referee.on_delete_accepted(name);
+  }
+  poll();
+}
+
+void Controller::tick() {
+  later(100ms, [this] { tick(); });
+  const Time now = process.now();
+  std::erase_if(links_, [&](auto& entry) {
+    auto& [host, link] = entry;
+    if (now - link.heard_at < 2s || link.socket->hears_peer()) return false;
+    link.socket->close();
+    cell_->handle_disconnected(host, now);
+    return true;
+  });
+  for (auto& [host, link] : links_) {
+    if (link.socket->hears_peer()) link.heard_at = now;
+  }
+  poll();
+}
+
+void Controller::poll() {
+  fleet::Effects effects = cell_->poll(process.now());
+  if (effects.superseded_by) {
+    world_.reach("leader superseded by a host's term");
+    highest_term_ = std::max(highest_term_, effects.superseded_by->value);
+    return step_down("a host has obeyed another");
+  }
+  if (leading_cell()) world_.conduct.on_effects(*cell_, effects);
+  for (const api::Event& event : effects.events) {
+    world_.trace("c{} announces {} {}: {}", node, event.kind(), event.state(), event.message());
+    world_.referee.on_event(event);
+    world_.person.on_event(event);
+  }
+  for (const auto& [id, reply] : effects.replies) {
+    if (reply.has_error()) world_.trace("c{} answers: {}", node, reply.error().message());
+  }
+  for (auto& [host, orders] : effects.orders) {
+    if (links_.contains(host)) links_[host].socket->send(std::move(orders));
+  }
+  for (const fleet::Probe& asked : effects.probes) probe(asked);
+  for (const fleet::Patch& patch : effects.patches) {
+    Machine& host = world_.machine(patch.host.value);
+    if (leading_cell() && host.state.incarnation() == patch.incarnation.value) {
+      world_.referee.on_called_safe(host.node);
+    }
+  }
+  if (!effects.writes.empty()) write(std::move(effects.writes));
+}
+
+// In as many transactions as chance has it, so that a reign may end between any two writes.
+void Controller::write(std::vector<fleet::Write> writes) {
+  later(world_.random.up_to(world_.mix.store_latency),
+        [this, writes = std::move(writes)]() mutable {
+          if (!reaches_store()) return later(200ms, [this, writes] { write(writes); });
+          if (world_.store.seat != seat_) {
+            world_.reach("leader's writes cut short");
+            return step_down("a write was refused");
+          }
+          const auto count = world_.random.percent(20) ? 1 : std::ssize(writes);
+          for (const fleet::Write& one : std::span(writes).first(count)) {
+            world_.store.apply(one);
+            if (one.record && one.record->has_vm()) world_.referee.on_recorded(one.record->vm());
+          }
+          writes.erase(writes.begin(), writes.begin() + count);
+          if (!writes.empty()) return write(std::move(writes));
+          later(world_.random.up_to(world_.mix.store_latency), [this] {
+            cell_->handle_written();
+            poll();
+          });
+        });
+}
+
+// The answer is true when it is given, and may be stale when it arrives.
+void Controller::probe(const fleet::Probe& probe) {
+  later(world_.random.scale(1ms, 500ms), [this, probe] {
+    fleet::Power power = fleet::Power::kUnknown;
+    if (world_.random.percent(90)) {
+      power = world_.machine(probe.host.value).powered ? fleet::Power::kOn : fleet::Power::kOff;
+    }
+    later(world_.random.scale(1ms, 2s), [this, probe, power] {
+      if (power == fleet::Power::kOff) {
+        world_.trace("c{} learns that {} was off", node, probe.host.value);
+        world_.reach("probe found a host off");
+      }
+      cell_->handle_probe(probe, power, process.now());
+    });
+  });
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,244 @@
+#include "tests/sim/guest.h"
+
+#include <numeric>
+
+#include "tests/sim/referee.h"
+
+namespace ferry::sim {
+
+using migration::PageRange;
+
+uint64_t Bitmap::count() const {
+  return std::transform_reduce(words.begin(), words.end(), uint64_t{0}, std::plus(),
+                               std::popcount<uint64_t>);
+}
+
+Guest::Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec vm, uint64_t generation)
+    : node(node),
+      spec(std::move(vm)),
+      generation(generation),
+      process(stage.scheduler),
+      block(spec.pages()),
+      pages(spec.pages(), kGarbage),
+      stage_(stage),
+      referee_(referee),
+      reaction_time_(stage.random.scale(10us, 50ms)),
+      mapped_(spec.pages()),
+      dirty_(spec.pages()),
+      vcpus_(spec.vcpus()) {
+  process.start();
+}
+
+void Guest::boot() {
+  Random& random = stage_.random;
+  const uint64_t zero_percent = random.one_of({0, 30, 30, 90, 100});
+  const uint64_t longest_run = random.one_of({1, 20, 150});
+  for (uint64_t page = 0; page < pages.size();) {
+    const bool zeros = random.percent(zero_percent);
+    const uint64_t end = std::min(page + random.between(1, longest_run), pages.size());
+    while (page < end) pages[page++] = zeros ? kZeros : referee_.new_contents();
+  }
+  registered_ = false;
+  run_ = Status::RUNNING;
+  referee_.on_boot(*this);
+}
+
+void Guest::receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer) {
+  // Connections are read in no order, so a dead agent's command may come after its successor's.
+  const Duration delay = reaction_time_ * (stage_.random.percent(5) ? 20 : 1);
+  process.after(delay, [=, this] {
+    std::string refusal;
+    if (!command.has_attach() && !command.has_query()) {
+      if (connection < agent_) stage_.reach("dead agent's command refused");
+      refusal = connection < agent_ ? "a newer connection has taken over" : obey(command);
+      agent_ = std::max(agent_, connection);
+    }
+    const auto send_status = [=, this] {
+      Status status;
+      status.set_run(run_);
+      status.set_refusal(refusal);
+      status.set_tracking(tracking_);
+      if (command.has_stop() && run_ == Status::STOPPED) status.set_state(state());
+      if (process.alive()) answer(std::move(status));
+    };
+    command.has_load() && run_ == Status::LOADING ? after_loading_.push_back(send_status)
+                                                  : send_status();
+  });
+}
+
+// Gives the reason if it refuses.
+std::string Guest::obey(const wire::GuestCommand& command) {
+  Random& random = stage_.random;
+  const bool disobeys = stage_.disobedience > 0 && random.percent(50);
+  if (command.has_load()) {
+    if (run_ != Status::EMPTY) return "";
+    if (!disobeys) {
+      load(command.load().state());
+      return "";
+    }
+    stage_.reach("state would not load");
+    run_ = Status::UNLOADABLE;
+    return "a device is missing";
+  }
+  if (disobeys) {
+    if (command.has_stop()) stage_.reach("stop refused");
+    if (command.has_run()) stage_.reach("run refused");
+    // A hypervisor that fails to save may be left stopped, and may not say why.
+    if (command.has_stop() && running() && random.percent(30)) {
+      run_ = Status::STOPPED;
+    } else if (random.percent(30)) {
+      return "";
+    }
+    return "it would rather not";
+  }
+  if (command.has_stop() && running()) run_ = Status::STOPPED;
+  if (command.has_run() && (run_ == Status::STOPPED || run_ == Status::LOADED)) run();
+  if (command.has_track()) {
+    if (!tracking_) dirty_.set().insert({0, pages.size()});
+    tracking_ = command.track().on();
+  }
+  return "";
+}
+
+// Long enough to travel in several parts.
+std::string Guest::state() const { return fmt::format("{:<{}}.", steps_, steps_ % 100); }
+
+void Guest::load(const std::string& saved) {
+  steps_ = std::strtoull(saved.c_str(), nullptr, 10);
+  demand(saved == state(), "promise 2: right memory", "{} was given a damaged state", name());
+  run_ = Status::LOADING;
+  for (uint64_t count = stage_.random.one_of({0, 0, 1, 4}); count > 0; --count) {
+    pages_to_load_.push_back(stage_.random.below(pages.size()));
+  }
+  continue_loading();
+}
+
+void Guest::continue_loading() {
+  if (run_ != Status::LOADING) return;
+  for (; !pages_to_load_.empty(); pages_to_load_.pop_back()) {
+    if (!registered_ || mapped_.has(pages_to_load_.back())) continue;
+    stage_.reach("load waited for a page");
+    if (on_fault) on_fault(PageIndex(pages_to_load_.back()));
+    return;
+  }
+  run_ = Status::LOADED;
+  for (Task& task : std::exchange(after_loading_, {})) process.after(0ns, std::move(task));
+}
+
+void Guest::run() {
+  if (block.outbound.phase == migration::SourcePhase::kOffered) {
+    stage_.reach("guest stopped, then resumed uncommitted");
+  }
+  run_ = Status::RUNNING;
+  referee_.on_run(*this, steps_);
+  repeat_faults();
+}
+
+void Guest::shut_down() {
+  if (!running()) return;
+  run_ = Status::SHUT_DOWN;
+  referee_.on_shut_down(*this);
+}
+
+void Guest::stop_by_itself() {
+  if (running()) run_ = Status::STOPPED;
+}
+
+void Guest::wake() {
+  if (!std::exchange(awake_, true)) process.after(0ns, [this] { tick(); });
+}
+
+void Guest::tick() {
+  awake_ = running() && (registered_ || block.outbound.phase != migration::SourcePhase::kNone);
+  if (!running()) return;
+  Random& random = stage_.random;
+  for (Vcpu& vcpu : vcpus_) {
+    for (uint64_t burst = random.between(1, 4); burst > 0 && !vcpu.blocked; --burst) {
+      // A scan, a few hot pages that vCPUs share, or anywhere.
+      const uint64_t reach = random.percent(50) ? 8 : pages.size();
+      vcpu.page = (random.percent(40) ? vcpu.page + 1 : random.below(reach)) % pages.size();
+      access(vcpu);
+    }
+  }
+  if (std::ranges::all_of(vcpus_, &Vcpu::blocked)) awake_ = false;
+  if (awake_) process.after(random.up_to(2 * stage_.mix.access_interval), [this] { tick(); });
+}
+
+void Guest::access(Vcpu& vcpu) {
+  vcpu.blocked = registered_ && !mapped_.has(vcpu.page);
+  if (vcpu.blocked) {
+    if (on_fault) on_fault(PageIndex(vcpu.page));
+    return;
+  }
+  ++steps_;
+  referee_.on_read(*this, vcpu.page);
+  if (stage_.random.percent(stage_.mix.write_percent)) write(vcpu.page);
+}
+
+void Guest::write(uint64_t page) {
+  pages[page] =
+      stage_.random.percent(stage_.mix.zeroing_percent) ? kZeros : referee_.new_contents();
+  if (tracking_) dirty_.set().insert({page, page + 1});
+  referee_.on_write(*this, page);
+}
+
+void Guest::map(PageRange range) {
+  if (!registered_) return;
+  referee_.on_map(*this, range);
+  mapped_.set().insert(range);
+  if (!pages_to_load_.empty() && mapped_.has(pages_to_load_.back())) continue_loading();
+  for (Vcpu& vcpu : vcpus_) {
+    if (!vcpu.blocked || !mapped_.has(vcpu.page) || !running()) continue;
+    access(vcpu);
+    wake();
+  }
+}
+
+void Guest::repeat_faults() {
+  continue_loading();
+  for (Vcpu& vcpu : vcpus_) {
+    if (vcpu.blocked && running()) access(vcpu);
+  }
+  wake();
+}
+
+void Guest::release() {
+  if (!registered_) return;
+  referee_.on_map(*this, {0, pages.size()});
+  registered_ = false;
+  repeat_faults();
+}
+
+// Only a sparse image has holes, and a hole may be broken by a zero page that was once touched.
+uint64_t Guest::zeros_end(PageIndex page) const {
+  uint64_t end = page.value;
+  const uint64_t reach = spec.huge_pages() || stage_.random.percent(10) ? 1 : pages.size();
+  while (end < pages.size() && end - page.value < reach && pages[end] == kZeros) ++end;
+  return end;
+}
+
+void Guest::clear_dirty(PageRange range) {
+  race_with_agent(range);
+  dirty_.set().erase(range);
+  race_with_agent(range);
+}
+
+// A real guest runs on while its agent is in the middle of a step.
+void Guest::race_with_agent(PageRange range) {
+  if (!running() || registered_ || !stage_.random.percent(stage_.mix.write_percent / 3)) return;
+  stage_.reach("write raced with the warm pass");
+  write(range.begin + stage_.random.below(range.size()));
+}
+
+uint64_t Guest::data_pages() const { return pages.size() - std::ranges::count(pages, kZeros); }
+
+// Hints need not be right, only in bounds and apart from each other.
+migration::PageRanges Guest::busy_pages(size_t most_ranges) const {
+  migration::PageRanges busy = migration::find_runs(
+      {0, pages.size()}, [this](uint64_t i) { return dirty_word(i); },
+      std::min<size_t>(most_ranges, stage_.random.below(20)));
+  std::ranges::reverse(busy);
+  return busy;
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,124 @@
+#pragma once
+
+#include "core/migration/page_set.h"
+#include "core/migration/record.h"
+#include "core/migration/source_memory.h"
+#include "tests/sim/network.h"
+#include "wire/guest.pb.h"
+
+namespace ferry::sim {
+
+class Referee;
+
+constexpr Contents kZeros = 0;
+constexpr Contents kGarbage = ~Contents{0};  // never written, or half written
+
+class Bitmap {
+ public:
+  explicit Bitmap(uint64_t pages) : words(migration::words_for(pages)), pages_(pages) {}
+  migration::PageSet set() { return {words, pages_}; }
+  bool has(uint64_t page) const { return (words[page / 64] >> (page % 64)) & 1; }
+  uint64_t count() const;
+
+  std::vector<uint64_t> words;
+
+ private:
+  uint64_t pages_;
+};
+
+struct ControlBlock {
+  explicit ControlBlock(uint64_t pages) : held(pages), provisional(pages), copied(pages) {}
+
+  migration::SourceRecord outbound{};
+  migration::DestinationRecord inbound{};
+  Bitmap held;
+  Bitmap provisional;
+  Bitmap copied;
+  std::string state;
+};
+
+// A guest's process on one host, with all that outlives an agent: image, dirty bits, control block.
+class Guest final : public migration::SourceMemory {
+ public:
+  using Status = wire::GuestStatus;
+  using OnStatus = std::function<void(Status)>;
+
+  // It starts empty, and faults on every page.
+  Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec spec, uint64_t generation);
+
+  // Runs as a new VM, from memory of its own making.
+  void boot();
+
+  // Its socket, as in guest.proto. A command takes effect later, even if nobody awaits the answer.
+  uint64_t connect() { return ++connections_; }
+  void receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer);
+  // It stops unasked, as a hypervisor does at a disk error.
+  void stop_by_itself();
+  void shut_down();
+
+  // The userfaultfd.
+  void map(migration::PageRange range);
+  void repeat_faults();
+  void release();
+  std::function<void(PageIndex)> on_fault;
+
+  // Accesses matter only while it is being moved, so it sleeps at other times.
+  void wake();
+
+  uint64_t zeros_end(PageIndex page) const override;
+  uint64_t dirty_word(uint64_t index) const override { return dirty_.words[index]; }
+  void clear_dirty(migration::PageRange range) override;
+  void save_state(std::string_view state) override { block.state = state; }
+  std::string_view saved_state() const override { return block.state; }
+  uint64_t data_pages() const override;
+  migration::PageRanges busy_pages(size_t most_ranges) const override;
+
+  bool running() const { return run_ == Status::RUNNING && process.alive(); }
+  bool has_shut_down() const { return run_ == Status::SHUT_DOWN; }
+  bool awaits_pages() const { return registered_; }
+  std::string name() const { return fmt::format("{}.{}@h{}", spec.vm(), generation, node); }
+
+  const Node node;
+  const wire::VmSpec spec;
+  const uint64_t generation;
+  Process process;
+  ControlBlock block;
+  std::vector<Contents> pages;
+  wire::Outcome epitaph;
+  // Breaks the present agent's connection.
+  Task hang_up;
+
+ private:
+  struct Vcpu {
+    uint64_t page = 0;
+    bool blocked = false;
+  };
+
+  std::string obey(const wire::GuestCommand& command);
+  void load(const std::string& state);
+  void continue_loading();
+  void run();
+  std::string state() const;
+  void tick();
+  void access(Vcpu& vcpu);
+  void write(uint64_t page);
+  void race_with_agent(migration::PageRange range);
+
+  Stage& stage_;
+  Referee& referee_;
+  const Duration reaction_time_;
+  Status::Run run_ = Status::EMPTY;
+  uint64_t connections_ = 0;
+  uint64_t agent_ = 0;  // the newest connection that has tried to change anything
+  bool tracking_ = false;
+  std::vector<uint64_t> pages_to_load_;  // those that its Load has yet to read
+  std::vector<Task> after_loading_;
+  bool awake_ = false;
+  bool registered_ = true;
+  Bitmap mapped_;
+  Bitmap dirty_;
+  std::vector<Vcpu> vcpus_;
+  uint64_t steps_ = 0;  // all of its state
+};
+
+}  // namespace ferry::sim

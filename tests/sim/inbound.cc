@@ -1,0 +1,168 @@
+#include "tests/sim/agent.h"
+#include "tests/sim/migration.h"
+#include "tests/sim/world.h"
+
+namespace ferry::sim {
+
+using migration::Install;
+using migration::LaneId;
+using migration::PageRange;
+
+Inbound::Inbound(World& world, Machine& machine, Guest& guest)
+    : Migration(world, machine, guest.block.inbound, wire::DESTINATION),
+      guest_(guest),
+      block_(guest.block),
+      core_(block_.inbound, block_.held.set(), block_.provisional.set(), world.mix.bulk_lanes, {},
+            machine.process.now()) {}
+
+void Inbound::check() { world_.referee.on_destination_step(guest_); }
+
+void Inbound::set_bandwidth(uint32_t mbit) {
+  step([&](Time now) { core_.set_bandwidth(mbit, now); });
+}
+
+void Inbound::refuse(const std::string& reason) {
+  step([&](Time) { core_.refuse(reason); });
+}
+
+void Inbound::on_route(const wire::Orders::Route& route) {
+  step([&](Time now) { core_.on_route(route, now); });
+}
+
+void Inbound::on_attached() {
+  attached_ = true;
+  const bool needs_memory = block_.inbound.phase == migration::DestinationPhase::kPrepared;
+  step();
+  guest_.on_fault = [this](PageIndex page) {
+    machine_.process.after(20us,
+                           [this, page] { step([&](Time now) { core_.on_fault(page, now); }); });
+  };
+  guest_.repeat_faults();
+  if (!needs_memory) return;
+  step([&](Time) { core_.on_reserving(); });
+  machine_.process.after(world_.random.scale(100us, 200ms),
+                         [this] { step([&](Time) { core_.on_prepared(); }); });
+}
+
+void Inbound::carry_out(migration::Effect& effect) {
+  if (const auto* wanted = std::get_if<migration::Dial>(&effect))
+    return dial(wanted->lane, wanted->to);
+  if (const auto* probe = std::get_if<migration::DialProbe>(&effect))
+    return dial(probe->probe, probe->to);
+  if (!attached_) return;
+  if (const auto* map = std::get_if<migration::MapPages>(&effect)) {
+    for (const PageRange& range : map->pages) {
+      machine_.may_crash(CrashPoint::kMapping);
+      guest_.map(range);
+    }
+  } else if (std::holds_alternative<migration::ReleaseMemory>(effect)) {
+    guest_.release();
+  }
+}
+
+Machine& Inbound::source() { return world_.machine(core_.spec().source()); }
+
+// Like the agent's dialer: a fresh SYN now and then, for as long as the epoch lasts.
+void Inbound::dial(LaneId lane, const migration::Endpoint& to) {
+  if (!core_.wants(lane)) return;
+  const migration::Path path{to.address == source().fallback_address(), to.small_segments};
+  const auto fail = [this, lane] {
+    step([&](Time now) { core_.on_lane_failed(lane, "can't connect", now); });
+  };
+  if (!world_.network.connects(machine_.node, source().node, path.fallback) ||
+      (!path.fallback && to.address != source().address())) {
+    return machine_.process.after(150ms, [this, lane, to] { dial(lane, to); });
+  }
+  if (!source().agent) return machine_.process.after(2 * world_.mix.latency, fail);
+
+  Socket& socket = source().agent->accept_lane(machine_, path);
+  socket.on_packet = [this, lane, &socket, fail](const Packet& packet) {
+    if (!std::holds_alternative<Handshake>(packet)) return fail();
+    if (!core_.wants(lane)) return socket.close();
+    lanes_[lane] = &socket;
+    listen(lane, socket);
+    step([&](Time now) { core_.on_lane_up(lane, now); });
+  };
+  socket.send(Handshake{});
+  machine_.process.after(world_.mix.latency / 2, [this, lane] {
+    step([&](Time now) { core_.on_lane_connected(lane, now); });
+  });
+}
+
+void Inbound::fill(Parcel& parcel, const migration::Send& /*send*/) {
+  if (!parcel.frame.message.has_hello()) return;
+  if (parcel.frame.message.hello().has_blocked()) world_.reach("resume with vCPUs blocked");
+  hellos_.push_back(parcel);
+}
+
+void Inbound::replay_hello() {
+  if (hellos_.empty() || !source().agent) return;
+  source().agent->accept_lane(machine_, {}).send(world_.random.pick(hellos_));
+}
+
+// As in the agent, the bytes are written outside any step, so anything may happen meanwhile.
+void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
+  std::optional<Install> install;
+  if (lane.is_probe())
+    return step([&](Time now) { install = core_.on_frame(lane, parcel.frame, now); });
+  if (admit(lane, socket, [&](Time now) { install = core_.on_frame(lane, parcel.frame, now); })) {
+    if (!parcel.pages.empty()) world_.reach("stale pages at the destination");
+  }
+  if (!install) return;
+  socket.set_busy(true);
+  const auto take_a_while = [this] { return world_.random.up_to(world_.mix.install_time); };
+  machine_.process.after(take_a_while(), [=, this, &socket, pages = std::move(parcel.pages)] {
+    if (machine_.failing_installs > 0) {
+      --machine_.failing_installs;
+      world_.reach("install failed");
+      world_.referee.on_ledger_broken(core_.spec().vm().vm());
+      socket.set_busy(false);
+      return step([&](Time now) { core_.on_install_failed(*install, "no room", now); });
+    }
+    write(*install, pages, lane.epoch);
+    machine_.process.after(take_a_while(), [=, this, &socket] {
+      if (!core_.is_current(lane)) world_.reach("install overlapped a fence");
+      socket.set_busy(false);
+      commit(*install);
+    });
+  });
+}
+
+void Inbound::write(const Install& install, const std::vector<Contents>& payload, Epoch epoch) {
+  const auto write_range = [&](PageRange range, auto contents_of) {
+    world_.referee.on_install(guest_, range, epoch);
+    const bool dies = machine_.fuse_ends_at(CrashPoint::kBytes);
+    if (dies) range.end = range.begin + world_.random.below(range.size());
+    if (guest_.pages[range.begin] != kGarbage) world_.reach("warm copy replaced");
+    for (uint64_t i = 0; i < range.size(); ++i) guest_.pages.at(range.begin + i) = contents_of(i);
+    if (!dies) return;
+    guest_.pages[range.end] = kGarbage;
+    throw Crash{&machine_};
+  };
+  for (const Install::Copy& copy : install.copies) {
+    write_range(copy.pages, [&](uint64_t i) { return payload.at(copy.payload_page + i); });
+  }
+  for (const PageRange& range : install.zeros) {
+    if (range.size() > wire::kMaxFramePages) world_.reach("zeros ran on through a hole");
+    write_range(range, [](uint64_t) { return kZeros; });
+  }
+  if (!install.good.empty()) world_.reach("warm copy kept by the review");
+  if (install.duplicates > 0) world_.reach("duplicate page dropped");
+}
+
+void Inbound::commit(const Install& install) {
+  if (!machine_.fuse_ends_at(CrashPoint::kHeldBits)) {
+    return step([&](Time now) { core_.on_installed(install, now); });
+  }
+  // Only some of the bits are set by the time that it dies.
+  Bitmap& bits = install.provisional ? block_.provisional : block_.held;
+  const Bitmap before = bits;
+  core_.on_installed(install, machine_.process.now());
+  for (size_t i = 0; i < bits.words.size(); ++i) {
+    if (world_.random.percent(50)) bits.words[i] = before.words[i];
+  }
+  check();
+  throw Crash{&machine_};
+}
+
+}  // namespace ferry::sim

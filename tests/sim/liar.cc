@@ -1,0 +1,79 @@
+#include "tests/sim/liar.h"
+
+#include "tests/sim/world.h"
+#include "wire/vm.h"
+
+namespace ferry::sim {
+namespace {
+
+// The victim's real migration with the liar put in, or one that never was.
+wire::MigrationSpec invent_migration(World& world, const Machine& liar, const Guest& victim,
+                                     const wire::VmSpec& vm, wire::Role role) {
+  Random& random = world.random;
+  wire::MigrationSpec spec = victim.block.outbound.spec();
+  if (spec.id().empty() || is_made_up(vm.vm()) || random.percent(50))
+    spec.set_id(fmt::format("made-up-{}", random.word()));
+  *spec.mutable_vm() = vm;
+  spec.set_generation(victim.generation + random.below(2));
+  const Machine& other =
+      random.percent(70) ? world.machines[victim.node] : random.pick(world.machines);
+  const Machine& source = role == wire::SOURCE ? liar : other;
+  const Machine& destination = role == wire::SOURCE ? other : liar;
+  spec.set_source(source.name);
+  spec.set_source_incarnation(source.state.incarnation());
+  spec.set_destination(destination.name);
+  spec.set_destination_incarnation(destination.state.incarnation());
+  return spec;
+}
+
+void add_claim(World& world, const Machine& liar, const Guest& victim, const wire::VmSpec& vm,
+               wire::Report& claims) {
+  Random& random = world.random;
+  const wire::Role role = random.one_of({wire::SOURCE, wire::DESTINATION});
+  const wire::MigrationSpec spec = invent_migration(world, liar, victim, vm, role);
+  const uint64_t kind = random.below(3);
+  if (kind == 0) {
+    wire::GuestReport& guest = *claims.add_guests();
+    *guest.mutable_spec() = vm;
+    guest.set_generation(victim.generation + random.below(3));
+    guest.set_state(random.one_of({guest.RUNNING, guest.RUNNING, guest.SPLIT, guest.FROZEN}));
+    guest.set_arrived_by(spec.id());
+    guest.add_proofs(std::string(victim.block.outbound.lock.view()));
+  } else if (kind == 1) {
+    wire::MigrationReport& migration = *claims.add_migrations();
+    *migration.mutable_spec() = spec;
+    migration.set_role(role);
+    migration.set_committed(true);
+    migration.set_state(random.one_of({wire::TRANSFERRING, wire::FINISHING}));
+  } else {
+    wire::Outcome& outcome = *claims.add_outcomes();
+    outcome.set_id(spec.id());
+    outcome.set_vm(vm.vm());
+    outcome.set_generation(victim.generation);
+    outcome.set_result(random.one_of({outcome.COMPLETED, outcome.LOST, outcome.DIED}));
+    outcome.set_role(role);
+    *outcome.mutable_migration() = spec;
+  }
+}
+
+}  // namespace
+
+wire::Report invent_claims(World& world, const Machine& liar, const fleet::Cell& leader,
+                           const std::set<std::string>& known_ids) {
+  wire::Report claims;
+  for (const Machine& machine : world.machines) {
+    for (const auto& [key, guest] : machine.guests) {
+      const bool sent_there = !leader.migrations({.host = liar.name, .vm = key.first}).empty();
+      if (sent_there || !world.referee.is_stranger_to(key.first, liar.node)) continue;
+      wire::VmSpec vm = guest->spec;
+      if (!known_ids.contains(vm.vm())) {
+        vm.set_name(wire::name_of(guest->spec));
+        vm.set_vm("made-up-" + vm.name());
+      }
+      add_claim(world, liar, *guest, vm, claims);
+    }
+  }
+  return claims;
+}
+
+}  // namespace ferry::sim

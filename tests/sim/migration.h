@@ -1,0 +1,106 @@
+// The real protocol cores, with their effects carried out on the fake network and guests.
+#pragma once
+
+#include "core/host/migration.h"
+#include "core/migration/destination.h"
+#include "core/migration/source.h"
+#include "tests/sim/guest_link.h"
+
+namespace ferry::sim {
+
+std::string describe(std::string_view event, const LogFields& fields);
+
+class Migration : public host::Migration {
+ public:
+  virtual migration::Side& side() = 0;
+  // Gives the core one input and carries out what follows, unless it has ended.
+  void step(const std::function<void(Time)>& input = [](Time) {});
+  wire::MigrationReport report() override;
+  void on_verdict(const wire::Orders::Verdict& verdict) override;
+  void on_guest_died() override;
+
+  std::shared_ptr<GuestLink> link;  // a destination has none until its guest has attached
+
+ protected:
+  Migration(World& world, Machine& machine, migration::Record& record, wire::Role role);
+
+  virtual void check() = 0;
+  virtual void carry_out(migration::Effect& effect) = 0;
+  virtual void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) = 0;
+  virtual void fill(Parcel& parcel, const migration::Send& send) = 0;
+
+  // Its frames go to the core even once it is fenced, for the fence is the core's to keep.
+  void listen(migration::LaneId lane, Socket& socket);
+  // Hands in a frame, and demands that it be counted if it is stale. True if it was.
+  bool admit(migration::LaneId lane, const Socket& socket, const std::function<void(Time)>& input);
+
+  World& world_;
+  Machine& machine_;
+  std::map<migration::LaneId, Socket*> lanes_;
+
+ private:
+  void perform(migration::Effect& effect);
+  void receive(migration::LaneId lane, Socket& socket, Parcel& parcel);
+  void ask_guest(migration::AskGuest& request);
+  void transmit(migration::Send& send);
+  void finish(const wire::Outcome& outcome);
+  void set_alarm(Time now);
+
+  migration::Record& record_;
+  Time alarm_at_ = Time::max();
+  std::optional<wire::MigrationReport> last_report_;
+};
+
+void say_farewell(Socket& socket, Epoch epoch);
+
+class Outbound final : public Migration {
+ public:
+  Outbound(World& world, Machine& machine, Guest& guest);
+
+  migration::Source& side() override { return core_; }
+  void begin() override;
+  void allow_handover() override;
+  void greet(Socket& socket, const wire::Frame& hello);
+
+ private:
+  void check() override;
+  void carry_out(migration::Effect& /*effect*/) override {}
+  void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) override;
+  void fill(Parcel& parcel, const migration::Send& send) override;
+
+  Guest& guest_;
+  migration::Source core_;
+  migration::SourcePhase last_phase_;
+};
+
+class Inbound final : public Migration {
+ public:
+  Inbound(World& world, Machine& machine, Guest& guest);
+
+  migration::Destination& side() override { return core_; }
+  void refuse(const std::string& reason) override;
+  void set_bandwidth(uint32_t mbit) override;
+  void on_route(const wire::Orders::Route& route) override;
+  void on_attached();
+  // Sends one of its earlier hellos again, on a connection that then goes quiet.
+  void replay_hello();
+
+ private:
+  void check() override;
+  void carry_out(migration::Effect& effect) override;
+  void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) override;
+  void fill(Parcel& parcel, const migration::Send& send) override;
+
+  Machine& source();
+  void dial(migration::LaneId lane, const migration::Endpoint& to);
+  void write(const migration::Install& install, const std::vector<Contents>& payload, Epoch epoch);
+  void commit(const migration::Install& install);
+
+  Guest& guest_;
+  ControlBlock& block_;
+  migration::Destination core_;
+  bool attached_ = false;
+  std::vector<Parcel> hellos_;
+};
+
+}  // namespace ferry::sim

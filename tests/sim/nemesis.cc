@@ -1,0 +1,393 @@
+#include "tests/sim/nemesis.h"
+
+#include "tests/sim/agent.h"
+#include "tests/sim/world.h"
+
+namespace ferry::sim {
+
+using Disk = Machine::Disk;
+
+Nemesis::Nemesis(World& world)
+    : world_(world),
+      mean_gap_(world.random.scale(200ms, 6s)),
+      longest_(world.random.percent(3) ? 100s : world.random.scale(500ms, 8s)),
+      ambush_percent_(world.random.one_of({0, 5, 15, 30})) {
+  const std::initializer_list<Kind> every_kind = {
+      {"cut host", &Nemesis::cut_host},
+      {"cut pair", &Nemesis::cut_pair},
+      {"cut control", &Nemesis::cut_control},
+      {"flap", &Nemesis::flap},
+      {"reboot switch", &Nemesis::reboot_switch},
+      {"reset", &Nemesis::reset},
+      {"hang", &Nemesis::hang},
+      {"black hole", &Nemesis::black_hole},
+      {"renumber", &Nemesis::renumber},
+      {"repeat packet", &Nemesis::repeat_packet},
+      {"replay", &Nemesis::replay},
+      {"freeze", &Nemesis::freeze},
+      {"jump clock", &Nemesis::jump_clock},
+      {"crash agent", &Nemesis::crash_agent},
+      {"light fuse", &Nemesis::light_fuse},
+      {"light fuse", &Nemesis::light_fuse},
+      {"exhaust memory", &Nemesis::exhaust_memory},
+      {"fill disk", &Nemesis::fill_disk},
+      {"kill guest", &Nemesis::kill_guest},
+      {"misstamp", &Nemesis::misstamp},
+      {"disobey", &Nemesis::disobey},
+      {"upset guest", &Nemesis::upset_guest},
+      {"lose prepared", &Nemesis::lose_prepared},
+      {"power off", &Nemesis::power_off},
+      {"crash controller", &Nemesis::crash_controller},
+      {"freeze controller", &Nemesis::freeze_controller},
+      {"cut controller", &Nemesis::cut_controller},
+      {"roll back store", &Nemesis::roll_back_store},
+      {"lie", &Nemesis::lie},
+      {"misjudge", &Nemesis::misjudge},
+      {"forget host", &Nemesis::forget_host},
+      {"bury alive", &Nemesis::bury_alive},
+  };
+  const uint64_t share = world.random.one_of({15, 30, 60});
+  for (const Kind& kind : every_kind) {
+    if (world.random.percent(share)) kinds_.insert(kinds_.end(), world.random.between(1, 3), kind);
+  }
+  for (Node node = 0; node <= world.store_node; ++node) every_node_.push_back(node);
+}
+
+bool Nemesis::is_spent() const { return !world_.storming() && unended_ == 0; }
+
+void Nemesis::strike_now_and_then() {
+  world_.scheduler.after(world_.random.up_to(2 * mean_gap_), [this] {
+    if (!world_.storming()) return;
+    Machine& host = world_.random.pick(world_.machines);
+    strike(host, world_.random.pick(world_.machines));
+    strike_now_and_then();
+  });
+}
+
+void Nemesis::on_milestone(const wire::MigrationSpec& spec) {
+  Random& random = world_.random;
+  if (!world_.storming() || !random.percent(ambush_percent_)) return;
+  Machine* host = &world_.machine(spec.source());
+  Machine* other = &world_.machine(spec.destination());
+  if (random.percent(50)) std::swap(host, other);
+  const Duration delay = random.percent(30) ? 0ns : random.up_to(4 * world_.mix.latency);
+  world_.scheduler.after(delay, [this, host, other] { strike(*host, *other); });
+}
+
+void Nemesis::strike(Machine& host, Machine& other) {
+  if (kinds_.empty() || !world_.storming()) return;
+  const Kind& kind = world_.random.pick(kinds_);
+  world_.trace("FAULT {}: {}, {}", kind.name, host.name, other.name);
+  world_.referee.on_fault();
+  (this->*kind.bring_on)(host, other);
+}
+
+Duration Nemesis::a_while() {
+  return world_.random.percent(50) ? world_.random.up_to(longest_)
+                                   : world_.random.scale(1ms, longest_);
+}
+
+void Nemesis::undo_after(Duration delay, Task undo) {
+  world_.trace("  for {:.6f} s", to_seconds(delay));
+  ++unended_;
+  world_.scheduler.after(delay, [this, undo = std::move(undo)] {
+    --unended_;
+    undo();
+  });
+}
+
+Nemesis::Networks Nemesis::some_networks() {
+  if (!world_.mix.fallback) return Networks::kMain;
+  return world_.random.one_of(
+      {Networks::kMain, Networks::kMain, Networks::kFallback, Networks::kBoth});
+}
+
+void Nemesis::sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
+                    Duration length, Networks networks) {
+  const auto change = [=, this](int cuts) {
+    for (const Node a : from) {
+      for (const Node b : to) {
+        for (const bool fallback : {false, true}) {
+          if (networks == (fallback ? Networks::kMain : Networks::kFallback)) continue;
+          world_.network.cut(a, b, fallback, cuts);
+          if (!one_way) world_.network.cut(b, a, fallback, cuts);
+        }
+      }
+    }
+  };
+  change(1);
+  undo_after(length, [this, change] {
+    change(-1);
+    world_.network.wake_stalled();
+  });
+}
+
+void Nemesis::cut_host(Machine& host, Machine& /*other*/) {
+  const bool one_way = world_.random.percent(40);
+  const Duration length = a_while();
+  const Networks networks = some_networks();
+  world_.random.percent(50) ? sever({host.node}, every_node_, one_way, length, networks)
+                            : sever(every_node_, {host.node}, one_way, length, networks);
+}
+
+void Nemesis::cut_pair(Machine& host, Machine& other) {
+  const bool one_way = world_.random.percent(40);
+  sever({host.node}, {other.node}, one_way, a_while(), some_networks());
+}
+
+void Nemesis::cut_control(Machine& host, Machine& /*other*/) {
+  std::vector<Node> controllers;
+  for (const Controller& controller : world_.controllers) controllers.push_back(controller.node);
+  const bool one_way = world_.random.percent(40);
+  sever({host.node}, controllers, one_way, a_while(), some_networks());
+}
+
+void Nemesis::flap(Machine& host, Machine& /*other*/) {
+  const Duration down = world_.random.scale(10ms, 2s);
+  const Duration up = world_.random.scale(1ms, 500ms);
+  for (int turn = 0; turn < 4; ++turn) {
+    undo_after(turn * (down + up),
+               [=, this, &host] { sever({host.node}, every_node_, false, down, some_networks()); });
+  }
+}
+
+void Nemesis::reboot_switch(Machine& host, Machine& /*other*/) {
+  std::vector<Node> rack;
+  for (const Machine& machine : world_.machines) {
+    if (machine.state.rack() == host.state.rack()) rack.push_back(machine.node);
+  }
+  sever(rack, every_node_, false, a_while(), some_networks());
+}
+
+void Nemesis::reset(Machine& host, Machine& /*other*/) { world_.network.reset(host.node); }
+
+void Nemesis::hang(Machine& host, Machine& /*other*/) {
+  const Duration length = a_while();
+  undo_after(length, world_.network.hang(host.node));
+}
+
+void Nemesis::black_hole(Machine& host, Machine& /*other*/) {
+  world_.network.drop_large_packets(host.node, 1);
+  undo_after(a_while(), [this, &host] {
+    world_.network.drop_large_packets(host.node, -1);
+    world_.network.wake_stalled();
+  });
+}
+
+// The agent is restarted with another address, and nothing answers at the old one.
+void Nemesis::renumber(Machine& host, Machine& /*other*/) {
+  on_crash(host);
+  ++host.renumberings;
+}
+
+void Nemesis::repeat_packet(Machine& host, Machine& /*other*/) {
+  world_.referee.on_garbled();
+  world_.network.stutter(host.node);
+}
+
+void Nemesis::replay(Machine& host, Machine& /*other*/) {
+  if (host.agent) {
+    world_.random.percent(50) ? host.agent->replay_hello() : host.agent->replay_orders();
+  }
+}
+
+void Nemesis::freeze_all(const std::vector<Process*>& processes) {
+  for (Process* process : processes) process->freeze();
+  undo_after(a_while(), [processes] {
+    for (Process* process : processes) process->thaw();
+  });
+}
+
+void Nemesis::freeze(Machine& host, Machine& /*other*/) {
+  const uint64_t share = world_.random.one_of({50, 100});
+  std::vector<Process*> processes;
+  if (world_.random.percent(share)) processes.push_back(&host.process);
+  for (const auto& [key, guest] : host.guests) {
+    if (world_.random.percent(share)) processes.push_back(&guest->process);
+  }
+  freeze_all(processes);
+}
+
+void Nemesis::jump_clock(Machine& host, Machine& /*other*/) {
+  Process& process = world_.random.percent(60) ? host.process : some_controller().process;
+  process.jump_clock(world_.random.scale(100ms, 1h));
+}
+
+void Nemesis::crash_agent(Machine& host, Machine& /*other*/) { on_crash(host); }
+
+void Nemesis::on_crash(Machine& host) {
+  if (!host.agent) return;
+  host.kill_agent();
+  host.swap_disk(world_.random.one_of({Disk::kKept, Disk::kKept, Disk::kOld, Disk::kEmpty}));
+  undo_after(a_while(), [&host] { host.start_agent(); });
+}
+
+void Nemesis::light_fuse(Machine& host, Machine& /*other*/) {
+  const auto point = static_cast<CrashPoint>(world_.random.below(5));
+  host.light_fuse(point, world_.random.below(point == CrashPoint::kEffect ? 8 : 4));
+  undo_after(2s, [&host] { host.put_out_fuse(); });
+}
+
+void Nemesis::exhaust_memory(Machine& host, Machine& /*other*/) {
+  ++host.failing_installs;
+  undo_after(1s, [&host] { host.failing_installs = 0; });
+}
+
+void Nemesis::fill_disk(Machine& host, Machine& /*other*/) {
+  ++host.disk_fillers;
+  undo_after(a_while(), [&host] { --host.disk_fillers; });
+}
+
+void Nemesis::kill_guest(Machine& host, Machine& /*other*/) {
+  if (!host.guests.empty()) host.kill_guest(*world_.random.pick(host.guests).second);
+}
+
+void Nemesis::misstamp(Machine& /*host*/, Machine& /*other*/) {
+  world_.referee.on_garbled();
+  ++world_.misstamping;
+  undo_after(a_while(), [this] { --world_.misstamping; });
+}
+
+void Nemesis::disobey(Machine& /*host*/, Machine& /*other*/) {
+  ++world_.disobedience;
+  undo_after(a_while(), [this] { --world_.disobedience; });
+}
+
+void Nemesis::upset_guest(Machine& host, Machine& /*other*/) {
+  for (const auto& [key, guest] : host.guests) {
+    if (world_.random.percent(30)) guest->stop_by_itself();
+    if (world_.random.percent(10)) guest->shut_down();
+    if (guest->hang_up && world_.random.percent(60)) guest->hang_up();
+  }
+}
+
+// Before the leader has heard of them, so that it gives the same order again.
+void Nemesis::lose_prepared(Machine& host, Machine& /*other*/) {
+  const Duration length = world_.random.up_to(1s);
+  for (const Controller& controller : world_.controllers) {
+    sever({host.node}, {controller.node}, true, length);
+  }
+  undo_after(length, [this, &host] {
+    on_crash(host);
+    for (const auto& [key, guest] : host.guests) {
+      if (!guest->awaits_pages()) continue;
+      host.kill_guest(*guest);
+      guest->epitaph.Clear();
+    }
+  });
+}
+
+void Nemesis::power_off(Machine& host, Machine& /*other*/) {
+  if (!host.powered) return;
+  host.power_off();
+  host.swap_disk(world_.random.one_of({Disk::kKept, Disk::kOld, Disk::kEmpty}));
+  if (gone_ == nullptr && world_.random.percent(20)) {
+    gone_ = &host;
+  } else {
+    undo_after(a_while(), [&host] { host.power_on(); });
+  }
+}
+
+Controller& Nemesis::some_controller() {
+  for (Controller& controller : world_.controllers) {
+    if (controller.leading_cell() && world_.random.percent(80)) return controller;
+  }
+  return world_.random.pick(world_.controllers);
+}
+
+void Nemesis::crash_controller(Machine& /*host*/, Machine& /*other*/) {
+  Controller& controller = some_controller();
+  controller.kill();
+  undo_after(a_while(), [&controller] { controller.start(); });
+}
+
+void Nemesis::freeze_controller(Machine& /*host*/, Machine& /*other*/) {
+  freeze_all({&some_controller().process});
+}
+
+void Nemesis::cut_controller(Machine& host, Machine& /*other*/) {
+  const Node node = some_controller().node;
+  const std::vector<Node> from = world_.random.one_of<std::vector<Node>>(
+      {{world_.store_node}, {world_.store_node, host.node}, every_node_});
+  sever({node}, from, false, a_while());
+}
+
+// Often just after a write that later ones undid: a move not yet ended, or a host called dead.
+size_t Nemesis::moment_to_restore() {
+  const auto& log = world_.store.log;
+  if (world_.random.percent(30)) return 0;
+  const bool seeks_death = world_.random.percent(50);
+  std::vector<size_t> moments;
+  for (size_t count = 1; count <= log.size(); ++count) {
+    const std::optional<records::Record>& record = log[count - 1].second.record;
+    if (!record) continue;
+    const bool planned = record->has_migration() && record->migration().view().ended_at() == 0;
+    if (seeks_death ? record->host().declared_dead() : planned) moments.push_back(count);
+  }
+  return moments.empty() || world_.random.percent(30) ? world_.random.below(log.size() + 1)
+                                                      : world_.random.pick(moments);
+}
+
+void Nemesis::roll_back_store(Machine& host, Machine& other) {
+  Store& store = world_.store;
+  store.roll_back(moment_to_restore());
+  world_.referee.on_rollback();
+  world_.trace("  to {} writes", store.log.size());
+  // A host that the store calls dead again would soon show that it is not, unless it is silent.
+  for (Machine& machine : world_.machines) {
+    const auto record = store.contents.records.find("host/" + machine.name);
+    if (record == store.contents.records.end() || !record->second.host().declared_dead()) continue;
+    if (world_.random.percent(70)) bury_alive(machine, other);
+  }
+  // Replicas that restart with it remember no term either.
+  if (world_.random.percent(50)) return crash_controller(host, other);
+  if (world_.random.percent(50)) return;
+  for (Controller& controller : world_.controllers) {
+    controller.kill();
+    undo_after(a_while(), [&controller] { controller.start(); });
+  }
+}
+
+// It stays silent for minutes, while all that could remember it loses its memory.
+void Nemesis::forget_host(Machine& host, Machine& other) {
+  sever({host.node}, every_node_, false, world_.random.scale(5s, 90s));
+  for (Machine& machine : world_.machines) {
+    if (&machine != &host && world_.random.percent(80)) power_off(machine, other);
+  }
+  roll_back_store(host, other);
+  // As if it had joined since that moment.
+  if (world_.random.percent(70)) world_.store.apply({"host/" + host.name});
+}
+
+// Cut off for so long that a careless operator will declare it dead.
+void Nemesis::bury_alive(Machine& host, Machine& /*other*/) {
+  sever({host.node}, every_node_, false, 4s + world_.random.up_to(4s));
+}
+
+void Nemesis::lie(Machine& host, Machine& /*other*/) {
+  ++host.liars;
+  undo_after(a_while(), [&host] { --host.liars; });
+}
+
+// A controller with a bug gives a host any verdict at all about each of its migrations.
+void Nemesis::misjudge(Machine& host, Machine& /*other*/) {
+  if (!host.agent) return;
+  using Verdict = wire::Orders::Verdict;
+  wire::Orders orders;
+  for (const auto& [key, guest] : host.guests) {
+    Verdict& verdict = *orders.add_verdicts();
+    verdict.set_kind(world_.random.one_of(
+        {Verdict::COMPLETED, Verdict::COMPLETED, Verdict::SOURCE_DEAD, Verdict::DESTINATION_DEAD}));
+    const bool inbound = verdict.kind() == Verdict::SOURCE_DEAD;
+    const wire::MigrationSpec spec =
+        inbound ? guest->block.inbound.spec() : guest->block.outbound.spec();
+    verdict.set_migration(spec.id());
+    verdict.set_proof(std::string(guest->block.outbound.lock.view()));
+    if (verdict.kind() == Verdict::COMPLETED || spec.id().empty()) continue;
+    world_.referee.on_false_testimony(
+        world_.machine(inbound ? spec.source() : spec.destination()).node);
+  }
+  host.process.after(0ns, [&host, orders] { host.agent->host().obey(orders); });
+}
+
+}  // namespace ferry::sim

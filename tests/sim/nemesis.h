@@ -1,0 +1,89 @@
+#pragma once
+
+#include "tests/sim/controller.h"
+
+namespace ferry::sim {
+
+// Brings on the faults. Each run has its own few kinds, so that no kind is always hidden by
+// another.
+class Nemesis {
+ public:
+  explicit Nemesis(World& world);
+
+  void begin() { strike_now_and_then(); }
+  // A migration has taken a step, which is the likeliest time for a fault to matter.
+  void on_milestone(const wire::MigrationSpec& spec);
+  void on_crash(Machine& machine);
+
+  // Whether every fault has ended, and no more will come.
+  bool is_spent() const;
+  // Its power will never return.
+  bool is_gone(const Machine& machine) const { return &machine == gone_; }
+
+ private:
+  // `other` is the host's peer in a migration, or any other.
+  using Fault = void (Nemesis::*)(Machine& host, Machine& other);
+  struct Kind {
+    std::string_view name;
+    Fault bring_on;
+  };
+
+  void strike_now_and_then();
+  void strike(Machine& host, Machine& other);
+  Duration a_while();
+  void undo_after(Duration delay, Task undo);
+  // Cuts the path from each of `from` to each of `to`, and back unless `one_way`.
+  enum class Networks { kMain, kFallback, kBoth };
+  Networks some_networks();
+  void sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
+             Duration length, Networks networks = Networks::kBoth);
+  void freeze_all(const std::vector<Process*>& processes);
+  Controller& some_controller();
+  // How many of the store's writes a rollback is to keep.
+  size_t moment_to_restore();
+
+  void cut_host(Machine& host, Machine& other);
+  void cut_pair(Machine& host, Machine& other);
+  void cut_control(Machine& host, Machine& other);
+  void flap(Machine& host, Machine& other);
+  void reboot_switch(Machine& host, Machine& other);
+  void reset(Machine& host, Machine& other);
+  void black_hole(Machine& host, Machine& other);
+  void renumber(Machine& host, Machine& other);
+  void hang(Machine& host, Machine& other);
+  void repeat_packet(Machine& host, Machine& other);
+  void replay(Machine& host, Machine& other);
+  void freeze(Machine& host, Machine& other);
+  void jump_clock(Machine& host, Machine& other);
+  void crash_agent(Machine& host, Machine& other);
+  void light_fuse(Machine& host, Machine& other);
+  void exhaust_memory(Machine& host, Machine& other);
+  void fill_disk(Machine& host, Machine& other);
+  void kill_guest(Machine& host, Machine& other);
+  void misstamp(Machine& host, Machine& other);
+  void disobey(Machine& host, Machine& other);
+  void upset_guest(Machine& host, Machine& other);
+  void lose_prepared(Machine& host, Machine& other);
+  void power_off(Machine& host, Machine& other);
+  void crash_controller(Machine& host, Machine& other);
+  void freeze_controller(Machine& host, Machine& other);
+  void cut_controller(Machine& host, Machine& other);
+  void roll_back_store(Machine& host, Machine& other);
+  void lie(Machine& host, Machine& other);
+  void misjudge(Machine& host, Machine& other);
+
+  // Several faults at once, which would hardly ever meet by chance.
+  void forget_host(Machine& host, Machine& other);
+  void bury_alive(Machine& host, Machine& other);
+
+  World& world_;
+  std::vector<Kind> kinds_;
+  std::vector<Node> every_node_;
+  const Duration mean_gap_;
+  const Duration longest_;
+  const uint64_t ambush_percent_;
+  uint32_t unended_ = 0;
+  const Machine* gone_ = nullptr;
+};
+
+}  // namespace ferry::sim

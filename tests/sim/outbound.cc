@@ -1,0 +1,89 @@
+#include "tests/sim/migration.h"
+#include "tests/sim/world.h"
+
+namespace ferry::sim {
+
+void say_farewell(Socket& socket, Epoch epoch) {
+  socket.send(Parcel{{epoch, migration::Source::farewell("no image")}});
+}
+
+Outbound::Outbound(World& world, Machine& machine, Guest& guest)
+    : Migration(world, machine, guest.block.outbound, wire::SOURCE),
+      guest_(guest),
+      core_(guest.block.outbound, guest.block.copied.set(), guest, {.state_part_bytes = 32},
+            machine.process.now(), &machine.budget),
+      last_phase_(guest.block.outbound.phase) {}
+
+void Outbound::begin() {
+  guest_.wake();
+  step();
+  world_.nemesis.on_milestone(spec());
+}
+
+void Outbound::allow_handover() {
+  step([&](Time) { core_.allow_handover(); });
+}
+
+void Outbound::check() {
+  using migration::SourcePhase;
+  world_.referee.on_source_step(guest_);
+  const SourcePhase phase = guest_.block.outbound.phase;
+  const SourcePhase before = std::exchange(last_phase_, phase);
+  if (before == SourcePhase::kOffered && phase == SourcePhase::kCommitted) {
+    const migration::Path path = core_.path();
+    demand(!path.small_segments && (!path.fallback || spec().start_over_fallback()), "best path",
+           "{} was handed over on a worse path", guest_.name());
+  }
+  if (phase != SourcePhase::kAborted) return;
+  if (before == SourcePhase::kOffered) world_.reach("aborted before the commit");
+  if (before == SourcePhase::kCommitted) world_.reach("given back on a refusal after the commit");
+}
+
+void Outbound::greet(Socket& socket, const wire::Frame& frame) {
+  const wire::Hello& hello = frame.message.hello();
+  const bool live = !core_.ended();
+  bool answered = false;
+  step([&](Time now) {
+    const HostId peer(world_.machines[socket.peer().node()].name);
+    const Result<migration::LaneId> lane = core_.on_hello(peer, frame.epoch, hello, now);
+    answered = lane || core_.is_second_block(hello);
+    if (!lane && answered) {
+      world_.reach("hello from a second control block");
+      say_farewell(socket, frame.epoch);
+    }
+    if (!lane) return;
+    listen(*lane, socket);
+    if (core_.is_current(*lane)) {
+      lanes_[*lane] = &socket;
+    } else {
+      world_.reach("stale hello");
+      socket.stop_sending();
+    }
+  });
+  if (!answered && (live || hello.lane() == migration::kUrgentLane)) socket.close();
+}
+
+void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) {
+  // Links have no queue, so the pacer is shown one now and then, and losses that bring a ration.
+  const Duration queue = world_.random.percent(20) ? world_.random.scale(10us, 500ms) : 0ns;
+  const uint64_t lost_bytes = world_.random.percent(10) ? world_.random.below(64 * kPageBytes) : 0;
+  const migration::LaneSample path{.delivered_bytes = world_.random.below(64 * kPageBytes),
+                                   .lost_bytes = lost_bytes,
+                                   .round_trips = 1,
+                                   .quickest = world_.mix.latency + queue,
+                                   .average = world_.mix.latency + queue,
+                                   .quickest_ever = world_.mix.latency};
+  if (admit(lane, socket, [&](Time now) { core_.on_frame(lane, parcel.frame, now, path); })) {
+    world_.reach("stale frame at the source");
+  }
+}
+
+void Outbound::fill(Parcel& parcel, const migration::Send& send) {
+  for (const migration::PageRange& range : send.payload) {
+    for (uint64_t page = range.begin; page < range.end; ++page) {
+      parcel.pages.push_back(guest_.pages.at(page));
+    }
+  }
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/fleet/cell.h"
+#include "core/migration/effects.h"
+#include "tests/sim/guest.h"
+
+namespace ferry::sim {
+
+// Knows what is true of every VM, is told all that happens, and throws a Violation at the first
+// broken promise.
+class Referee {
+ public:
+  explicit Referee(Stage& stage) : stage_(stage) {}
+
+  Contents new_contents() { return ++last_contents_; }
+
+  // Guests.
+  void on_boot(Guest& guest);
+  void on_incoming(Guest& guest);
+  void on_run(const Guest& guest, uint64_t steps);
+  void on_read(const Guest& guest, uint64_t page);
+  void on_write(const Guest& guest, uint64_t page);
+  void on_map(const Guest& guest, migration::PageRange range) const;
+
+  // Agents. A step is reported once it is recorded, and before any of its effects.
+  void on_source_step(const Guest& guest);
+  void on_destination_step(Guest& guest);
+  void on_install(const Guest& guest, migration::PageRange range, Epoch admitted_in) const;
+  void on_note(const wire::MigrationSpec& spec, const migration::Note& note);
+  void on_end(const wire::Outcome& outcome, const migration::Record& speaker);
+  void on_destroyed(const Guest& guest);
+
+  // Controllers.
+  void on_recorded(const records::Vm& record);
+  void on_event(const api::Event& event);
+  void on_called_safe(Node node) const;
+  // Long after the last fault, when every host that will ever answer has.
+  void on_given_up(const std::string& vm) const;
+
+  // What may excuse something later.
+  void on_fault() { faults_began_ = true; }
+  void on_shut_down(const Guest& guest);
+  void on_killed(const Guest& guest);
+  void on_ledger_broken(const std::string& vm);
+  void on_rollback();
+  void on_garbled() { garbled_ = true; }
+  void on_create_asked(const std::string& vm) { unborn_.try_emplace(vm); }
+  void on_delete_accepted(const std::string& vm);
+  void on_false_testimony(Node node);
+
+  // Once every fault has ended. Called 10 s apart, it demands that each handover has got further.
+  void demand_progress();
+  // What is still out of place, by the truth or by the leader's account of it; empty if nothing is.
+  std::string unrest(const fleet::Cell& leader) const;
+  // That host has never had an image of the guest, and no move of it is bound there.
+  bool is_stranger_to(const std::string& vm, Node node) const;
+  // Those that no fault has doomed, and no host of which was wrongly called dead.
+  size_t count_split_guests() const;
+  bool knows(const std::string& vm) const { return vms_.contains(vm); }
+
+ private:
+  struct Vm {
+    std::vector<Contents> memory;  // the last write to each page
+    uint64_t steps = 0;
+    std::vector<const Guest*> images;
+    const Guest* owner = nullptr;  // the last to be started
+    uint64_t whole_generation = 1;
+    bool doomed = false;  // a fault took an image that it needed
+    bool deleted = false;
+    bool called_lost = false;
+    bool in_store = false;  // as having run
+    // A host of its images was declared dead, and was not. It may be called lost for a while.
+    bool misled = false;
+    std::optional<uint64_t> ledger_broken_in;  // the destination's epoch then
+  };
+
+  Vm& vm_of(const Guest& guest) { return vms_.at(guest.spec.vm()); }
+  static const Guest* receiver_of(const Vm& vm, const Guest& source);
+  static bool needs(const Vm& vm, const Guest& image);
+  static bool lives(const Vm& vm);
+  std::string unrest(const std::string& name, const Vm& vm, const fleet::Cell& leader) const;
+
+  Stage& stage_;
+  Contents last_contents_ = 0;
+  std::map<std::string, Vm> vms_;
+  // Guests that were asked for, each with the hosts wrongly declared dead while it waited.
+  std::map<std::string, std::set<Node>> unborn_;
+  std::map<std::string, const migration::Record*> started_;
+  std::set<std::string> finished_;
+  std::map<const Guest*, uint64_t> held_at_last_look_;
+  bool faults_began_ = false;
+  bool garbled_ = false;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,24 @@
+#include "tests/sim/stage.h"
+
+namespace ferry::sim {
+
+Mix::Mix(Random& random)
+    : hosts(random.between(2, 5)),
+      guests(random.between(1, 4)),
+      controllers(random.between(1, 3)),
+      roomy(random.percent(80)),
+      power_probe(random.percent(70)),
+      hosts_file(random.percent(70)),
+      fallback(random.percent(40)),
+      bulk_lanes(random.one_of({1, 1, 1, 2, 2, 8})),
+      warm_percent(random.one_of({0, 50, 100})),
+      latency(random.scale(20us, 40ms)),
+      page_time(random.scale(200us, 16ms)),
+      install_time(random.scale(10us, 100ms)),
+      store_latency(random.scale(200us, 200ms)),
+      access_interval(random.scale(8ms, 300ms)),
+      write_percent(random.one_of({0, 10, 50, 100})),
+      zeroing_percent(random.one_of({0, 15, 15, 80})),
+      storm(random.scale(2s, 16s)) {}
+
+}  // namespace ferry::sim

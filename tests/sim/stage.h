@@ -1,0 +1,74 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+#include "tests/sim/paths.h"
+#include "tests/sim/process.h"
+#include "tests/sim/random.h"
+
+namespace ferry::sim {
+
+// The conditions of one run, apart from its faults.
+struct Mix {
+  explicit Mix(Random& random);
+
+  size_t hosts;
+  size_t guests;
+  size_t controllers;
+  bool roomy;  // any host can take every guest
+  bool power_probe;
+  bool hosts_file;
+  bool fallback;  // there is a second network
+  uint32_t bulk_lanes;
+  uint64_t warm_percent;  // of jobs
+  Duration latency;
+  Duration page_time;  // on a lane
+  Duration install_time;
+  Duration store_latency;
+  Duration access_interval;
+  uint64_t write_percent;
+  uint64_t zeroing_percent;  // of the writes
+  Duration storm;            // for how long new faults and jobs come
+};
+
+// Ends a run.
+struct Violation {
+  std::string check;
+  std::string details;
+};
+
+// What every part of a run shares.
+struct Stage {
+  Stage(uint64_t seed, bool tracing) : random(seed), mix(random), tracing(tracing) {}
+
+  void reach(Path path) {
+    ++paths[path.index];
+    trace("  * {}", kPathNames[path.index]);
+  }
+
+  template <typename... Args>
+  void trace(fmt::format_string<Args...> format, Args&&... args) const {
+    if (!tracing) return;
+    fmt::print("{:11.6f} {}\n", to_seconds(scheduler.elapsed()),
+               fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  Random random;
+  const Mix mix;
+  const bool tracing;
+  Scheduler scheduler;
+  PathCounts paths{};
+  uint32_t misstamping = 0;   // while it is not zero, some frames arrive with the wrong epoch
+  uint32_t disobedience = 0;  // while it is not zero, guests refuse half of their commands
+};
+
+template <typename... Args>
+void demand(bool holds, std::string_view check, fmt::format_string<Args...> details,
+            Args&&... args) {
+  if (holds) return;
+  throw Violation{std::string(check), fmt::format(details, std::forward<Args>(args)...)};
+}
+
+}  // namespace ferry::sim

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "tests/sim/conduct.h"
+#include "tests/sim/nemesis.h"
+#include "tests/sim/operator.h"
+#include "tests/sim/referee.h"
+
+namespace ferry::sim {
+
+// One run: a small fleet, a storm of faults and jobs, and then calm, in which all must come right.
+struct World : Stage {
+  static constexpr size_t kMostGuests = 6;
+
+  World(uint64_t seed, bool tracing);
+
+  // Throws a Violation if a promise is broken.
+  void run();
+
+  bool storming() const { return scheduler.elapsed() < kLeadIn + mix.storm; }
+  Machine& machine(const std::string& name) { return machines.at(name.back() - '0'); }
+  const fleet::Cell* leading_cell() const;
+  // Lost if there is no leader.
+  void command(const api::Command& command);
+
+  const Node store_node = mix.hosts + mix.controllers;
+  Network network{*this};
+  Referee referee{*this};
+  Store store;
+  std::deque<Machine> machines;
+  std::deque<Controller> controllers;
+  Conduct conduct{*this};
+  Nemesis nemesis{*this};
+  Operator person{*this};
+
+ private:
+  // About how long the first leader waits for hosts before it takes commands.
+  static constexpr Duration kLeadIn = 2s;
+
+  void place_guests();
+  void run_for(Duration length);
+  // Runs until `unrest` gives nothing, which it must before long.
+  void await(std::string_view check, const std::function<std::string(const fleet::Cell&)>& unrest);
+  std::string unrest(const fleet::Cell& leader) const;
+  void trace_views(const fleet::Cell& leader) const;
+  void demand_last_job();
+
+  Time next_look_at_;
+};
+
+}  // namespace ferry::sim

@@ -1,0 +1,173 @@
+/* src/core/migration/source.cc, source_channel.cc and page_server.cc. */
+
+typedef Source {
+  /* The guest and its control block. */
+  mtype guest = RUNNING;
+  bool stop_unread; /* commands in its socket, which outlast the agent that sent them */
+  bool run_unread;
+  byte memory[MAX_PAGES] = 1;
+  byte dirty;
+  byte copied;
+  mtype phase = OFFERED;
+  byte receiver;
+  byte epoch;
+  /* What dies with the agent. */
+  byte connection;
+  mtype channel = DOWN;
+  bool stopping;
+  bool start_sent
+}
+Source source;
+bool source_host_answers = true;
+byte half_written; /* pages that the guest is in the middle of writing */
+
+#define source_is_active (source.phase == OFFERED || source.phase == COMMITTED)
+#define source_admits(c) (source.channel != DOWN && epoch_of[c] == source.epoch)
+
+inline close_source_channel() {
+  add(broken, source.connection);
+  source.connection = 0;
+  source.channel = DOWN;
+  source.start_sent = false
+}
+
+inline end_source(next) {
+  source.phase = next;
+  if
+  :: source.channel != DOWN && next != KEPT ->
+     send(to_destination, source.connection, Farewell, 0, 0)
+  :: else
+  fi;
+  close_source_channel()
+}
+
+inline abort_source() {
+  end_source(ABORTED);
+  source.stopping = false
+}
+
+inline complete_source() {
+  end_source(COMPLETED);
+  check(frees_only_what_has_arrived, ever_finished);
+  source.guest = GONE
+}
+
+/* The proof comes with FINISHED, and with nothing else. */
+inline hear_word(stance) {
+  if
+  :: stance == REFUSED -> abort_source()
+  :: stance == FINISHED && source.phase == COMMITTED -> complete_source()
+  :: else
+  fi
+}
+
+/* The dirty bit is cleared once, before the first read. The read waits for room in the socket. */
+inline copy_warm(p) {
+  if
+  :: !has(source.copied, p) -> remove(source.dirty, p); add(source.copied, p)
+  :: else
+  fi;
+  if
+  :: to_source ?? [eval(c), Unread, eval(p), _]
+  :: else -> send(to_source, c, Unread, p, 0)
+  fi
+}
+
+/* A hello that would be turned away without a word stays put, and stands for endless redials. */
+#define is_stranger(n) (source.receiver != 0 && source.receiver != receiver_of[n])
+#define keeps_silent(n) !source_host_answers
+#define pick_hello(n) holds(hellos, Hello, n) && !(keeps_silent(n)) -> kind = Hello; page = n
+
+inline source_takes_a_hello() {
+  if
+  :: pick_hello(1)
+  :: pick_hello(2)
+  :: pick_hello(3)
+  :: pick_hello(4)
+  :: pick_hello(5)
+  :: pick_hello(6)
+  :: pick_hello(7)
+  fi;
+  receive(hellos);
+  if
+  :: kind == Hello && source.phase == KEPT && !is_stranger(c) -> source.phase = COMMITTED
+  :: else
+  fi;
+  if
+  :: kind == Hello && (!source_is_active || is_stranger(c)) ->
+     send(to_destination, c, Farewell, 0, 0)
+  :: kind == Hello && source_is_active && !is_stranger(c) && epoch_of[c] > source.epoch ->
+     close_source_channel();
+     source.receiver = receiver_of[c];
+     source.epoch = epoch_of[c];
+     source.connection = c;
+     source.channel = AGREED;
+     hear_word(value);
+     if
+     :: source_is_active -> send(to_destination, c, Welcome, 0, 0)
+     :: else
+     fi
+  :: else
+  fi
+}
+
+inline source_takes_a_message() {
+  if
+  :: pick(to_source, Word, 0)
+  :: pick(to_source, Ready, 0)
+  :: pick(to_source, Review, 0)
+  :: pick(to_source, FetchWarm, 0)
+  :: pick(to_source, FetchWarm, 1)
+  :: pick(to_source, Unread, 0)
+  :: pick(to_source, Unread, 1)
+  :: pick(to_source, FetchFinal, 0)
+  :: pick(to_source, FetchFinal, 1)
+  fi;
+  receive(to_source);
+  if
+  :: kind == Word -> hear_word(value)
+  :: kind == Ready -> source.channel = READY
+  :: kind == Review -> send(to_destination, c, Good, 0, source.copied & ~source.dirty)
+  :: kind == FetchWarm -> copy_warm(page)
+  :: kind == Unread -> send(to_destination, c, Warm, page, source.memory[page])
+  :: kind == FetchFinal -> send(to_destination, c, Final, page, source.memory[page])
+  :: else
+  fi
+}
+
+inline source_step() {
+  if
+  :: source_takes_a_hello()
+  :: source_takes_a_message()
+  :: source.phase == OFFERED && source.channel == AGREED && !source.stopping &&
+     !has(on_worse_path, source.connection) ->
+     source.channel = PROCEEDING;
+     send(to_destination, source.connection, Proceed, 0, 0)
+  /* A warm pass may be cut short at any moment after its first page. */
+  :: source.phase == OFFERED && !source.stopping &&
+     (source.channel == READY || (source.copied != 0 && source.channel == PROCEEDING)) ->
+     source.stop_unread = true;
+     source.stopping = true
+  :: source.stopping && !source.stop_unread ->
+     source.stopping = false;
+     if
+     :: source.phase == OFFERED && (source.channel == PROCEEDING || source.channel == READY) ->
+        check(commits_only_on_the_best_path, !has(on_worse_path, source.connection));
+        source.phase = COMMITTED;
+        ever_committed = true
+     :: else
+     fi
+  :: source.phase == COMMITTED && source.channel != DOWN && !source.start_sent ->
+     source.start_sent = true;
+     send(to_destination, source.connection, Start, 0, 0)
+  /* The supervisor goes by the record and the guest's status, and remembers nothing. */
+  :: source.guest == STOPPED && !source.run_unread && !source.stopping &&
+     (source.phase == OFFERED || source.phase == ABORTED) -> source.run_unread = true
+  :: source.channel != DOWN && has(broken, source.connection) -> close_source_channel()
+  fi
+}
+
+inline restart_source_agent() {
+  close_source_channel();
+  source.stopping = false
+}

@@ -1,0 +1,230 @@
+/* The leader's verdicts about one guest (src/core/fleet), while the guest moves from A to B and from B to
+ * C. The hosts' protocol is reduced to its effects: ferry.pml checks that part. See README.md. */
+
+/* A named assertion, as in ferry.pml. */
+#define check(name, condition) assert(name || (condition))
+hidden byte no_false_loss, no_false_completion, no_false_abort, lost_is_final,
+            deletes_only_what_was_asked, tells_the_truth_in_the_end;
+
+#define FIRST_ID 1
+#define SECOND_ID 2
+#define HOSTS 3
+#define LAST 2
+#define each(i) for (i : 0 .. LAST)
+
+/* Generation g of the guest can exist only on host g, and move m goes from host m to host m + 1. */
+#define NONE 0
+#define RUNNING 1
+#define FROZEN 2
+#define INCOMING 3
+#define SPLIT 4
+
+/* ---- The world ---- */
+byte image[HOSTS];
+bit off[HOSTS];
+bit ordered[LAST], started[LAST], finished[LAST];
+bit offered[HOSTS]; /* the source has its move, and may commit */
+bit namesake;       /* another guest of the same name, which runs on C */
+bit namesake_made;
+bit misled;         /* somebody has called a live host dead */
+byte faults;
+
+#define can_run(h) (image[h] == RUNNING || image[h] == FROZEN && !started[h] && image[h + 1] == INCOMING || \
+                    image[h] == FROZEN && image[h + 1] == SPLIT)
+#define survives (can_run(0) || can_run(1) || image[2] == RUNNING)
+
+/* ---- The store, and a backup of it ---- */
+#define ALIVE 0
+#define LOST 1
+#define DELETING 2
+#define IN_FLIGHT 1
+#define COMPLETED 2
+#define ABORTED 3
+#define MOVE_LOST 4
+typedef Records { byte life; byte place; byte move[LAST]; bit declared[HOSTS] }
+Records store, backup; /* the leader's status is its records, so `store` is both */
+
+/* ---- What the leader has observed, in this term ---- */
+#define UNHEARD 0
+#define HEARD 1
+#define REMEMBERED_DEAD 2
+#define DEAD 3
+byte liveness[HOSTS];
+byte seen[HOSTS];   /* each host's image, by its last report */
+bit fresh[HOSTS];   /* that report answers all that we have asked since */
+bit tracked, deleting_here, gone;
+byte whole;         /* 1 + the latest generation known to have held every page */
+bit listed[HOSTS];  /* that host's last report had a move out */
+bit committed[LAST];
+
+hidden byte i, m, was;
+hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted;
+
+#define heard_lately(h) (liveness[h] == HEARD && fresh[h])
+#define destination_gone(m) (liveness[m + 1] == DEAD || heard_lately(m + 1) && seen[m + 1] == NONE)
+
+inline copy(from, to) {
+  to.life = from.life; to.place = from.place; to.move[0] = from.move[0]; to.move[1] = from.move[1];
+  each(i) { to.declared[i] = from.declared[i] };
+  skip /* a d_step may not end with a loop */
+}
+
+inline note_started(g) {
+  if
+  :: g > store.place -> store.place = g; fresh[g] = (seen[g] != NONE && fresh[g])
+  :: else
+  fi
+}
+
+inline judge_move() {
+  if
+  :: store.place > m + 1 || store.place == m + 1 && whole > m + 1 ->
+     check(no_false_completion, finished[m]); store.move[m] = COMPLETED
+  :: store.place <= m && seen[m] == RUNNING && fresh[m] && !listed[m] ->
+     check(no_false_abort, !started[m]); store.move[m] = ABORTED
+  :: else -> store.move[m] = IN_FLIGHT
+  fi
+}
+
+/* The kLife rules of decisions.cc, in their order. */
+inline judge() {
+  was = store.life;
+  lives = seen[store.place] == RUNNING ||
+          was == LOST && seen[store.place] == SPLIT && store.place > 0 && seen[store.place - 1] == FROZEN;
+  moving = 0; expected = 0; held = 0; frozen = 0; has_image = 0; resynced = 1;
+  for (m : 0 .. LAST - 1) {
+    if
+    :: store.move[m] == IN_FLIGHT || store.move[m] == MOVE_LOST && lives -> judge_move()
+    :: else
+    fi;
+    moving = moving || store.move[m] == IN_FLIGHT;
+    expected = expected || store.move[m] == IN_FLIGHT && !destination_gone(m)
+  }
+  each(i) {
+    has_image = has_image || seen[i] != NONE;
+    held = held || i >= store.place && seen[i] != NONE && seen[i] != FROZEN;
+    /* A source whose destination is gone is told so, and from then on only keeps its image. */
+    frozen = frozen || i >= store.place && seen[i] == FROZEN && !destination_gone(i);
+    resynced = resynced && (liveness[i] == HEARD || liveness[i] == DEAD)
+  }
+  answered = liveness[store.place] == DEAD || heard_lately(store.place);
+  accounted = tracked || deleting_here || was == LOST || resynced;
+  if
+  :: (deleting_here || was == DELETING) && answered && !has_image && !moving -> gone = 1
+  :: else ->
+     if
+     :: deleting_here || was == DELETING && !has_image -> store.life = DELETING
+     :: else ->
+        if
+        :: lives -> store.life = ALIVE
+        :: !lives && (was == LOST || answered && !held && !expected && !frozen && accounted) ->
+           store.life = LOST;
+           for (m : 0 .. LAST - 1) {
+             store.move[m] = (store.move[m] == IN_FLIGHT -> MOVE_LOST : store.move[m])
+           }
+        :: else -> store.life = ALIVE
+        fi
+     fi
+  fi;
+  check(no_false_loss, store.life != LOST || misled || !survives);
+  check(lost_is_final, was != LOST || store.life != ALIVE || misled)
+}
+
+/* The two guests have one name, and different ids. */
+#define takes_namesake_for_it(h) (h == LAST && namesake && FIRST_ID == SECOND_ID)
+
+/* The observer. */
+inline report(h) {
+  liveness[h] = HEARD; store.declared[h] = 0; fresh[h] = 1;
+  seen[h] = (takes_namesake_for_it(h) -> RUNNING : image[h]);
+  listed[h] = offered[h];
+  if
+  :: listed[h] || seen[h] == INCOMING || seen[h] == SPLIT ->
+     m = (listed[h] -> h : h - 1);
+     store.move[m] = (store.move[m] == NONE -> IN_FLIGHT : store.move[m]);
+     note_started(m);
+     whole = (whole > m -> whole : m + 1);
+     if
+     :: seen[h] == FROZEN && !committed[m] -> committed[m] = 1; fresh[m + 1] = 0
+     :: else
+     fi
+  :: else
+  fi;
+  if
+  :: seen[h] == RUNNING || seen[h] == SPLIT ->
+     note_started(h);
+     tracked = tracked || store.place == h;
+     whole = (seen[h] == RUNNING && whole <= h -> h + 1 : whole)
+  :: else
+  fi;
+  if
+  :: gone && seen[h] != NONE -> gone = 0; deleting_here = 0; store.life = ALIVE /* found again */
+  :: else
+  fi;
+  judge()
+}
+
+inline note_death(h) { liveness[h] = DEAD; seen[h] = NONE; listed[h] = 0; judge() }
+
+inline elect() {
+  each(i) {
+    liveness[i] = (store.declared[i] -> REMEMBERED_DEAD : UNHEARD); seen[i] = NONE; fresh[i] = 0;
+    listed[i] = 0
+  }
+  tracked = 0; deleting_here = 0; whole = 0; committed[0] = 0; committed[1] = 0
+}
+
+#define at_rest(h) (store.life == ALIVE && store.place == h && seen[h] == RUNNING && !gone)
+#define fault(guard) d_step { faults < FAULTS && (guard) -> faults++;
+
+/* A move, from the leader's order to the freeing of the source's image. */
+#define move(m) \
+  :: d_step { at_rest(m) && liveness[m + 1] == HEARD && !ordered[m] -> \
+       ordered[m] = 1; store.move[m] = IN_FLIGHT; fresh[m] = 0; fresh[m + 1] = 0; \
+       offered[m] = image[m] == RUNNING; \
+       image[m + 1] = (offered[m] && !off[m + 1] -> INCOMING : NONE) } \
+  :: d_step { image[m] == RUNNING && image[m + 1] == INCOMING -> image[m] = FROZEN } \
+  :: d_step { image[m] == FROZEN && image[m + 1] == INCOMING -> \
+       check(no_false_abort, store.move[m] != ABORTED); image[m + 1] = SPLIT; started[m] = 1 } \
+  :: d_step { image[m] == FROZEN && image[m + 1] == SPLIT -> image[m + 1] = RUNNING; finished[m] = 1 } \
+  :: d_step { image[m] == FROZEN && finished[m] -> image[m] = NONE; offered[m] = 0 } \
+  :: d_step { image[m] == RUNNING && image[m + 1] == NONE && offered[m] -> offered[m] = 0 } \
+  :: d_step { image[m] == NONE && !off[m] && (image[m + 1] == INCOMING || image[m + 1] == SPLIT) -> \
+       image[m + 1] = NONE }
+
+#define host(h) \
+  :: d_step { !off[h] -> report(h) } \
+  :: d_step { off[h] && liveness[h] != DEAD -> note_death(h) } /* the power probe */ \
+  :: d_step { off[h] -> off[h] = 0 } \
+  :: d_step { deleting_here && seen[h] != NONE && !off[h] && \
+              (image[h] != FROZEN || image[(h + 1) % HOSTS] == NONE) -> \
+       check(deletes_only_what_was_asked, !takes_namesake_for_it(h)); \
+       image[h] = NONE; offered[h] = 0 } \
+  :: fault(!off[h]) off[h] = 1; image[h] = NONE; offered[h] = 0; \
+       namesake = namesake && h != LAST } \
+  :: fault(liveness[h] != DEAD) misled = misled || !off[h]; store.declared[h] = 1; note_death(h) }
+
+#define knows(h) (!off[h] && heard_lately(h) && seen[h] == image[h])
+#define is_calm (knows(0) && knows(1) && knows(2) && !gone && store.life != DELETING)
+
+active proctype world() {
+  image[0] = RUNNING;
+  do
+  move(0)
+  move(1)
+  host(0)
+  host(1)
+  host(2)
+  :: d_step { copy(store, backup) }
+  :: fault(true) elect() }
+  :: fault(true) copy(backup, store); gone = 0; elect() }
+  /* The operator deletes the guest, and then uses its name again. */
+  :: d_step { !gone && !deleting_here && store.move[0] != IN_FLIGHT && store.move[1] != IN_FLIGHT ->
+       deleting_here = 1; judge() }
+  :: d_step { gone && !namesake_made && !off[LAST] -> namesake = 1; namesake_made = 1 }
+  :: d_step { is_calm && (image[0] == RUNNING || image[1] == RUNNING || image[2] == RUNNING) ->
+       check(tells_the_truth_in_the_end, store.life == ALIVE && image[store.place] == RUNNING) }
+  :: d_step { is_calm && image[0] == NONE && image[1] == NONE && image[2] == NONE ->
+       check(tells_the_truth_in_the_end, store.life == LOST) }
+  od
+}
