@@ -11,17 +11,17 @@ from tests.lab.plan import Plan
 # For each system: how the tables name it, and what runs one trial and returns its figures.
 SYSTEMS = {
     "ferry": ("Ferry", ferry.current("postcopy")),
-    "warm": ("Ferry, warm", ferry.current("warm")),
+    "hybrid": ("Ferry, hybrid", ferry.current("hybrid")),
     "first": ("first version", ferry.older),
     "previous": ("previous version", ferry.older),
-    "previous-warm": ("previous version, warm", ferry.older),
+    "previous-hybrid": ("previous version, hybrid", ferry.older),
     "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
     "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
     "qemu-hybrid": ("QEMU, pre-copy first, no TLS", peer.qemu("--preempt", "--hybrid")),
     "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
     "qemu-tuned": ("QEMU, tuned sysctls", peer.qemu("--preempt", *peer.KEEP_RETRYING)),
     "vm-ferry": ("Ferry", real_vm.by_ferry("POSTCOPY")),
-    "vm-hybrid": ("Ferry, hybrid", real_vm.by_ferry("WARM")),
+    "vm-hybrid": ("Ferry, hybrid", real_vm.by_ferry("HYBRID")),
     "vm-qemu-postcopy": ("QEMU's post-copy", real_vm.by_qemu(postcopy=True)),
     "vm-qemu-precopy": ("QEMU's pre-copy", real_vm.by_qemu(postcopy=False)),
     "iperf3": ("iperf3", bare.iperf3(streams=1)),
@@ -94,7 +94,7 @@ CASES = {
     for case in (
         Case(
             "main-job",
-            "first previous previous-warm ferry warm",
+            "first previous previous-hybrid ferry hybrid",
             "stall_s.mean stall_s.p99 outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
             " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib",
             rounds=10,
@@ -115,19 +115,19 @@ CASES = {
         Case("busy-network-priority", "previous ferry", _BUSY),
         Case(
             "one-guest-10g",
-            f"first previous ferry warm {_RIVALS} bare-sleep bare-poll",
+            f"first previous ferry hybrid {_RIVALS} bare-sleep bare-poll",
             _ONE_GUEST,
             5,
         ),
         Case("one-guest-uncapped", f"first previous ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
         Case("one-guest-500m", "previous ferry", _ONE_GUEST),
-        Case("one-writer", "previous-warm ferry warm qemu-hybrid", _HYBRID),
-        Case("big-guest", "previous previous-warm ferry warm", f"time_over_bound {_HYBRID}"),
+        Case("one-writer", "previous-hybrid ferry hybrid qemu-hybrid", _HYBRID),
+        Case("big-guest", "previous previous-hybrid ferry hybrid", f"time_over_bound {_HYBRID}"),
         Case("accessed-bits-page", "ferry", _BITS),
         Case("accessed-bits-huge", "ferry", _BITS),
         Case("accessed-bits-none", "ferry", _BITS),
         Case("uneven-drain", "previous ferry", "time_over_bound job_s stall_s.mean"),
-        Case("one-guest-8gib", "first previous ferry warm", _ONE_GUEST),
+        Case("one-guest-8gib", "first previous ferry hybrid", _ONE_GUEST),
         Case(
             "linux-one-guest",
             "vm-ferry vm-hybrid vm-qemu-postcopy vm-qemu-precopy",

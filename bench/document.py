@@ -15,7 +15,7 @@ _SECTION = re.compile(r"^<!-- (\S+) -->\n.*?^<!-- -->$", re.M | re.S)
 def write(results):
     sections = {name: _case(results, case) for name, case in CASES.items()} | {
         "postcopy-targets": _targets(results, targets.POSTCOPY),
-        "warm-targets": _targets(results, targets.WARM),
+        "hybrid-targets": _targets(results, targets.HYBRID),
         "outages": _outages(results),
         "failures": _failures(results),
     }

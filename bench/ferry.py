@@ -34,7 +34,7 @@ def current(mode):
 
 
 def version_of(system_name):
-    return system_name.removesuffix("-warm")
+    return system_name.removesuffix("-hybrid")
 
 
 def older(trial):
@@ -42,7 +42,7 @@ def older(trial):
     document = copy.deepcopy(trial.plan.document)
     for group in document["guests"]:
         group.get("workload", {}).pop("zeroing_percent", None)
-    mode = "warm" if trial.system.endswith("-warm") else "postcopy"
+    mode = "hybrid" if trial.system.endswith("-hybrid") else "postcopy"
     return _run(trial, document, mode, os.environ | {"FERRY_BIN": str(trial.programs)})
 
 

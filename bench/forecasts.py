@@ -20,7 +20,7 @@ SILENCE_LIMIT_S = 1.5
 
 LAB_CASES = [
     ("main-job", "ferry"),
-    ("main-job", "warm"),
+    ("main-job", "hybrid"),
     ("drain-rack", "ferry"),
     ("one-guest-8gib", "ferry"),
     ("long-cut", "ferry"),
@@ -30,9 +30,9 @@ LAB_FIGURES = "job_s moves_per_guest split_s.mean stall_s.mean calm_stall_s.mean
 WEEKENDS = {
     "as it is": {},
     "the same, with `exact`": {"exact": True},
-    "`mode` warm": {"mode": "warm"},
+    "`mode` hybrid": {"mode": "hybrid"},
     "guests ten times as busy": {"accesses_per_s": 32000, "rewritten_mib_per_s": 90},
-    "the same, warm": {"accesses_per_s": 32000, "rewritten_mib_per_s": 90, "mode": "warm"},
+    "the same, hybrid": {"accesses_per_s": 32000, "rewritten_mib_per_s": 90, "mode": "hybrid"},
     "`max_hosts_down` 300": {"max_hosts_down": 300},
     "`max_hosts_down` 120": {"max_hosts_down": 120},
     "hosts of 1.75 TiB (89% full)": {"sketch": {"host_memory_mib": 1792 * 1024}},
@@ -93,7 +93,7 @@ def compare_with_lab():
     kept = results.Results(results.PATH)
     rows = []
     for case, name in LAB_CASES:
-        mode = "warm" if name == "warm" else "postcopy"
+        mode = "hybrid" if name == "hybrid" else "postcopy"
         plan = Plan.load(system.REPOSITORY / f"scenarios/{case}.json", mode=mode)
         forecast = predict(inventory_of(plan))
         forecast["job_s"] = {"mean": forecast["hours"]["mean"] * 3600}

@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 from bench import document, results
 from bench.cases import CASES, SYSTEMS
 
-_COLOURS = {"ferry": "#2a6fb0", "warm": "#e08a2e", "first": "#9dbbd8", "previous": "#6a9bc8"}
+_COLOURS = {"ferry": "#2a6fb0", "hybrid": "#e08a2e", "first": "#9dbbd8", "previous": "#6a9bc8"}
 _OTHERS = "#c4c4c4"
 
 # For each file, its panels: (case, figure, title).

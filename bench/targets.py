@@ -125,18 +125,20 @@ POSTCOPY = [
     Target("drain-rack", "fault_wait_us.p99", "median", 2000),
 ]
 
-WARM = [
-    Target("big-guest", "time_over_bound", "median", 1.4, "warm"),
-    Target("big-guest", "stall_s.mean", "median", 0.1, "warm"),
-    Target("big-guest", "wire_gib", "median", 1.3 * 32, "warm"),
-    Target("main-job", "stall_s.mean", "mean", Times(1 / 3, "previous-warm"), "warm"),
-    Target("main-job", "stall_s.mean", "mean", Times(0.5, "ferry"), "warm"),
-    Target("main-job", "calm_stall_s.mean", "mean", Times(0.2, "ferry"), "warm"),
-    Target("main-job", "split_s.mean", "mean", Times(0.2, "ferry"), "warm"),
-    Target("main-job", "wire_gib", "mean", Times(1.25, "ferry"), "warm"),
-    Target("main-job", "job_s", "mean", Times(1.25, "ferry"), "warm"),
-    Target(_TEN_G, "job_s", "median", Times(1.3, "ferry"), "warm"),
-    Target("one-guest-8gib", "blackout_ms.p50", "median", Times(1, "warm", case=_TEN_G), "warm"),
+HYBRID = [
+    Target("big-guest", "time_over_bound", "median", 1.4, "hybrid"),
+    Target("big-guest", "stall_s.mean", "median", 0.1, "hybrid"),
+    Target("big-guest", "wire_gib", "median", 1.3 * 32, "hybrid"),
+    Target("main-job", "stall_s.mean", "mean", Times(1 / 3, "previous-hybrid"), "hybrid"),
+    Target("main-job", "stall_s.mean", "mean", Times(0.5, "ferry"), "hybrid"),
+    Target("main-job", "calm_stall_s.mean", "mean", Times(0.2, "ferry"), "hybrid"),
+    Target("main-job", "split_s.mean", "mean", Times(0.2, "ferry"), "hybrid"),
+    Target("main-job", "wire_gib", "mean", Times(1.25, "ferry"), "hybrid"),
+    Target("main-job", "job_s", "mean", Times(1.25, "ferry"), "hybrid"),
+    Target(_TEN_G, "job_s", "median", Times(1.3, "ferry"), "hybrid"),
+    Target(
+        "one-guest-8gib", "blackout_ms.p50", "median", Times(1, "hybrid", case=_TEN_G), "hybrid"
+    ),
     Target(_LINUX, "client_wait_ms.p50", "median", 30, "vm-hybrid"),
     Target(_LINUX, "client_wait_ms.p50", "median", Times(1, "vm-qemu-precopy"), "vm-hybrid"),
     Target(_LINUX, "blackout_ms.p50", "median", 8, "vm-hybrid"),

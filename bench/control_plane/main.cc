@@ -7,7 +7,7 @@
 #include <iostream>
 #include <list>
 
-#include "light_host.h"
+#include "hollow_host.h"
 
 namespace ferry::bench {
 namespace {
@@ -48,9 +48,9 @@ wire::Report describe(const Options& options, uint64_t index) {
 
 [[noreturn]] void run(const Options& options) {
   net::EventLoop loop;
-  LightCell cell{loop, options.controllers, from_seconds(options.transfer_s),
-                 from_seconds(options.patch_s)};
-  std::list<LightHost> hosts;
+  HollowCell cell{loop, options.controllers, from_seconds(options.transfer_s),
+                  from_seconds(options.patch_s)};
+  std::list<HollowHost> hosts;
   for (uint64_t index = 0; index < options.hosts; ++index) {
     const wire::Report report = describe(options, index);
     auto credentials = net::Credentials::load(options.certificates / report.host());

@@ -87,7 +87,7 @@ class Bench:
             pipe = self.plane.folder / f"{cell}.pipe"
             os.mkfifo(pipe)
             self.plane.spawn(
-                *(cell, "ferry-light-hosts", "--cell", cell, "--hosts", self.hosts_in_cell),
+                *(cell, "ferry-hollow-hosts", "--cell", cell, "--hosts", self.hosts_in_cell),
                 *("--guests", len(range(index, self.guests, len(self.cells)))),
                 *("--certificates", self.plane.folder / "hosts"),
                 *("--controllers", self.plane.fleet_ports, "--transfer-s", self.options.transfer_s),
@@ -127,7 +127,7 @@ class Bench:
                 for children in Path(f"/proc/{pid}/task").glob("*/children")
                 for child in children.read_text().split()
             ],
-            "light_host": [self.plane.processes[cell].pid for cell in self.cells],
+            "hollow_host": [self.plane.processes[cell].pid for cell in self.cells],
         }
         before = {key: cpu_seconds(pids) for key, pids in groups.items()}
         took = stopwatch(action)

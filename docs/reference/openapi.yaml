@@ -491,7 +491,7 @@ components:
         source_rack: {type: string}
         destination: {type: string}
         destination_rack: {type: string}
-        mode: {type: string, enum: [postcopy, warm]}
+        mode: {type: string, enum: [postcopy, hybrid]}
         state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost]}
         presumed_lost: {type: boolean}
         reason: {type: string}
@@ -525,7 +525,7 @@ components:
         vm: {type: string, description: For migrate}
         destination: {type: string, description: For migrate; by default the planner's choice}
         hosts: {type: array, items: {type: string}, description: "For evacuate and rolling: hosts, racks, or `all`"}
-        mode: {type: string, enum: [postcopy, warm], description: "By default, the controllers' --default-mode"}
+        mode: {type: string, enum: [postcopy, hybrid], description: "By default, the controllers' --default-mode"}
         max_in_flight: {type: integer, minimum: 1}
         max_per_host: {type: integer, minimum: 1}
         max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
@@ -572,7 +572,7 @@ components:
           items:
             type: object
             properties:
-              mode: {type: string, enum: [postcopy, warm]}
+              mode: {type: string, enum: [postcopy, hybrid]}
               bytes_sent: {type: integer}
               mean_move_s: {type: number}
               mean_split_s: {type: number}

@@ -10,7 +10,7 @@ constexpr int kMostLabels = 16;
 constexpr size_t kLongestWord = 63;
 constexpr size_t kLongestSelector = 512;
 
-bool is_word(std::string_view text) {
+bool is_status(std::string_view text) {
   const auto allowed = [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.' || c == '/';
   };
@@ -48,7 +48,7 @@ Result<> check_labels(const Labels& labels) {
   std::set<std::string_view> keys{"name", "rack"};
   for (const std::string& label : labels) {
     const Term term = parse_term(label);
-    if (term.negated || !is_word(term.key) || !is_word(term.value.value_or(""))) {
+    if (term.negated || !is_status(term.key) || !is_status(term.value.value_or(""))) {
       return fail("a label is KEY=VALUE, each of 1 to 63 letters, digits, '-', '_', '.' or '/'");
     }
     if (!keys.insert(term.key).second) {
@@ -71,7 +71,7 @@ std::optional<std::string_view> Labelled::value_of(std::string_view key) const {
 
 Result<> check_selector(std::string_view selector) {
   const auto is_sound = [](const Term& term) {
-    return is_word(term.key) && (!term.value || is_word(*term.value));
+    return is_status(term.key) && (!term.value || is_status(*term.value));
   };
   if (selector.size() <= kLongestSelector && all_terms(selector, is_sound)) return {};
   return fail("a selector is KEY=VALUE, KEY!=VALUE, KEY or !KEY, or several with commas between");

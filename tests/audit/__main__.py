@@ -21,7 +21,7 @@ def _options():
     parser.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="default: fresh"
     )
-    parser.add_argument("--mode", choices=("postcopy", "warm"), default="postcopy")
+    parser.add_argument("--mode", choices=("postcopy", "hybrid"), default="postcopy")
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--drills", action="store_true", help="operators follow the runbook")
     kinds.add_argument("--no-hosts-file", action="store_true", help="the controllers get none")

@@ -6,10 +6,10 @@ import threading
 import time
 
 from tests.audit.client import Client
-from tests.audit.nemesis import Nemesis
+from tests.audit.fault_injector import FaultInjector
 from tests.audit.users import FINAL, POPULATION, Users
 from tests.lab import system
-from tests.lab.chores import Chores
+from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan.scenario import Fleet
@@ -31,9 +31,11 @@ class Run:
     def __init__(self, folder, seed, mode):
         self._fleet = fleet = Deployment(self.FLEET, keep=folder, seed=seed)
         self._client = functools.partial(Client, fleet=fleet, seed=seed)
-        self._busy, self._watching = Chores(), Chores()
+        self._busy, self._watching = BackgroundWork(), BackgroundWork()
         self._users = Users(fleet, mode, self._busy.stopping)
-        self._nemesis = Nemesis(fleet, seed, self._busy.stopping, list(fleet.topology.racks))
+        self._fault_injector = FaultInjector(
+            fleet, seed, self._busy.stopping, list(fleet.topology.racks)
+        )
         self._amnesia_due = threading.Event()
         places = {p.name: p.rack for p in fleet.topology.hosts.values()}
         mib = self.FLEET.host_memory_mib
@@ -54,7 +56,7 @@ class Run:
 
     def _populate(self):
         self._fleet.start()
-        self._nemesis.wait_for_the_store()
+        self._fault_injector.wait_for_the_store()
         self._create_guests()
         for machine in self._fleet.machines.values():
             machine.remember_disk()
@@ -77,7 +79,7 @@ class Run:
         self._repeat(self._watching, 0.3, self._users.reboot_safe_hosts, "patcher")
 
     def _start_load(self):
-        users, nemesis = self._users, self._nemesis
+        users, fault_injector = self._users, self._fault_injector
         for name in ("mover-0", "mover-1", "mover-2", "mover-3"):
             self._repeat(self._busy, 0.2, users.migrate, name)
         self._repeat(self._busy, 1, users.empty_hosts, "operator-0", ["r0", "r2"])
@@ -86,20 +88,20 @@ class Run:
         self._repeat(self._busy, 0.5, users.turn_pages, "pager")
         self._repeat(self._busy, 0.2, users.misbehave, "vandal")
         self._repeat(self._busy, 0.5, users.use_the_cli, "script")
-        self._busy.every(1, nemesis.break_the_network)
-        self._busy.every(2, nemesis.break_a_host)
+        self._busy.every(1, fault_injector.break_the_network)
+        self._busy.every(2, fault_injector.break_a_host)
         self._busy.every(2, self._break_the_control_plane)
 
-    def _repeat(self, chores, period_s, turn, name, *arguments):
-        chores.every(period_s, functools.partial(turn, self._client(name), *arguments))
+    def _repeat(self, background, period_s, turn, name, *arguments):
+        background.every(period_s, functools.partial(turn, self._client(name), *arguments))
 
     def _break_the_control_plane(self):
         if self._amnesia_due.is_set():
             self._amnesia_due.clear()
-            self._nemesis.lose_the_store()
+            self._fault_injector.lose_the_store()
             self._users.forget_cursors()
         else:
-            self._nemesis.break_the_control_plane()
+            self._fault_injector.break_the_control_plane()
 
     def _restart_the_dead(self):
         """As systemd would. The death is on record, and fails the run."""

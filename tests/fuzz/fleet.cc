@@ -11,7 +11,7 @@ using fleet::testing::Rig;
 
 constexpr size_t kMaxSteps = 60;
 
-const fleet::Settings kSettings{.power_probe = true, .settle_time = 0s, .census_time = 200ms};
+const fleet::Settings kSettings{.power_probe = true, .settle_time = 0s, .resync_time = 200ms};
 
 // Made once, since getting this far takes longer than the rest of an input.
 using Beginning = std::pair<fleet::testing::ModelHosts, fleet::testing::Store>;

@@ -58,7 +58,7 @@ void disturb(Input& input, Pair& pair) {
 
 void fuzz(Input& input) {
   const uint64_t pages = 1 + input.below(100);
-  const auto mode = input.ConsumeBool() ? wire::WARM : wire::POSTCOPY;
+  const auto mode = input.ConsumeBool() ? wire::HYBRID : wire::POSTCOPY;
   const bool may_lie = input.ConsumeBool();
   Pair pair(Pair::order_for(pages, mode), 1 + input.below(2));
 

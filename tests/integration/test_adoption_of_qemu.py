@@ -55,7 +55,7 @@ def test_an_adopted_vm_keeps_its_client_and_its_disk_and_then_moves():
     assert original.wait(60) == 0
     vm.client = stock.client
     vm.verify()
-    bed.move(vm, mode="WARM").completes()
+    bed.move(vm, mode="HYBRID").completes()
     bed.move(vm, to=bed.c).completes()
 
 

@@ -69,7 +69,7 @@ def test_impostors_get_no_page():
             stream = Stream.dial(bed.c, bed.a, keys)
             stream.send(frame)
             answer = next(stream.frames(), None)
-            assert answer is None or answer.kind == "farewell", reason
+            assert answer is None or answer.kind == "source_gone", reason
             refusals = until(lambda: bed.feed.find("refused_connection")[count - 1 :], reason)
             assert reason in refusals[0]["reason"]
         connect(bed.c, bed.a, LANE_PORT).sendall(b"GET / HTTP/1.0\r\n\r\n")
@@ -83,7 +83,7 @@ def test_a_destination_gets_no_page_before_the_commit():
     move.order(bed.a, wait=True)
     hello = {"version": 2, "migration": move.id, "ticket": move.ticket, "receiver": 1, "lanes": 2}
     hello |= {"lock": bytes(32), "pages": move.vm.spec["pages"]}
-    lies = [{"fetch": {"ranges": [0, 1]}}, {"word": {"stance": "STANCE_FINISHED"}}, {"ready": {}}]
+    lies = [{"fetch": {"ranges": [0, 1]}}, {"status": {"phase": "PHASE_FINISHED"}}, {"ready": {}}]
     for epoch, lie in enumerate(lies, 1):
         stream = Stream.dial(bed.b, bed.a, host_keys(bed.b))
         stream.send(Frame.of(epoch, hello=hello))
@@ -140,9 +140,9 @@ def test_a_guest_that_truncates_its_image_harms_only_itself(mode, side):
             results
             == {
                 ("POSTCOPY", "source"): ["DIED", "LOST"],
-                ("WARM", "source"): ["DIED", "ABORTED"],
+                ("HYBRID", "source"): ["DIED", "ABORTED"],
                 ("POSTCOPY", "destination"): ["DIED"],
-                ("WARM", "destination"): ["ABORTED"],
+                ("HYBRID", "destination"): ["ABORTED"],
             }[mode, side]
         )
 
@@ -171,7 +171,7 @@ def test_a_guest_that_scribbles_harms_nobody_else():
         assert int(flags, 8) & os.O_ACCMODE == os.O_RDONLY
 
         with open(shared_file(vm, bed.a, "page log"), "r+b", buffering=0) as log:
-            move = bed.move(vm, bed.c, "WARM")
+            move = bed.move(vm, bed.c, "HYBRID")
             while not move.lines("progress"):
                 os.pwrite(log.fileno(), os.urandom(vm.spec["pages"] // 4), 0)
     move.completes()

@@ -57,7 +57,7 @@ def a_move_goes_twice_as_fast_as_its_cap(record):
             request["bandwidth_mbit"] /= 2
 
 
-@caught_by("a_warm_pass_slows_no_guest")
+@caught_by("a_precopy_slows_no_guest")
 def guests_lose_a_quarter_of_their_speed(record):
     for process in record.processes:
         process.last_steps = [steps * 0.75 for steps in process.last_steps]

@@ -88,7 +88,7 @@ def test_an_unanswered_job_says_how_to_repeat_it(fleet):
         (["ev"], ["evacuate", "events"]),
         (["-o", "json", "host", "un"], ["uncordon"]),
         (["roll", "--max-h"], ["--max-hosts-down"]),
-        (["migrate", "--mode", ""], ["postcopy", "warm"]),
+        (["migrate", "--mode", ""], ["hybrid", "postcopy"]),
     ],
 )
 def test_completion(words, offers):

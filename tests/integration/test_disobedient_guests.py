@@ -93,7 +93,7 @@ def test_hybrid_mode_is_refused_by_a_guest_that_cannot_track_its_writes():
     bed = disobedient()
     vm = bed.boot(8)
     Habit(bed.a, "refuses_track")
-    aborts(bed.move(vm, mode="WARM"), "can't track its writes: it would rather not")
+    aborts(bed.move(vm, mode="HYBRID"), "can't track its writes: it would rather not")
     bed.move(vm).completes()
 
 
@@ -126,8 +126,8 @@ def test_a_guest_that_will_not_run_again_is_reported_and_tried_until_it_does():
 def test_a_stop_that_lands_after_an_abort_and_a_restart_is_undone():
     bed = Agents(link_mbit=0)
     vm = bed.boot(32)
-    move = bed.move(vm, mode="WARM", bandwidth_mbit=200)
-    move.wait("warming")
+    move = bed.move(vm, mode="HYBRID", bandwidth_mbit=200)
+    move.wait("precopy_started")
     os.kill(pid := vm.pid(bed.a), signal.SIGSTOP)
     time.sleep(4)
     move.tell(bed.a, "ABORT")
@@ -181,8 +181,8 @@ def test_the_destinations_socket_breaks_at_the_handover():
 @sandboxed
 def test_the_sources_socket_breaks_during_the_pre_copy():
     bed = Agents(link_mbit=0)
-    move = bed.move(bed.boot(16, accesses_per_s=200), mode="WARM", bandwidth_mbit=100)
-    move.wait("warming")
+    move = bed.move(bed.boot(16, accesses_per_s=200), mode="HYBRID", bandwidth_mbit=100)
+    move.wait("precopy_started")
     break_sockets(move.vm.pid(bed.a))
     soon(lambda: move.lines("finished"), "the move to finish")
     move.completes()

@@ -33,8 +33,8 @@ def is_kind(kind):
     return lambda lane, frame: frame.kind == kind
 
 
-def is_word(stance):
-    return lambda lane, frame: frame.kind == "word" and frame.message.word.stance == stance
+def is_status(phase):
+    return lambda lane, frame: frame.kind == "status" and frame.message.status.phase == phase
 
 
 def carries_pages(lane, frame):
@@ -48,10 +48,10 @@ LOSSES = {
     "proceed": is_kind("proceed"),
     "ready": is_kind("ready"),
     "start": is_kind("start"),
-    "word of the start": is_word(STARTED),
+    "status of the start": is_status(STARTED),
     "pages": carries_pages,
-    "word of the finish": is_word(FINISHED),
-    "farewell": is_kind("farewell"),
+    "status of the finish": is_status(FINISHED),
+    "source_gone": is_kind("source_gone"),
 }
 
 
@@ -59,8 +59,8 @@ LOSSES = {
 @pytest.mark.parametrize("lost", LOSSES)
 @sandboxed
 def test_the_stream_ends_just_before_a_frame(mode, lost):
-    # Bulk transfer waits for the word of the start, or the two words could become one.
-    bed, tap, move = tapped(["postcopy"] if lost == "word of the start" else [], mode)
+    # Bulk transfer waits for the status of the start, or the two statuses could become one.
+    bed, tap, move = tapped(["postcopy"] if lost == "status of the start" else [], mode)
     caught = tap.intercept(LOSSES[lost], hang_up)
     move.begin()
     first(caught)
@@ -188,7 +188,7 @@ def test_old_hellos_and_old_connections_leave_the_new_channel_alone():
 
     for lane in old:
         Stream.dial(bed.b, bed.a, host_keys(bed.b)).send(lane.hello)
-        lane.source.send(Frame.of(1, word={"stance": FINISHED}))
+        lane.source.send(Frame.of(1, status={"phase": FINISHED}))
     until(lambda: len(move.lines("stale_frame", role="source")) >= 2 * len(old), "stale frames")
     for lane in old:
         hang_up(lane, None)
@@ -221,13 +221,13 @@ def test_a_start_after_an_abort_is_ignored():
     caught = tap.intercept(is_kind("start"))
     move.begin()
     lane, start = first(caught)
-    refusal = tap.intercept(is_kind("word"))
+    refusal = tap.intercept(is_kind("status"))
     move.tell(bed.a, "ABORT")  # too late on this side
     move.tell(bed.b, "ABORT")
-    _, word = first(refusal)
+    _, status = first(refusal)
     assert move.vm.state(bed.a) == "FROZEN"
     lane.destination.send(start)
-    lane.source.send(word)
+    lane.source.send(status)
     move.aborts("refused")
     assert not move.vm.record(bed.b).runs
 
@@ -246,7 +246,7 @@ def test_an_old_start_does_not_reach_a_newer_migration():
     lane.destination.send(start)
     replay = Stream.dial(bed.b, bed.a, host_keys(bed.b))
     replay.send(lane.hello)
-    assert next(replay.frames()).kind == "farewell"
+    assert next(replay.frames()).kind == "source_gone"
     assert not newer.lines("started")
     newer.repeat_order()
     newer.completes()
@@ -304,7 +304,7 @@ BAD_QUESTIONS = {
     "outside the image": lambda frame: Frame.of(frame.epoch, fetch={"ranges": [-5, 1]}),
     "too many pages": lambda frame: Frame.of(frame.epoch, fetch={"ranges": [0, 4096]}),
     "no pages": lambda frame: Frame.of(frame.epoch, fetch={}),
-    "a refusal after the start": lambda frame: Frame.of(frame.epoch, word={"stance": 3}),
+    "a refusal after the start": lambda frame: Frame.of(frame.epoch, status={"phase": 3}),
     "a map out of turn": lambda frame: Frame.of(frame.epoch, map_part={"last": True}),
 }
 

@@ -25,7 +25,7 @@ def test_no_fault(mode):
     bed = Agents()
     move = bed.move(bed.boot(), mode=mode)
     move.completes()
-    assert bool(move.lines("warming")) == (mode == "WARM")
+    assert bool(move.lines("precopy_started")) == (mode == "HYBRID")
     assert counter(bed.a, "bad_frames") == counter(bed.b, "bad_frames") == 0
 
 
@@ -109,10 +109,10 @@ def test_a_hung_stream_delivers_its_frames_late(mode, receiver):
 
 @pytest.mark.parametrize("fault", ["cut", "source crash", "destination crash"])
 @sandboxed
-def test_a_fault_in_the_warm_pass_stalls_nobody_and_repeats_nothing(fault):
+def test_a_fault_in_the_precopy_stalls_nobody_and_repeats_nothing(fault):
     bed = Agents(hold=["half"])
     vm = bed.boot()
-    move = bed.move(vm, mode="WARM")
+    move = bed.move(vm, mode="HYBRID")
     move.reach_quarter()
     *side, do = fault.split()
     landed = bed.fault(do, getattr(move, side[0]).name if side else move.path)
@@ -136,10 +136,10 @@ def test_a_fault_in_the_warm_pass_stalls_nobody_and_repeats_nothing(fault):
 
 
 @sandboxed
-def test_the_warm_pass_ends_however_fast_the_guest_writes():
+def test_the_precopy_ends_however_fast_the_guest_writes():
     bed = Agents(link_mbit=200)
     vm = bed.boot(64, pattern="uniform", write_percent=100, accesses_per_s=50_000)
-    bed.move(vm, mode="WARM").completes()
+    bed.move(vm, mode="HYBRID").completes()
     assert counter(bed.a, "page_bytes_sent") <= 2.1 * vm.spec["pages"] * 4096
 
 

@@ -90,7 +90,7 @@ def test_a_vm_goes_only_where_it_can_run_and_its_console_follows_it():
     with_a_real_vm(check, without_bridge=["r0h1"])
 
 
-@pytest.mark.parametrize("point, mode", [("half", "warm"), ("postcopy", "postcopy")])
+@pytest.mark.parametrize("point, mode", [("half", "hybrid"), ("postcopy", "postcopy")])
 def test_a_vm_that_shuts_down_in_mid_move_is_no_loss(point, mode):
     def check(fleet, press):
         held = []

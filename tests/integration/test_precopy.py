@@ -16,7 +16,7 @@ def has_its_huge_mappings(vm):
 @sandboxed
 def test_a_later_pass_survives(fault):
     bed = Agents()
-    move = bed.move(bed.boot(32, accesses_per_s=400, **WRITER), mode="WARM", bandwidth_mbit=100)
+    move = bed.move(bed.boot(32, accesses_per_s=400, **WRITER), mode="HYBRID", bandwidth_mbit=100)
     move.wait("another_pass")
     if fault == "reset":
         bed.fault("reset", bed.a.name)
@@ -31,7 +31,7 @@ def test_a_later_pass_survives(fault):
 def test_a_guest_that_outwrites_the_link_goes_to_postcopy_early():
     bed = Agents(hold=["postcopy"])
     vm = bed.boot(32, accesses_per_s=20_000, **WRITER)
-    move = bed.move(vm, mode="WARM", bandwidth_mbit=40)
+    move = bed.move(vm, mode="HYBRID", bandwidth_mbit=40)
     bed.reach("postcopy")
     assert all(line["data_pages_arrived"] < line["data_pages"] for line in move.lines("progress"))
     assert not move.lines("another_pass")
@@ -52,7 +52,7 @@ def test_huge_mappings_come_back_after_a_move(mode):
 def test_huge_mappings_come_back_after_an_aborted_precopy():
     bed = Agents(hold=["half"])
     vm = bed.boot(64, accesses_per_s=100)
-    move = bed.move(vm, mode="WARM")
+    move = bed.move(vm, mode="HYBRID")
     bed.reach("half")
     move.tell(bed.a, "ABORT")
     move.aborts()

@@ -102,7 +102,7 @@ def test_huge_mappings_get_dirty_a_page_at_a_time_and_come_back():
     vm = bed.boot_linux()
     vm.serve()
     assert huge_mapped_kib(vm.pid(bed.a))
-    move = bed.move(vm, mode="WARM")
+    move = bed.move(vm, mode="HYBRID")
     bed.reach("half")
     vm.runs_on()
     assert huge_mapped_kib(vm.pid(bed.a)) == 0
@@ -213,7 +213,7 @@ def test_hybrid_mode_is_refused_where_writes_cannot_be_tracked():
     bed = LinuxAgents(flags={A: meddling("old_kernel")})
     assert "Linux 6.7" in bed.hypervisor(bed.a)["no_hybrid"]
     vm = busy_vm(bed)
-    bed.move(vm, mode="WARM").aborts("Linux 6.7")
+    bed.move(vm, mode="HYBRID").aborts("Linux 6.7")
     bed.move(vm).completes()
 
 
@@ -234,7 +234,7 @@ def test_a_reboot_and_a_shutdown_in_mid_move_are_reported(mode):
 
     vm.client.stop()
     waiting = bed.move(vm, to=bed.c, mode=mode, bandwidth_mbit=200)
-    waiting.wait("started" if mode == "POSTCOPY" else "warming")
+    waiting.wait("started" if mode == "POSTCOPY" else "precopy_started")
     vm.press(image.POWER_OFF_PORT)
     home = bed.c if waiting.outcome(bed.b)["result"] == "COMPLETED" else bed.b
     until(lambda: vm.report(home)["condition"].get("trouble") == "SHUT_DOWN", "the shutdown")

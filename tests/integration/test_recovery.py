@@ -151,7 +151,7 @@ def test_many_migrations_both_ways_take_no_more_threads_and_leak_nothing():
     count = lambda what: len(os.listdir(agent / what))
     vms = [bed.boot(8, on=host, accesses_per_s=100) for host in 30 * [bed.a, bed.b]]
     threads, descriptors = count("task"), count("fd")
-    for mode in ("POSTCOPY", "WARM", "POSTCOPY"):
+    for mode in ("POSTCOPY", "HYBRID", "POSTCOPY"):
         moves = [bed.move(vm, bed.b if vm.host is bed.a else bed.a, mode) for vm in vms]
         bed.reach("postcopy", len(vms))
         assert count("task") == threads
@@ -170,7 +170,7 @@ def test_pages_that_are_cleared_after_their_pre_copy_arrive_as_zeros(huge_pages,
     bed = Agents(hold=["half"])
     workload = {"pattern": "sequential", "write_percent": 100, "zeroing_percent": zeroing_percent}
     vm = bed.boot(32, huge_pages=huge_pages, accesses_per_s=1000, **workload)
-    move = bed.move(vm, mode="WARM")
+    move = bed.move(vm, mode="HYBRID")
     bed.reach("half")
     steps = lambda: min(vm.record(bed.a).last_steps)
     copied_at = steps()

@@ -10,7 +10,7 @@ import time
 from types import SimpleNamespace
 
 from tests.lab import sandbox, system
-from tests.lab.chores import Chores
+from tests.lab.background import BackgroundWork
 from tests.lab.fleet import credentials
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan.topology import API_PORT
@@ -32,11 +32,11 @@ class Fleet(Agents, Deployment):
         for host in self.hosts.values():
             for number in range(guests):
                 self.create(f"{host.name}-{number}", host)
-        self.chores = Chores()
-        self.patcher = Patcher(self, SimpleNamespace(patch_s=0.2), self.chores, lambda _: None)
+        self.background = BackgroundWork()
+        self.patcher = Patcher(self, SimpleNamespace(patch_s=0.2), self.background, lambda _: None)
         self.firmware = firmware
         self.patcher.firmware = lambda host: self.firmware
-        self.chores.every(0.1, self.patcher.step_if_rolling)
+        self.background.every(0.1, self.patcher.step_if_rolling)
 
     def create(self, name, host, mib=8, **more):
         request = {"id": name, "host": host.name, "memory_mib": mib} | more
@@ -184,7 +184,7 @@ def test_a_window_a_fit_check_and_an_urgent_evacuation():
 def test_a_move_is_aborted_and_another_is_sped_up_in_flight():
     fleet = Fleet(guests=0)
     fleet.create("vm", fleet.a, mib=64)
-    fleet.submit({"kind": "migrate", "vm": "vm", "mode": "warm", "bandwidth_mbit": 2})
+    fleet.submit({"kind": "migrate", "vm": "vm", "mode": "hybrid", "bandwidth_mbit": 2})
     (move,) = until(lambda: [m for m in fleet.moves() if m["bytes_done"]], "the pre-copy")
     assert "pre-copy" in fleet.must("migrations")
     fleet.must(f"migration abort {move['id']}")

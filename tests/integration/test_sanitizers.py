@@ -37,7 +37,7 @@ def test_no_report(agent):
         for mib in (8, 24, 32, 512)[: 4 if host is bed.a else 3]
     ]
     other = lambda vm: bed.b if vm.host is bed.a else bed.a
-    for modes in (["POSTCOPY", "WARM"], ["WARM", "POSTCOPY"]):
+    for modes in (["POSTCOPY", "HYBRID"], ["HYBRID", "POSTCOPY"]):
         moves = []
         for number, vm in enumerate(vms):
             mbit = vm.spec["pages"] // 600 + 1  # so that each lasts through the faults

@@ -81,7 +81,7 @@ def set_programs_aside(bug):
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="./dev planted", description=__doc__)
+    parser = argparse.ArgumentParser(prog="./dev mutants", description=__doc__)
     parser.add_argument("names", nargs="*", help="only these bugs")
     parser.add_argument("--no-lab", action="store_true", help="only the simulator")
     options = parser.parse_args()

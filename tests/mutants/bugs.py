@@ -130,7 +130,7 @@ BUGS = [
                 "& (~memory_.dirty_word(index) | 1)",
             )
         ],
-        "warm",
+        "hybrid",
     ),
     Bug(
         "stale-zeroed-page",
@@ -148,7 +148,7 @@ BUGS = [
                 "  return old == kGarbage ? kZeros : old; });",
             ),
         ],
-        "warm",
+        "hybrid",
     ),
     Bug(
         "dirty-bit-cleared-twice",
@@ -156,8 +156,8 @@ BUGS = [
         [core("page_server.cc", ": copied_.absent(range)", ": PageRanges{range}")],
     ),
     Bug(
-        "torn-warm-copy",
-        "a warm copy is still trusted while it is being overwritten",
+        "torn-provisional-copy",
+        "a provisional copy is still trusted while it is being overwritten",
         [core("gate.cc", "provisional_.erase(range);", "provisional_.count(range);")],
     ),
     Bug(
@@ -268,9 +268,9 @@ BUGS = [
         [host("state.cc", "if (orders.term() < state_.highest_term())", "if (orders.term() == 0)")],
     ),
     Bug(
-        "hasty-farewell",
+        "hasty-source_gone",
         "a new agent says that an image is gone before its guest has answered",
-        [host("host_guests.cc", "switchboard_.withhold_farewell(guest->key().first);", "")],
+        [host("host_guests.cc", "switchboard_.withhold_source_gone(guest->key().first);", "")],
     ),
     Bug(
         "forgotten-source",
@@ -295,7 +295,7 @@ BUGS = [
         "postcopy",
     ),
     Bug(
-        "no-census",
+        "no-resync",
         "a guest that an old record places on a dead host is lost at once",
         [
             fleet(
@@ -307,8 +307,8 @@ BUGS = [
         ],
     ),
     Bug(
-        "census-from-memory",
-        "a census of the hosts that happen to be remembered proves a loss",
+        "resync-from-memory",
+        "a resync of the hosts that happen to be remembered proves a loss",
         [fleet("judge_guests.cc", "resynced && model_.cell->hosts_are_listed", "resynced")],
     ),
     Bug(

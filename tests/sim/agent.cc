@@ -10,9 +10,10 @@ Agent::Agent(World& world, sim::Machine& machine)
   std::erase_if(machine_.guests, [this](const auto& entry) {
     Guest& guest = *entry.second;
     if (guest.process.alive()) {
-      host_.adopt(std::make_shared<Tenant>(world_, machine_, guest, /*found=*/true), guest.epitaph);
+      host_.adopt(std::make_shared<Tenant>(world_, machine_, guest, /*found=*/true),
+                  guest.tombstone);
     } else {
-      host_.bury(guest.epitaph);
+      host_.bury(guest.tombstone);
     }
     return !guest.process.alive();
   });
@@ -155,14 +156,14 @@ void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
     return socket.send(Parcel{{frame.epoch, migration::pong_for(frame.message.ping())}});
   }
   socket.on_packet = [](Packet&) {};
-  const auto [source, farewell] = host_.switchboard().route(frame.message.hello());
+  const auto [source, source_gone] = host_.switchboard().route(frame.message.hello());
   if (source) return static_cast<Outbound&>(*source).greet(socket, frame);
-  if (!farewell) {
-    world_.reach("farewell withheld");
+  if (!source_gone) {
+    world_.reach("source_gone withheld");
     return socket.close();
   }
-  world_.reach("farewell from an agent with no record");
-  say_farewell(socket, frame.epoch);
+  world_.reach("source_gone from an agent with no record");
+  say_source_gone(socket, frame.epoch);
 }
 
 void Agent::replay_hello() {

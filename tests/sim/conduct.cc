@@ -46,7 +46,7 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
 // A guest is split from its source's commit until it is whole, refused or lost.
 void Conduct::on_commit() const {
   if (rules_.budgets().empty() || amnesia_) return;
-  const size_t split = world_.referee.count_split_guests();
+  const size_t split = world_.checker.count_split_guests();
   world_.reach("commit under a budget");
   demand(split <= rules_.budgets(0).max_moving(), "budgets", "{} guests are split at once", split);
 }

@@ -85,8 +85,8 @@ void Controller::take_seat() {
 
   // Its calendar may be minutes out, either way.
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
-  cell_.emplace(fleet::Reign{CellId("default"), Term(highest_term_), process.now(), unix_s,
-                             [&random = world_.random] { return random.word(); }},
+  cell_.emplace(fleet::Leadership{CellId("default"), Term(highest_term_), process.now(), unix_s,
+                                  [&random = world_.random] { return random.word(); }},
                 fleet::Settings{.power_probe = world_.mix.power_probe, .check_invariants = true},
                 records);
   if (world_.mix.hosts_file) {
@@ -176,9 +176,9 @@ void Controller::hear(wire::Report report, Time now) {
 void Controller::command(const api::Command& command) {
   if (world_.tracing) world_.trace("c{} is asked: {}", node, command.ShortDebugString());
   cell_->handle_command(fleet::CommandId(), command, process.now());
-  if (const std::string& name = command.delete_vm(); world_.referee.knows(name)) {
+  if (const std::string& name = command.delete_vm(); world_.checker.knows(name)) {
     const std::optional<api::Vm> vm = cell_->vm(VmId(name));
-    if (!vm || vm->state() == api::Vm::deleting) world_.referee.on_delete_accepted(name);
+    if (!vm || vm->state() == api::Vm::deleting) world_.checker.on_delete_accepted(name);
   }
   poll();
 }
@@ -209,7 +209,7 @@ void Controller::poll() {
   if (leading_cell()) world_.conduct.on_effects(*cell_, effects);
   for (const api::Event& event : effects.events) {
     world_.trace("c{} announces {} {}: {}", node, event.kind(), event.state(), event.message());
-    world_.referee.on_event(event);
+    world_.checker.on_event(event);
     world_.person.on_event(event);
   }
   for (const auto& [id, reply] : effects.replies) {
@@ -222,7 +222,7 @@ void Controller::poll() {
   for (const fleet::Patch& patch : effects.patches) {
     Machine& host = world_.machine(patch.host.value);
     if (leading_cell() && host.state.incarnation() == patch.incarnation.value) {
-      world_.referee.on_called_safe(host.node);
+      world_.checker.on_called_safe(host.node);
     }
   }
   if (!effects.writes.empty()) write(std::move(effects.writes));
@@ -240,7 +240,7 @@ void Controller::write(std::vector<fleet::Write> writes) {
           const auto count = world_.random.percent(20) ? 1 : std::ssize(writes);
           for (const fleet::Write& one : std::span(writes).first(count)) {
             world_.store.apply(one);
-            if (one.record && one.record->has_vm()) world_.referee.on_recorded(one.record->vm());
+            if (one.record && one.record->has_vm()) world_.checker.on_recorded(one.record->vm());
           }
           writes.erase(writes.begin(), writes.begin() + count);
           if (!writes.empty()) return write(std::move(writes));

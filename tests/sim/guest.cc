@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "tests/sim/referee.h"
+#include "tests/sim/checker.h"
 
 namespace ferry::sim {
 
@@ -13,7 +13,7 @@ uint64_t Bitmap::count() const {
                                std::popcount<uint64_t>);
 }
 
-Guest::Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec vm, uint64_t generation)
+Guest::Guest(Stage& stage, Checker& checker, Node node, wire::VmSpec vm, uint64_t generation)
     : node(node),
       spec(std::move(vm)),
       generation(generation),
@@ -21,7 +21,7 @@ Guest::Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec vm, uint64_
       block(spec.pages()),
       pages(spec.pages(), kGarbage),
       stage_(stage),
-      referee_(referee),
+      checker_(checker),
       reaction_time_(stage.random.scale(10us, 50ms)),
       mapped_(spec.pages()),
       dirty_(spec.pages()),
@@ -36,11 +36,11 @@ void Guest::boot() {
   for (uint64_t page = 0; page < pages.size();) {
     const bool zeros = random.percent(zero_percent);
     const uint64_t end = std::min(page + random.between(1, longest_run), pages.size());
-    while (page < end) pages[page++] = zeros ? kZeros : referee_.new_contents();
+    while (page < end) pages[page++] = zeros ? kZeros : checker_.new_contents();
   }
   registered_ = false;
   run_ = Status::RUNNING;
-  referee_.on_boot(*this);
+  checker_.on_boot(*this);
 }
 
 void Guest::receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer) {
@@ -130,14 +130,14 @@ void Guest::run() {
     stage_.reach("guest stopped, then resumed uncommitted");
   }
   run_ = Status::RUNNING;
-  referee_.on_run(*this, steps_);
+  checker_.on_run(*this, steps_);
   repeat_faults();
 }
 
 void Guest::shut_down() {
   if (!running()) return;
   run_ = Status::SHUT_DOWN;
-  referee_.on_shut_down(*this);
+  checker_.on_shut_down(*this);
 }
 
 void Guest::stop_by_itself() {
@@ -171,20 +171,20 @@ void Guest::access(Vcpu& vcpu) {
     return;
   }
   ++steps_;
-  referee_.on_read(*this, vcpu.page);
+  checker_.on_read(*this, vcpu.page);
   if (stage_.random.percent(stage_.mix.write_percent)) write(vcpu.page);
 }
 
 void Guest::write(uint64_t page) {
   pages[page] =
-      stage_.random.percent(stage_.mix.zeroing_percent) ? kZeros : referee_.new_contents();
+      stage_.random.percent(stage_.mix.zeroing_percent) ? kZeros : checker_.new_contents();
   if (tracking_) dirty_.set().insert({page, page + 1});
-  referee_.on_write(*this, page);
+  checker_.on_write(*this, page);
 }
 
 void Guest::map(PageRange range) {
   if (!registered_) return;
-  referee_.on_map(*this, range);
+  checker_.on_map(*this, range);
   mapped_.set().insert(range);
   if (!pages_to_load_.empty() && mapped_.has(pages_to_load_.back())) continue_loading();
   for (Vcpu& vcpu : vcpus_) {
@@ -204,7 +204,7 @@ void Guest::repeat_faults() {
 
 void Guest::release() {
   if (!registered_) return;
-  referee_.on_map(*this, {0, pages.size()});
+  checker_.on_map(*this, {0, pages.size()});
   registered_ = false;
   repeat_faults();
 }
@@ -226,7 +226,7 @@ void Guest::clear_dirty(PageRange range) {
 // A real guest runs on while its agent is in the middle of a step.
 void Guest::race_with_agent(PageRange range) {
   if (!running() || registered_ || !stage_.random.percent(stage_.mix.write_percent / 3)) return;
-  stage_.reach("write raced with the warm pass");
+  stage_.reach("write raced with the pre-copy phase");
   write(range.begin + stage_.random.below(range.size()));
 }
 

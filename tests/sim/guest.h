@@ -8,7 +8,7 @@
 
 namespace ferry::sim {
 
-class Referee;
+class Checker;
 
 constexpr Contents kZeros = 0;
 constexpr Contents kGarbage = ~Contents{0};  // never written, or half written
@@ -44,7 +44,7 @@ class Guest final : public migration::SourceMemory {
   using OnStatus = std::function<void(Status)>;
 
   // It starts empty, and faults on every page.
-  Guest(Stage& stage, Referee& referee, Node node, wire::VmSpec spec, uint64_t generation);
+  Guest(Stage& stage, Checker& checker, Node node, wire::VmSpec spec, uint64_t generation);
 
   // Runs as a new VM, from memory of its own making.
   void boot();
@@ -84,7 +84,7 @@ class Guest final : public migration::SourceMemory {
   Process process;
   ControlBlock block;
   std::vector<Contents> pages;
-  wire::Outcome epitaph;
+  wire::Outcome tombstone;
   // Breaks the present agent's connection.
   Task hang_up;
 
@@ -105,7 +105,7 @@ class Guest final : public migration::SourceMemory {
   void race_with_agent(migration::PageRange range);
 
   Stage& stage_;
-  Referee& referee_;
+  Checker& checker_;
   const Duration reaction_time_;
   Status::Run run_ = Status::EMPTY;
   uint64_t connections_ = 0;

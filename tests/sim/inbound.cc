@@ -15,7 +15,7 @@ Inbound::Inbound(World& world, Machine& machine, Guest& guest)
       core_(block_.inbound, block_.held.set(), block_.provisional.set(), world.mix.bulk_lanes, {},
             machine.process.now()) {}
 
-void Inbound::check() { world_.referee.on_destination_step(guest_); }
+void Inbound::check() { world_.checker.on_destination_step(guest_); }
 
 void Inbound::set_bandwidth(uint32_t mbit) {
   step([&](Time now) { core_.set_bandwidth(mbit, now); });
@@ -115,7 +115,7 @@ void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
     if (machine_.failing_installs > 0) {
       --machine_.failing_installs;
       world_.reach("install failed");
-      world_.referee.on_ledger_broken(core_.spec().vm().vm());
+      world_.checker.on_ledger_broken(core_.spec().vm().vm());
       socket.set_busy(false);
       return step([&](Time now) { core_.on_install_failed(*install, "no room", now); });
     }
@@ -130,10 +130,10 @@ void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
 
 void Inbound::write(const Install& install, const std::vector<Contents>& payload, Epoch epoch) {
   const auto write_range = [&](PageRange range, auto contents_of) {
-    world_.referee.on_install(guest_, range, epoch);
+    world_.checker.on_install(guest_, range, epoch);
     const bool dies = machine_.fuse_ends_at(CrashPoint::kBytes);
     if (dies) range.end = range.begin + world_.random.below(range.size());
-    if (guest_.pages[range.begin] != kGarbage) world_.reach("warm copy replaced");
+    if (guest_.pages[range.begin] != kGarbage) world_.reach("provisional copy replaced");
     for (uint64_t i = 0; i < range.size(); ++i) guest_.pages.at(range.begin + i) = contents_of(i);
     if (!dies) return;
     guest_.pages[range.end] = kGarbage;
@@ -146,7 +146,7 @@ void Inbound::write(const Install& install, const std::vector<Contents>& payload
     if (range.size() > wire::kMaxFramePages) world_.reach("zeros ran on through a hole");
     write_range(range, [](uint64_t) { return kZeros; });
   }
-  if (!install.good.empty()) world_.reach("warm copy kept by the review");
+  if (!install.good.empty()) world_.reach("provisional copy kept by the review");
   if (install.duplicates > 0) world_.reach("duplicate page dropped");
 }
 

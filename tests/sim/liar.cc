@@ -64,7 +64,7 @@ wire::Report invent_claims(World& world, const Machine& liar, const fleet::Cell&
   for (const Machine& machine : world.machines) {
     for (const auto& [key, guest] : machine.guests) {
       const bool sent_there = !leader.migrations({.host = liar.name, .vm = key.first}).empty();
-      if (sent_there || !world.referee.is_stranger_to(key.first, liar.node)) continue;
+      if (sent_there || !world.checker.is_stranger_to(key.first, liar.node)) continue;
       wire::VmSpec vm = guest->spec;
       if (!known_ids.contains(vm.vm())) {
         vm.set_name(wire::name_of(guest->spec));

@@ -58,13 +58,13 @@ void Machine::swap_disk(Disk disk) {
 }
 
 Guest& Machine::make_guest(const wire::VmSpec& spec, uint64_t generation) {
-  return every_guest_.emplace_back(world_, world_.referee, node, spec, generation);
+  return every_guest_.emplace_back(world_, world_.checker, node, spec, generation);
 }
 
 void Machine::kill_guest(Guest& guest) {
   if (!guest.process.alive()) return;
   world_.trace("{} is killed", guest.name());
-  world_.referee.on_killed(guest);
+  world_.checker.on_killed(guest);
   guest.process.kill();
   if (agent) process.after(world_.random.up_to(2ms), [this, &guest] { agent->on_exit(guest); });
 }

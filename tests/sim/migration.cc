@@ -81,14 +81,14 @@ void Migration::perform(migration::Effect& effect) {
       world_.trace("{} {} epoch {}: {}", machine_.name, spec.id(), note->epoch.value,
                    describe(note->event, note->fields));
     }
-    world_.referee.on_note(spec, *note);
+    world_.checker.on_note(spec, *note);
     if (note->event == "committed") world_.conduct.on_commit();
     if (note->event == "flowing" || note->event == "stale_frame") return;
-    world_.nemesis.on_milestone(spec);
+    world_.fault_injector.on_milestone(spec);
     machine_.agent->host().report_soon();
   } else if (const auto* orphan = std::get_if<migration::Orphan>(&effect)) {
     if (orphan->outcome.result() == wire::Outcome::LOST) world_.reach("split guest orphaned");
-    world_.referee.on_end(orphan->outcome, record_);
+    world_.checker.on_end(orphan->outcome, record_);
     machine_.process.after(
         0ns, [this, outcome = orphan->outcome] { machine_.agent->host().on_orphaned(outcome); });
   } else if (const auto* end = std::get_if<migration::End>(&effect)) {
@@ -100,7 +100,7 @@ void Migration::perform(migration::Effect& effect) {
 
 void Migration::ask_guest(migration::AskGuest& request) {
   if (!link) return;
-  world_.nemesis.on_milestone(spec());
+  world_.fault_injector.on_milestone(spec());
   link->ask(std::move(request), [this](const migration::GuestAnswer& answer) {
     if (answer.kind == migration::GuestAnswer::Kind::kOverdue) world_.reach("guest overdue");
     step([&](Time) { side().on_guest_answer(answer); });
@@ -126,8 +126,8 @@ void Migration::transmit(migration::Send& send) {
 void Migration::finish(const wire::Outcome& outcome) {
   world_.trace("{} {} ended: {} {}", machine_.name, outcome.id(),
                wire::Outcome::Result_Name(outcome.result()), outcome.reason());
-  world_.referee.on_end(outcome, record_);
-  world_.nemesis.on_milestone(outcome.migration());
+  world_.checker.on_end(outcome, record_);
+  world_.fault_injector.on_milestone(outcome.migration());
   last_report_ = outcome.last_report();
   if (role() == wire::DESTINATION) {
     for (const auto& [id, socket] : lanes_) socket->close();

@@ -51,7 +51,7 @@ class Migration : public host::Migration {
   std::optional<wire::MigrationReport> last_report_;
 };
 
-void say_farewell(Socket& socket, Epoch epoch);
+void say_source_gone(Socket& socket, Epoch epoch);
 
 class Outbound final : public Migration {
  public:

@@ -49,7 +49,7 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
     Machine& host = world_.machine(view.id());
     const bool same_boot = host.powered && view.incarnation() == host.state.incarnation();
     if (view.safe_to_reboot() && same_boot) {
-      world_.referee.on_called_safe(host.node);
+      world_.checker.on_called_safe(host.node);
       if (view.state() == api::patching || (world_.storming() && world_.random.percent(20))) {
         reboot(host);
         continue;
@@ -64,7 +64,7 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
     if (!view.reachable() && view.state() != api::dead) declare_dead(view);
   }
   if (world_.storming()) return;
-  if (world_.nemesis.is_spent()) settle_presumptions(cell);
+  if (world_.fault_injector.is_spent()) settle_presumptions(cell);
   if (last_job_ && !cell.job(JobId(last_job_->submit_job().id()))) send(*last_job_);
   for (const api::Job& job : cell.jobs(kActive)) {
     if (job.state() != api::Job::paused) continue;
@@ -85,7 +85,7 @@ void Operator::settle_presumptions(const fleet::Cell& cell) {
   if (vms.empty()) return;
   for (const Machine& machine : world_.machines) {
     const std::optional<api::Host> host = cell.host(HostId(machine.name));
-    if (!world_.nemesis.is_gone(machine)) {
+    if (!world_.fault_injector.is_gone(machine)) {
       if (!host || !host->reachable()) return;
     } else if (host && host->state() == api::dead) {
       declare_dead(*host);  // again, since this leader may have it only from the store
@@ -94,14 +94,14 @@ void Operator::settle_presumptions(const fleet::Cell& cell) {
   for (const api::Vm& vm : vms) {
     if (vm.reason().find("without a hosts file") == std::string::npos) continue;
     world_.reach("vanished guest given up");
-    world_.referee.on_given_up(vm.uid());
+    world_.checker.on_given_up(vm.uid());
     send(command_to([&](auto& command) { command.set_delete_vm(vm.uid()); }));
   }
 }
 
 void Operator::reboot(Machine& host) {
   world_.reach("host rebooted when safe");
-  world_.referee.on_fault();
+  world_.checker.on_fault();
   host.power_off();
   host.patch_level = "new";
   world_.scheduler.after(world_.random.scale(100ms, 4s), [&host] { host.power_on(); });
@@ -110,12 +110,12 @@ void Operator::reboot(Machine& host) {
 void Operator::declare_dead(const api::Host& host) {
   const Machine& machine = world_.machine(host.id());
   const bool truly = !machine.powered;
-  const uint64_t chance = world_.storming()                 ? (careless_ || hasty_ ? 30 : 5)
-                          : world_.nemesis.is_gone(machine) ? 100
-                                                            : 0;
+  const uint64_t chance = world_.storming()                        ? (careless_ || hasty_ ? 30 : 5)
+                          : world_.fault_injector.is_gone(machine) ? 100
+                                                                   : 0;
   if (!(truly || careless_) || !world_.random.percent(chance)) return;
   truly ? world_.reach("host declared dead") : world_.reach("live host declared dead");
-  if (!truly) world_.referee.on_false_testimony(machine.node);
+  if (!truly) world_.checker.on_false_testimony(machine.node);
   send(command_to([&](auto& command) {
     command.mutable_declare_dead()->set_host(host.id());
     command.mutable_declare_dead()->set_incarnation(host.incarnation());
@@ -159,7 +159,7 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
       request.set_patch_deadline_s(random.between(3, 60));
     }
   }
-  if (random.percent(world_.mix.warm_percent)) request.set_mode(api::warm);
+  if (random.percent(world_.mix.hybrid_percent)) request.set_mode(api::hybrid);
   request.set_urgent(request.kind() == request.evacuate && random.percent(30));
   if (random.percent(10)) request.set_bandwidth_mbit(random.between(4, 50));
   send(submission(request));
@@ -205,7 +205,7 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
     if (number < world_.mix.guests && std::ranges::count(vms, name, &api::Vm::id) == 0) {
       world_.reach("name used again");
     }
-    world_.referee.on_create_asked(name);
+    world_.checker.on_create_asked(name);
     return send(command_to([&](auto& command) {
       command.mutable_create_vm()->set_id(name);
       command.mutable_create_vm()->set_memory_mib(1);
@@ -215,7 +215,7 @@ void Operator::meddle_with_guests(const fleet::Cell& cell) {
 }
 
 void Operator::delete_vm(const api::Vm& vm) {
-  if (vm.state() == api::Vm::migrating || !world_.referee.knows(vm.uid())) return;
+  if (vm.state() == api::Vm::migrating || !world_.checker.knows(vm.uid())) return;
   send(command_to([&](auto& command) { command.set_delete_vm(vm.uid()); }));
 }
 
@@ -237,7 +237,7 @@ std::string Operator::order_last_job() {
   if (vms.empty()) return "";
   api::JobRequest request;
   request.add_hosts(world_.random.pick(vms).host());
-  if (world_.random.percent(world_.mix.warm_percent)) request.set_mode(api::warm);
+  if (world_.random.percent(world_.mix.hybrid_percent)) request.set_mode(api::hybrid);
   last_job_ = submission(request);
   return last_job_->submit_job().id();
 }

@@ -3,8 +3,8 @@
 
 namespace ferry::sim {
 
-void say_farewell(Socket& socket, Epoch epoch) {
-  socket.send(Parcel{{epoch, migration::Source::farewell("no image")}});
+void say_source_gone(Socket& socket, Epoch epoch) {
+  socket.send(Parcel{{epoch, migration::Source::source_gone("no image")}});
 }
 
 Outbound::Outbound(World& world, Machine& machine, Guest& guest)
@@ -17,7 +17,7 @@ Outbound::Outbound(World& world, Machine& machine, Guest& guest)
 void Outbound::begin() {
   guest_.wake();
   step();
-  world_.nemesis.on_milestone(spec());
+  world_.fault_injector.on_milestone(spec());
 }
 
 void Outbound::allow_handover() {
@@ -26,7 +26,7 @@ void Outbound::allow_handover() {
 
 void Outbound::check() {
   using migration::SourcePhase;
-  world_.referee.on_source_step(guest_);
+  world_.checker.on_source_step(guest_);
   const SourcePhase phase = guest_.block.outbound.phase;
   const SourcePhase before = std::exchange(last_phase_, phase);
   if (before == SourcePhase::kOffered && phase == SourcePhase::kCommitted) {
@@ -49,7 +49,7 @@ void Outbound::greet(Socket& socket, const wire::Frame& frame) {
     answered = lane || core_.is_second_block(hello);
     if (!lane && answered) {
       world_.reach("hello from a second control block");
-      say_farewell(socket, frame.epoch);
+      say_source_gone(socket, frame.epoch);
     }
     if (!lane) return;
     listen(*lane, socket);

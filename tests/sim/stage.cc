@@ -11,7 +11,7 @@ Mix::Mix(Random& random)
       hosts_file(random.percent(70)),
       fallback(random.percent(40)),
       bulk_lanes(random.one_of({1, 1, 1, 2, 2, 8})),
-      warm_percent(random.one_of({0, 50, 100})),
+      hybrid_percent(random.one_of({0, 50, 100})),
       latency(random.scale(20us, 40ms)),
       page_time(random.scale(200us, 16ms)),
       install_time(random.scale(10us, 100ms)),

@@ -22,7 +22,7 @@ struct Mix {
   bool hosts_file;
   bool fallback;  // there is a second network
   uint32_t bulk_lanes;
-  uint64_t warm_percent;  // of jobs
+  uint64_t hybrid_percent;  // of jobs
   Duration latency;
   Duration page_time;  // on a lane
   Duration install_time;

@@ -18,7 +18,7 @@ Tenant::Tenant(World& world, Machine& machine, sim::Guest& guest, bool found)
 Result<> Tenant::launch(const std::string& workload) {
   const bool written = machine_.write([&] {
     machine_.guests[{spec().vm(), guest_.generation}] = &guest_;
-    if (workload.empty()) return world_.referee.on_incoming(guest_);
+    if (workload.empty()) return world_.checker.on_incoming(guest_);
     world_.trace("{} is created, with {} pages", guest_.name(), spec().pages());
     guest_.boot();
   });
@@ -49,7 +49,7 @@ void Tenant::note_what_was_found() {
   const DestinationPhase in = inbound_record().phase;
   const SourcePhase out = outbound_record().phase;
   if (in != DestinationPhase::kNone || out != SourcePhase::kNone) {
-    world_.referee.on_ledger_broken(spec().vm());
+    world_.checker.on_ledger_broken(spec().vm());
   }
   if (in == DestinationPhase::kStarted) world_.reach("agent found a split guest");
   if (out == SourcePhase::kCommitted) world_.reach("agent found a committed source");
@@ -58,16 +58,16 @@ void Tenant::note_what_was_found() {
 void Tenant::kill() {
   machine_.record([&] {
     world_.trace("{} is destroyed", guest_.name());
-    if (guest_.process.alive()) world_.referee.on_destroyed(guest_);
+    if (guest_.process.alive()) world_.checker.on_destroyed(guest_);
     guest_.process.kill();
   });
 }
 
-bool Tenant::save_epitaph(const wire::Outcome& epitaph) {
-  return machine_.write([&] { guest_.epitaph = epitaph; });
+bool Tenant::save_tombstone(const wire::Outcome& tombstone) {
+  return machine_.write([&] { guest_.tombstone = tombstone; });
 }
 
-void Tenant::erase_epitaph() { guest_.epitaph.Clear(); }
+void Tenant::erase_tombstone() { guest_.tombstone.Clear(); }
 
 void Tenant::erase() {
   machine_.record([&] { machine_.guests.erase({spec().vm(), guest_.generation}); });
@@ -83,7 +83,7 @@ void Tenant::clear_copied() {
 host::MigrationPtr Tenant::make_outbound() {
   // It takes up a move of which it has no ledger.
   if (outbound_record().phase == SourcePhase::kCommitted) {
-    world_.referee.on_ledger_broken(spec().vm());
+    world_.checker.on_ledger_broken(spec().vm());
   }
   const std::shared_ptr<Outbound> outbound = machine_.agent->make_outbound(guest_);
   outbound->link = link_;

@@ -20,10 +20,10 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   void attach() override;
   void supervise() override;
   wire::GuestCondition supervised_condition() const override;
-  Result<> verify(OnVerified) override { return fail("the referee checks every access"); }
+  Result<> verify(OnVerified) override { return fail("the checker checks every access"); }
   void kill() override;
-  bool save_epitaph(const wire::Outcome& epitaph) override;
-  void erase_epitaph() override;
+  bool save_tombstone(const wire::Outcome& tombstone) override;
+  void erase_tombstone() override;
   void erase() override;
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;

@@ -55,7 +55,7 @@ void World::run_for(Duration length) {
     try {
       scheduler.run_next();
     } catch (const Crash& crash) {
-      nemesis.on_crash(*crash.machine);
+      fault_injector.on_crash(*crash.machine);
     }
     demand(scheduler.steps() < kMostSteps, "no busy loop", "the run does not end");
   }
@@ -74,7 +74,7 @@ void World::await(std::string_view check,
   const Time limit = scheduler.now() + kRestLimit;
   while (true) {
     if (scheduler.now() >= next_look_at_) {
-      referee.demand_progress();
+      checker.demand_progress();
       next_look_at_ = scheduler.now() + kResumeLimit;
     }
     const fleet::Cell* leader = leading_cell();
@@ -88,7 +88,7 @@ void World::await(std::string_view check,
 
 std::string World::unrest(const fleet::Cell& leader) const {
   for (const Machine& machine : machines) {
-    if (nemesis.is_gone(machine)) continue;
+    if (fault_injector.is_gone(machine)) continue;
     const std::optional<api::Host> view = leader.host(HostId(machine.name));
     if (!machine.agent || !view || !view->reachable()) return machine.name + " is not back";
     if (machine.agent->host().report().migrations_size() > 0) {
@@ -99,7 +99,7 @@ std::string World::unrest(const fleet::Cell& leader) const {
   for (const api::Migration& migration : leader.migrations({.active = true})) {
     return migration.id() + " does not end";
   }
-  return referee.unrest(leader);
+  return checker.unrest(leader);
 }
 
 // Rest is not enough: a guest could be at rest, and yet never movable again.
@@ -127,8 +127,8 @@ void World::run() {
   place_guests();
   run_for(kLeadIn);
   person.begin();
-  nemesis.begin();
-  while (!nemesis.is_spent()) run_for(10ms + (storming() ? mix.storm : 90ms));
+  fault_injector.begin();
+  while (!fault_injector.is_spent()) run_for(10ms + (storming() ? mix.storm : 90ms));
 
   trace("CALM");
   await("nothing stranded", [this](const fleet::Cell& leader) { return unrest(leader); });

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "tests/sim/checker.h"
 #include "tests/sim/conduct.h"
-#include "tests/sim/nemesis.h"
+#include "tests/sim/fault_injector.h"
 #include "tests/sim/operator.h"
-#include "tests/sim/referee.h"
 
 namespace ferry::sim {
 
@@ -24,12 +24,12 @@ struct World : Stage {
 
   const Node store_node = mix.hosts + mix.controllers;
   Network network{*this};
-  Referee referee{*this};
+  Checker checker{*this};
   Store store;
   std::deque<Machine> machines;
   std::deque<Controller> controllers;
   Conduct conduct{*this};
-  Nemesis nemesis{*this};
+  FaultInjector fault_injector{*this};
   Operator person{*this};
 
  private:

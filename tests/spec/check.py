@@ -15,29 +15,29 @@ from tests.mutants import BUGS, CYCLE, VERDICTS
 
 class Size(NamedTuple):
     faults: int
-    warm: bool
+    hybrid: bool
     pages: int
     cycles: bool  # also look for endless runs, which doubles the states
     model: str = "ferry.pml"
 
     def __str__(self):
-        mode = "warm" if self.warm else "postcopy"
+        mode = "hybrid" if self.hybrid else "postcopy"
         if self.model == VERDICTS:
             return f"the leader's verdicts, faults {self.faults}"
         return f"{mode}, pages {self.pages}, faults {self.faults}" + ", cycles" * self.cycles
 
 
 QUICK = [
-    Size(faults=3, warm=False, pages=2, cycles=True),
-    Size(faults=2, warm=True, pages=1, cycles=False),
-    Size(faults=0, warm=True, pages=2, cycles=True),
-    Size(faults=2, warm=False, pages=1, cycles=False, model=VERDICTS),
+    Size(faults=3, hybrid=False, pages=2, cycles=True),
+    Size(faults=2, hybrid=True, pages=1, cycles=False),
+    Size(faults=0, hybrid=True, pages=2, cycles=True),
+    Size(faults=2, hybrid=False, pages=1, cycles=False, model=VERDICTS),
 ]
 DEEP = [
-    Size(faults=1, warm=True, pages=2, cycles=True),
-    Size(faults=3, warm=True, pages=1, cycles=False),
-    Size(faults=4, warm=False, pages=2, cycles=True),
-    Size(faults=3, warm=False, pages=1, cycles=False, model=VERDICTS),
+    Size(faults=1, hybrid=True, pages=2, cycles=True),
+    Size(faults=3, hybrid=True, pages=1, cycles=False),
+    Size(faults=4, hybrid=False, pages=2, cycles=True),
+    Size(faults=3, hybrid=False, pages=1, cycles=False, model=VERDICTS),
 ]
 MODEL = {path.name: path.read_text() for path in Path(__file__).parent.glob("*.pml")}
 
@@ -47,7 +47,7 @@ def search(model, size, compiler_flags, hash_bits):
     with tempfile.TemporaryDirectory() as folder:
         for name, text in model.items():
             Path(folder, name).write_text(text)
-        macros = [f"-DFAULTS={size.faults}", f"-DWARM={size.warm:d}", f"-DPAGES={size.pages}"]
+        macros = [f"-DFAULTS={size.faults}", f"-DHYBRID={size.hybrid:d}", f"-DPAGES={size.pages}"]
         kind, options = ("-DNP", ["-l"]) if size.cycles else ("-DSAFETY", [])
         for command in (
             ["spin", *macros, "-a", size.model],
@@ -79,8 +79,8 @@ def check_bug(bug):
     }
     size = Size(
         bug.faults,
-        bug.warm,
-        pages=1 if bug.warm else 2,
+        bug.hybrid,
+        pages=1 if bug.hybrid else 2,
         cycles=bug.caught_by == CYCLE,
         model=bug.model,
     )

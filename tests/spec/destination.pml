@@ -16,15 +16,15 @@ typedef Destination {
   mtype channel = DOWN;
   mtype told;
   bool has_state;
-  byte asked_warm;
+  byte asked_provisional;
   byte asked_final;
   bool reviewing;
-  bool reviewed = !WARM;
+  bool reviewed = !HYBRID;
   bool source_gone;        /* it said so itself */
   bool source_called_dead; /* by a controller */
   mtype install[MAX_PAGES]; /* 0 if there is none */
   byte install_value[MAX_PAGES];
-  byte installing_warm
+  byte installing_provisional
 }
 Destination destination;
 
@@ -45,7 +45,7 @@ inline close_destination_channel() {
   destination.connection = 0;
   destination.channel = DOWN;
   destination.told = 0;
-  destination.asked_warm = 0;
+  destination.asked_provisional = 0;
   destination.asked_final = 0;
   destination.reviewing = false
 }
@@ -57,13 +57,13 @@ inline refuse() {
   fi
 }
 
-inline claim(is_warm) {
+inline claim(is_provisional) {
   check(only_the_current_epoch_delivers, epoch_of[c] == destination.epoch);
   if
-  :: may_claim(page) && !(is_warm && has(destination.provisional, page)) ->
+  :: may_claim(page) && !(is_provisional && has(destination.provisional, page)) ->
      destination.install[page] = CLAIMED;
      destination.install_value[page] = value;
-     destination.installing_warm = destination.installing_warm | (is_warm << page)
+     destination.installing_provisional = destination.installing_provisional | (is_provisional << page)
   :: else
   fi
 }
@@ -81,15 +81,15 @@ inline destination_takes_a_message() {
   :: is_agreed && pick(to_destination, Proceed, 0) /* these two share the welcome's lane */
   :: is_agreed && pick(to_destination, Start, 0)
   :: pick(to_destination, Good, 0)
-  :: pick(to_destination, Farewell, 0)
-  :: pick(to_destination, Warm, 0)
-  :: pick(to_destination, Warm, 1)
+  :: pick(to_destination, SourceGone, 0)
+  :: pick(to_destination, Hybrid, 0)
+  :: pick(to_destination, Hybrid, 1)
   :: pick(to_destination, Final, 0)
   :: pick(to_destination, Final, 1)
   fi;
   receive(to_destination);
   if
-  :: kind != 0 && kind != Farewell ->
+  :: kind != 0 && kind != SourceGone ->
      destination.source_called_dead = false;
      destination.orphaned = false
   :: else
@@ -102,8 +102,8 @@ inline destination_takes_a_message() {
   :: kind == Start && destination.phase == PREPARED && !destination.source_gone ->
      destination.has_state = true
   :: kind == Good -> keep_if_good(0); keep_if_good(1); destination.reviewed = true
-  :: kind == Farewell -> destination.source_gone = true
-  :: kind == Warm -> remove(destination.asked_warm, page); claim(true)
+  :: kind == SourceGone -> destination.source_gone = true
+  :: kind == Hybrid -> remove(destination.asked_provisional, page); claim(true)
   :: kind == Final -> remove(destination.asked_final, page); claim(false)
   :: else
   fi
@@ -111,10 +111,10 @@ inline destination_takes_a_message() {
 
 inline page_step(p) {
   if
-  :: WARM && destination.phase == PREPARED && !is_loading && destination.channel == PROCEEDING &&
-     may_claim(p) && !has(destination.provisional | destination.asked_warm, p) ->
-     add(destination.asked_warm, p);
-     send(to_source, destination.connection, FetchWarm, p, 0)
+  :: HYBRID && destination.phase == PREPARED && !is_loading && destination.channel == PROCEEDING &&
+     may_claim(p) && !has(destination.provisional | destination.asked_provisional, p) ->
+     add(destination.asked_provisional, p);
+     send(to_source, destination.connection, FetchPrecopy, p, 0)
   /* For a fault or in bulk: at any moment, even before the review. */
   :: pulls_final_pages && is_agreed && may_claim(p) &&
      !has(destination.asked_final, p) ->
@@ -128,10 +128,10 @@ inline page_step(p) {
   :: destination.install[p] == WRITTEN ->
      destination.install[p] = 0;
      if
-     :: has(destination.installing_warm, p) -> add(destination.provisional, p)
+     :: has(destination.installing_provisional, p) -> add(destination.provisional, p)
      :: else -> add(destination.held, p)
      fi;
-     remove(destination.installing_warm, p)
+     remove(destination.installing_provisional, p)
   fi
 }
 
@@ -198,13 +198,13 @@ inline destination_step() {
      close_destination_channel()
   :: is_agreed && destination.told != destination.phase ->
      destination.told = destination.phase;
-     send(to_source, destination.connection, Word, 0, destination.phase)
+     send(to_source, destination.connection, Status, 0, destination.phase)
   :: destination.phase == PREPARED && !is_loading && destination.channel == PROCEEDING &&
-     (!WARM || destination.provisional == ALL) ->
+     (!HYBRID || destination.provisional == ALL) ->
      destination.channel = READY;
      send(to_source, destination.connection, Ready, 0, 0)
   :: pulls_final_pages && is_agreed && !destination.reviewed && !destination.reviewing &&
-     (destination.asked_warm | destination.installing_warm) == 0 ->
+     (destination.asked_provisional | destination.installing_provisional) == 0 ->
      destination.reviewing = true;
      send(to_source, destination.connection, Review, 0, 0)
   :: is_loading && destination.guest == LOADED ->
@@ -226,14 +226,14 @@ inline destination_step() {
 inline restart_destination_agent() {
   close_destination_channel();
   destination.has_state = false;
-  destination.reviewed = !WARM;
+  destination.reviewed = !HYBRID;
   destination.source_gone = false;
   destination.source_called_dead = false;
   destination.install[0] = 0;
   destination.install[1] = 0;
   destination.install_value[0] = 0;
   destination.install_value[1] = 0;
-  destination.installing_warm = 0
+  destination.installing_provisional = 0
 }
 
 inline lose_destination_block() {

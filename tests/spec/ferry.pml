@@ -9,9 +9,9 @@ mtype = { NONE, OFFERED, COMMITTED, KEPT, PREPARED, STARTED, FINISHED, REFUSED, 
 mtype = { GONE, EMPTY, LOADING, LOADED, RUNNING, STOPPED };     /* a guest's process */
 mtype = { DOWN, DIALING, AGREED, PROCEEDING, READY };           /* a channel */
 mtype = { CLAIMED, WRITTEN };                                   /* an install */
-mtype = { Hello, Word, Ready, FetchWarm, FetchFinal, Review,    /* to the source */
-          Unread,                                               /* a warm page, yet to be read */
-          Welcome, Proceed, Start, Warm, Final, Good, Farewell }; /* to the destination */
+mtype = { Hello, Status, Ready, FetchPrecopy, FetchFinal, Review,    /* to the source */
+          Unread,                                               /* a hybrid page, yet to be read */
+          Welcome, Proceed, Start, Hybrid, Final, Good, SourceGone }; /* to the destination */
 
 /* Sets of pages, and of connections, are bit masks. */
 #define ALL ((1 << PAGES) - 1)

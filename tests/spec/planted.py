@@ -12,7 +12,7 @@ class Bug(NamedTuple):
     wrong: str
     caught_by: str
     faults: int = 1
-    warm: bool = False
+    hybrid: bool = False
     model: str = "ferry.pml"
 
 
@@ -90,8 +90,8 @@ BUGS = [
     ),
     Bug(
         "a held page is overwritten",
-        ":: may_claim(page) && !(is_warm",
-        ":: !(is_warm",
+        ":: may_claim(page) && !(is_provisional",
+        ":: !(is_provisional",
         "sees_only_its_last_write",
     ),
     Bug(
@@ -103,8 +103,8 @@ BUGS = [
     ),
     Bug(
         "the source frees its image once the guest has started",
-        "stance == FINISHED &&",
-        "stance != PREPARED &&",
+        "phase == FINISHED &&",
+        "phase != PREPARED &&",
         "frees_only_what_has_arrived",
         faults=0,
     ),
@@ -139,7 +139,7 @@ BUGS = [
         "runs_if_it_can",
     ),
     Bug(
-        "a second control block is turned away without a farewell",
+        "a second control block is turned away without a source_gone",
         "keeps_silent(n) !source_host_answers",
         "keeps_silent(n) !source_host_answers || is_stranger(n)",
         "both_sides_end",
@@ -157,14 +157,14 @@ BUGS = [
         "source.copied",
         "sees_only_its_last_write",
         faults=0,
-        warm=True,
+        hybrid=True,
     ),
     Bug(
         "a dirty bit is cleared again when its page is asked for again",
         ":: !has(source.copied, p) -> remove",
         ":: true -> remove",
         "sees_only_its_last_write",
-        warm=True,
+        hybrid=True,
     ),
     Bug(
         "the guest is stopped between a write and its dirty bit",
@@ -172,7 +172,7 @@ BUGS = [
         "",
         "sees_only_its_last_write",
         faults=0,
-        warm=True,
+        hybrid=True,
     ),
 ]
 

@@ -35,7 +35,7 @@ inline end_source(next) {
   source.phase = next;
   if
   :: source.channel != DOWN && next != KEPT ->
-     send(to_destination, source.connection, Farewell, 0, 0)
+     send(to_destination, source.connection, SourceGone, 0, 0)
   :: else
   fi;
   close_source_channel()
@@ -53,16 +53,16 @@ inline complete_source() {
 }
 
 /* The proof comes with FINISHED, and with nothing else. */
-inline hear_word(stance) {
+inline hear_status(phase) {
   if
-  :: stance == REFUSED -> abort_source()
-  :: stance == FINISHED && source.phase == COMMITTED -> complete_source()
+  :: phase == REFUSED -> abort_source()
+  :: phase == FINISHED && source.phase == COMMITTED -> complete_source()
   :: else
   fi
 }
 
 /* The dirty bit is cleared once, before the first read. The read waits for room in the socket. */
-inline copy_warm(p) {
+inline copy_provisional(p) {
   if
   :: !has(source.copied, p) -> remove(source.dirty, p); add(source.copied, p)
   :: else
@@ -95,14 +95,14 @@ inline source_takes_a_hello() {
   fi;
   if
   :: kind == Hello && (!source_is_active || is_stranger(c)) ->
-     send(to_destination, c, Farewell, 0, 0)
+     send(to_destination, c, SourceGone, 0, 0)
   :: kind == Hello && source_is_active && !is_stranger(c) && epoch_of[c] > source.epoch ->
      close_source_channel();
      source.receiver = receiver_of[c];
      source.epoch = epoch_of[c];
      source.connection = c;
      source.channel = AGREED;
-     hear_word(value);
+     hear_status(value);
      if
      :: source_is_active -> send(to_destination, c, Welcome, 0, 0)
      :: else
@@ -113,11 +113,11 @@ inline source_takes_a_hello() {
 
 inline source_takes_a_message() {
   if
-  :: pick(to_source, Word, 0)
+  :: pick(to_source, Status, 0)
   :: pick(to_source, Ready, 0)
   :: pick(to_source, Review, 0)
-  :: pick(to_source, FetchWarm, 0)
-  :: pick(to_source, FetchWarm, 1)
+  :: pick(to_source, FetchPrecopy, 0)
+  :: pick(to_source, FetchPrecopy, 1)
   :: pick(to_source, Unread, 0)
   :: pick(to_source, Unread, 1)
   :: pick(to_source, FetchFinal, 0)
@@ -125,11 +125,11 @@ inline source_takes_a_message() {
   fi;
   receive(to_source);
   if
-  :: kind == Word -> hear_word(value)
+  :: kind == Status -> hear_status(value)
   :: kind == Ready -> source.channel = READY
   :: kind == Review -> send(to_destination, c, Good, 0, source.copied & ~source.dirty)
-  :: kind == FetchWarm -> copy_warm(page)
-  :: kind == Unread -> send(to_destination, c, Warm, page, source.memory[page])
+  :: kind == FetchPrecopy -> copy_provisional(page)
+  :: kind == Unread -> send(to_destination, c, Hybrid, page, source.memory[page])
   :: kind == FetchFinal -> send(to_destination, c, Final, page, source.memory[page])
   :: else
   fi
@@ -143,7 +143,7 @@ inline source_step() {
      !has(on_worse_path, source.connection) ->
      source.channel = PROCEEDING;
      send(to_destination, source.connection, Proceed, 0, 0)
-  /* A warm pass may be cut short at any moment after its first page. */
+  /* A pre-copy phase may be cut short at any moment after its first page. */
   :: source.phase == OFFERED && !source.stopping &&
      (source.channel == READY || (source.copied != 0 && source.channel == PROCEEDING)) ->
      source.stop_unread = true;

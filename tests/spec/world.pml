@@ -1,6 +1,6 @@
 /* The guest, the controller and the faults. */
 
-byte warm_writes_left = WARM;
+byte hybrid_writes_left = HYBRID;
 byte final_writes_left = 1;
 
 /* A fault on a held page only maps it, so the guest can see a page once it is held. */
@@ -9,8 +9,8 @@ byte final_writes_left = 1;
 inline guest_page_step(p) {
   if
   /* On the source: the bytes, and later the dirty bit. */
-  :: p < PAGES && source.guest == RUNNING && source.phase == OFFERED && warm_writes_left > 0 ->
-     warm_writes_left--;
+  :: p < PAGES && source.guest == RUNNING && source.phase == OFFERED && hybrid_writes_left > 0 ->
+     hybrid_writes_left--;
      latest[p]++;
      source.memory[p] = latest[p];
      add(half_written, p)

@@ -98,8 +98,8 @@ struct Cell::Parts {
   }
 };
 
-Cell::Cell(Reign reign, Settings settings, const std::vector<records::Record>& records)
-    : parts_(new Parts{Model(std::move(reign), settings)}) {
+Cell::Cell(Leadership leadership, Settings settings, const std::vector<records::Record>& records)
+    : parts_(new Parts{Model(std::move(leadership), settings)}) {
   parts_->observer.load(records);
   parts_->reconciler.load(records);
 }

@@ -19,7 +19,7 @@ namespace ferry::fleet {
 class Cell {
  public:
   // `records` is all that the store has for this cell, however old or empty.
-  Cell(Reign reign, Settings settings, const std::vector<records::Record>& records);
+  Cell(Leadership leadership, Settings settings, const std::vector<records::Record>& records);
   ~Cell();
 
   // Call before the first report of each connection, and pass each connection's reports in order.

@@ -341,7 +341,7 @@ Reply with_job(Model& model, const std::string& id, Action action, const auto&..
 Reply carry_out(Model& model, const Command& command) {
   if (!model.cell->ready) {
     return refuse(Error::unavailable, "cell {} has a new leader, which is waiting for its hosts",
-                  model.reign.cell.value);
+                  model.leadership.cell.value);
   }
   switch (command.command_case()) {
     case Command::kSubmitJob:

@@ -51,7 +51,7 @@ std::string HostKinds::explain(const Objections& known) const {
 
 std::string why_unmovable(const wire::Report& host, const wire::VmSpec& spec, wire::Mode mode) {
   const std::string& no_hybrid = host.hypervisor().no_hybrid();
-  if (spec.has_machine() && mode == wire::WARM && !no_hybrid.empty()) {
+  if (spec.has_machine() && mode == wire::HYBRID && !no_hybrid.empty()) {
     return "its host can't move it in hybrid mode: " + no_hybrid;
   }
   for (const wire::GuestReport& guest : host.guests()) {

@@ -148,7 +148,8 @@ TEST(Decisions, TheDocumentsShowThisTable) {
                          kQuestions.at(static_cast<size_t>(rule.question)), words_for(rule.all_of),
                          words_for(rule.none_of), kAnswers.at(static_cast<size_t>(rule.answer)));
   }
-  EXPECT_TRUE(read_file(FERRY_DOCS "/fleet.md").value().find(table) != std::string::npos) << table;
+  EXPECT_TRUE(read_file(FERRY_DOCS "/internals/fleet.md").value().find(table) != std::string::npos)
+      << table;
 }
 
 }  // namespace

@@ -298,7 +298,7 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
 
   MigrationIntent& intent = model.edit(Observer(model).expect_migration(spec));
   for (size_t i = 0; i < kTicketWords; ++i) {
-    const uint64_t word = model.reign.random();
+    const uint64_t word = model.leadership.random();
     intent.ticket.append(reinterpret_cast<const char*>(&word), sizeof word);
   }
   intent.awaits_approval = model.settings.before_move_command;
@@ -348,7 +348,8 @@ void dispatch(Model& model, Scope scope) {
   for (Index index = 0; index < survey.flows.size(); ++index) {
     const Layout::Flow& flow = survey.layout.flows[index];
     const Migration& migration = *survey.flows[index];
-    // An adopted warm pass was let go by another leader, and a restarted agent must hear so again.
+    // An adopted pre-copy phase was let go by another leader, and a restarted agent must hear so
+    // again.
     if (migration.progress->figures.bytes_done() > 0) release(model, migration);
     if (flow.stage == FlowStage::kParked && !migration.intent->released &&
         !migration.destination->status->takes_guests) {

@@ -59,7 +59,8 @@ void note_losses(Model& model, const Job& job) {
 void fail_overdue_hosts(Model& model, const Job& job) {
   const uint32_t deadline_s = job.request().patch_deadline_s();
   for (const Host* host : job.status->hosts) {
-    const Duration taken = model.awake() - std::max(host->intent->phase_since, model.reign.start);
+    const Duration taken =
+        model.awake() - std::max(host->intent->phase_since, model.leadership.start);
     if (deadline_s == 0 || taken < std::chrono::seconds(deadline_s)) continue;
     if (host->phase() == Phase::PATCHING && !is_written_off(model, job, *host)) {
       fail_host(model, *host, fmt::format("it was not back from its patch after {} s", deadline_s));

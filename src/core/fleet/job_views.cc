@@ -26,7 +26,7 @@ double usual_patch_s(const Model& model, const Job& job) {
   Duration longest{};
   for (const Host* host : job.status->hosts) {
     if (host->phase() != Phase::PATCHING) continue;
-    const Time since = std::max(host->intent->phase_since, model.reign.start);
+    const Time since = std::max(host->intent->phase_since, model.leadership.start);
     longest = std::max(longest, model.awake() - since);
   }
   return to_seconds(longest);
@@ -42,7 +42,7 @@ double time_left_of_roll_s(const Model& model, const Job& job, const api::Job& v
   double most_bytes_on_a_host = 0;
   for (const Host* host : job.status->hosts) {
     if (host->phase() > Phase::PATCHING) continue;
-    const Time since = std::max(host->intent->phase_since, model.reign.start);
+    const Time since = std::max(host->intent->phase_since, model.leadership.start);
     const double spent_s = host->phase() == Phase::PATCHING ? to_seconds(model.awake() - since) : 0;
     double bytes = to_bytes(host->status->waiting_pages);
     for (const Migration* move : *host->migrations) {

@@ -64,7 +64,7 @@ void advance_evacuated(Model& model, const Host& host) {
 }
 
 void end_patch(Model& model, const Job& job, const Host& host) {
-  if (host.phase() == Phase::PATCHING && host.intent->phase_since >= model.reign.start) {
+  if (host.phase() == Phase::PATCHING && host.intent->phase_since >= model.leadership.start) {
     records::Job& record = model.edit(job);
     record.set_patches(record.patches() + 1);
     record.set_patching_s(record.patching_s() +
@@ -127,7 +127,7 @@ bool may_lack_hosts(const Model& model, const Job& job) {
   const auto is_host = [&](const std::string& name) { return model.hosts().contains(name); };
   return model.cell->store_forgot && !model.cell->hosts_are_listed &&
          !std::ranges::all_of(job.request().hosts(), is_host) &&
-         model.now() - model.reign.start < kPatienceForHosts;
+         model.now() - model.leadership.start < kPatienceForHosts;
 }
 
 void finish(Model& model, const Job& job, api::Job::State state, const std::string& reason) {
@@ -211,7 +211,7 @@ std::string why_stuck(const Model& model, const Migration& migration) {
   const Duration stuck = model.awake() - patience.last_healthy_at;
 
   if (progress.figures.bytes_done() > 0) {
-    return stuck < model.settings.stuck_warm_pass ? "" : "its warm pass was cut for too long";
+    return stuck < model.settings.stuck_precopy ? "" : "its pre-copy phase was cut for too long";
   }
   for (const Host* host : {migration.destination, migration.source}) {
     if (host->status->missed && !model.cell->isolated) return host->name() + " went silent";

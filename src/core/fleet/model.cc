@@ -17,8 +17,8 @@ Item& add(Table<Item>& table, const std::string& id) {
 
 }  // namespace
 
-Model::Model(Reign new_reign, Settings chosen)
-    : reign(std::move(new_reign)), settings(chosen), now_(reign.start) {}
+Model::Model(Leadership new_leadership, Settings chosen)
+    : leadership(std::move(new_leadership)), settings(chosen), now_(leadership.start) {}
 
 void Model::advance_to(Time now) {
   if (now - now_ > settings.own_stall) frozen_ += now - now_;
@@ -28,7 +28,7 @@ void Model::advance_to(Time now) {
 // Ids sort by age, and the random part keeps an emptied store from using one again.
 std::string Model::random_id(std::string_view prefix) const {
   return fmt::format("{}-{:08x}{:010x}", prefix, static_cast<uint32_t>(unix_time()),
-                     reign.random() & 0xff'ffff'ffff);
+                     leadership.random() & 0xff'ffff'ffff);
 }
 
 Members<Vm> Model::vms_called(std::string_view id_or_name) const {
@@ -103,7 +103,7 @@ api::Event& Model::announce(std::string_view kind, std::string_view state, std::
   event.set_kind(std::string(kind));
   event.set_state(std::string(state));
   event.set_message(std::move(message));
-  event.set_cell(reign.cell.value);
+  event.set_cell(leadership.cell.value);
   return event;
 }
 

@@ -204,9 +204,9 @@ struct Totals {
 
 class Model {
  public:
-  Model(Reign new_reign, Settings chosen);
+  Model(Leadership new_leadership, Settings chosen);
 
-  const Reign reign;
+  const Leadership leadership;
   Settings settings;
   Part<CellObserved, Observer> cell;
   Part<Peaks, Observer> peaks;
@@ -226,7 +226,7 @@ class Model {
   // The time, less that for which this process was frozen. A host is not to blame for that silence.
   Time awake() const { return now_ - frozen_; }
   Duration silence(const Host& host) const { return awake() - *host.heard_at; }
-  double unix_time() const { return reign.start_unix_s + to_seconds(now_ - reign.start); }
+  double unix_time() const { return leadership.start_unix_s + to_seconds(now_ - leadership.start); }
   std::string random_id(std::string_view prefix) const;
 
   const Table<Host>& hosts() const { return hosts_; }  // never erased

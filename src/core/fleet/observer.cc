@@ -135,7 +135,7 @@ void Observer::disconnected(const Host& host) {
 
 bool Observer::is_superseded_in(const wire::Report& report) const {
   const Term term(report.highest_term());
-  if (term != model_.reign.term) return term > model_.reign.term;
+  if (term != model_.leadership.term) return term > model_.leadership.term;
   const Host* host = find(model_.hosts(), report.host());
   return report.orders_sequence() > (host ? host->mail.sent : 0);
 }
@@ -145,7 +145,7 @@ void Observer::report(wire::Report& report) {
   const Host& host = host_named(report.host());
   HostObserved& seen = observed(host);
   const Term term(report.highest_term());
-  const bool our_term = term == model_.reign.term;
+  const bool our_term = term == model_.leadership.term;
   if (is_superseded_in(report)) {
     model_.outbox.superseded_by = term;
     return;
@@ -276,9 +276,9 @@ void Observer::note_resync() {
     if (awaited && cell.awaited.empty()) cell.awaited = describe_silence(id, seen.liveness);
   }
   const Settings& settings = model_.settings;
-  const Duration waited = model_.now() - model_.reign.start;
+  const Duration waited = model_.now() - model_.leadership.start;
   cell.ready |= all_stored_and_heard || waited >= settings.settle_time;
-  cell.resynced = cell.awaited.empty() && (cell.hosts_are_listed || waited >= settings.census_time);
+  cell.resynced = cell.awaited.empty() && (cell.hosts_are_listed || waited >= settings.resync_time);
   cell.resync_overdue |= !cell.resynced && waited >= settings.presume_lost_after;
   if (cell.resynced == before.resynced && cell.resync_overdue == before.resync_overdue &&
       (cell.awaited == before.awaited || !cell.resync_overdue)) {

@@ -79,7 +79,7 @@ bool is_known(const Host& host) {
 
 Orders orders_for(const Model& model, const Host& host) {
   Orders orders;
-  orders.set_term(model.reign.term.value);
+  orders.set_term(model.leadership.term.value);
   orders.set_incarnation(host.status->addressee);
   if (!is_known(host)) return orders;
 

@@ -79,7 +79,7 @@ TEST_F(RealVms, HybridModeIsRefusedWhereWritesCannotBeTracked) {
   offer("r0h1");
   rig.hosts["r0h0"].self.mutable_hypervisor()->set_no_hybrid("its kernel is too old");
   rig.create("web", "r0h0", 1024, kMachine);
-  rig.submit(R"(kind: evacuate hosts: "r0h0" mode: warm)");
+  rig.submit(R"(kind: evacuate hosts: "r0h0" mode: hybrid)");
   EXPECT_THAT(rig.finish().reason(), HasSubstr("in hybrid mode: its kernel is too old"));
   EXPECT_TRUE(rig.cell->migrations().empty());
 }

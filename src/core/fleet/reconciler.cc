@@ -71,14 +71,14 @@ api::Migration summary_of(const Model& model, const Migration& migration) {
   const MigrationStatus& status = *migration.status;
   View view = migration.progress->figures;
   view.set_id(spec.id());
-  view.set_cell(model.reign.cell.value);
+  view.set_cell(model.leadership.cell.value);
   view.set_job(spec.job());
   view.set_vm(wire::name_of(spec.vm()));
   view.set_vm_uid(spec.vm().vm());
   view.set_memory_mib(to_mib(spec.vm().pages()));
   view.set_source(spec.source());
   view.set_destination(spec.destination());
-  view.set_mode(spec.mode() == wire::WARM ? api::warm : api::postcopy);
+  view.set_mode(spec.mode() == wire::HYBRID ? api::hybrid : api::postcopy);
   view.set_state(status.state);
   view.set_reason(status.reason);
   view.set_ended_at(status.ended_at);

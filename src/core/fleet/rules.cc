@@ -73,7 +73,7 @@ std::string Treatment::why_forbidden() const {
 
 wire::Mode Treatment::mode(const api::JobRequest& request) const {
   const api::Mode mode = policy.has_mode() ? policy.mode() : request.mode();
-  return mode == api::postcopy ? wire::POSTCOPY : wire::WARM;
+  return mode == api::postcopy ? wire::POSTCOPY : wire::HYBRID;
 }
 
 uint32_t Treatment::bandwidth_mbit(const api::JobRequest& request) const {

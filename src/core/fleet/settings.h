@@ -10,7 +10,7 @@
 
 namespace ferry::fleet {
 
-struct Reign {
+struct Leadership {
   CellId cell;
   Term term;
   Time start;
@@ -38,12 +38,12 @@ struct Settings {
   Duration own_stall = 1s;    // a longer gap between inputs means that we were frozen ourselves
 
   Duration settle_time = 2s;  // how long a new leader waits for its hosts before it plans
-  Duration census_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
+  Duration resync_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
 
-  Duration stuck_prepare = 10s;     // plus 3 s a GiB: then the guest is tried elsewhere
-  Duration stuck_warm_pass = 120s;  // the same, once there are pages to lose
-  Duration stuck_job = 300s;        // without progress, a job needs attention
-  Duration plan_interval = 5ms;     // and as much again for each 200 hosts and guests
+  Duration stuck_prepare = 10s;   // plus 3 s a GiB: then the guest is tried elsewhere
+  Duration stuck_precopy = 120s;  // the same, once there are pages to lose
+  Duration stuck_job = 300s;      // without progress, a job needs attention
+  Duration plan_interval = 5ms;   // and as much again for each 200 hosts and guests
 
   size_t ended_migrations_kept = 5000;
   size_t ended_jobs_kept = 200;

@@ -399,7 +399,7 @@ TEST_F(Verdicts, AStoredDeletionDestroysNothing) {
   EXPECT_TRUE(becomes(api::Vm::running));
 }
 
-TEST_F(Verdicts, ADeathThatNoDiskRemembersIsFoundByTheCensus) {
+TEST_F(Verdicts, ADeathThatNoDiskRemembersIsFoundByTheResync) {
   rig.depose();
   rig.hosts.kill_guest(source, "vm");
   source.self.clear_outcomes();
@@ -407,7 +407,7 @@ TEST_F(Verdicts, ADeathThatNoDiskRemembersIsFoundByTheCensus) {
   EXPECT_TRUE(becomes(api::Vm::lost));
 }
 
-TEST_F(Verdicts, AHigherTermEndsTheReign) {
+TEST_F(Verdicts, AHigherTermEndsTheLeadership) {
   source.self.set_highest_term(9);
   rig.cell->handle_report(rig.hosts.report(source), rig.now);
   EXPECT_EQ(rig.cell->poll(rig.now).superseded_by, Term(9));

@@ -219,7 +219,7 @@ api::Host view_of(const Model& model, const Host& host) {
   api::Host view;
   view.set_id(host.name());
   view.set_rack(host.rack());
-  view.set_cell(model.reign.cell.value);
+  view.set_cell(model.leadership.cell.value);
   view.set_state(*status.state);
   view.set_reachable(status.reachable);
   view.set_safe_to_reboot(status.safe_to_reboot);
@@ -248,7 +248,7 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   view.set_id(vm.name());
   view.set_uid(spec.vm());
   view.set_name_conflict(model.shared_names().contains(vm.name()));
-  view.set_cell(model.reign.cell.value);
+  view.set_cell(model.leadership.cell.value);
   view.set_host(vm.host().name());
   view.set_state(*status.state);
   view.set_generation(status.recorded.generation);
@@ -361,8 +361,8 @@ std::vector<api::Job> list_jobs(const Model& model, const Query& query) {
 
 api::CellStatus status_of(const Model& model) {
   api::CellStatus status;
-  status.set_id(model.reign.cell.value);
-  status.set_term(model.reign.term.value);
+  status.set_id(model.leadership.cell.value);
+  status.set_term(model.leadership.term.value);
   status.set_ready(model.cell->ready);
   write_counts(model.totals->hosts, *status.mutable_hosts());
   write_counts(model.totals->vms, *status.mutable_vms());

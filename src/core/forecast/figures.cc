@@ -46,10 +46,10 @@ Duration Figures::prepare_time(double bytes) const {
 
 // At first a vCPU waits `load` seconds for each that it runs, and that falls evenly to nothing as
 // the pages arrive. This is the mean of x / (1 + x) from 0 to `load`. Post-copy fetches the busy
-// pages first, so only the cold accesses fault; after a warm pass the busy pages are the stale
+// pages first, so only the cold accesses fault; after a pre-copy phase the busy pages are the stale
 // ones.
 double Figures::blocked_share(api::Mode mode) const {
-  const double faulting = mode == api::warm ? 1 : cold_percent / 100;
+  const double faulting = mode == api::hybrid ? 1 : cold_percent / 100;
   const double load = accesses_per_s * faulting * fault_us / 1e6;
   return load > 0 ? 1 - std::log1p(load) / load : 0;
 }
@@ -74,7 +74,7 @@ Figures::LaterPasses Figures::later_passes(double bytes, Duration pass) const {
 api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode) const {
   api::Plan::Forecast sum;
   sum.set_mode(mode);
-  const bool hybrid = mode == api::warm;
+  const bool hybrid = mode == api::hybrid;
   const double moves = plan.moves_size();
   for (const api::Plan::Move& move : plan.moves()) {
     const double bytes = std::max<double>(move.memory_mib(), 1) * kMiB;

@@ -23,7 +23,7 @@ struct Figures {
   Duration prepare_time(double bytes) const;
   // Of a split in which nothing breaks, the share that a vCPU spends waiting for pages.
   double blocked_share(api::Mode mode) const;
-  // Of an image, the share that is written again behind a warm pass.
+  // Of an image, the share that is written again behind a pre-copy phase.
   double stale_share(double bytes, Duration pass) const;
   // Shares of an image: what the passes after that one copy, and what they leave to post-copy.
   struct LaterPasses {

@@ -8,7 +8,7 @@ namespace {
 TEST(Figures, AQuietGuestWaitsForHalfOfItsFirstFaultRate) {
   const Figures figures{.fault_us = 100, .accesses_per_s = 200, .cold_percent = 50};
   EXPECT_NEAR(figures.blocked_share(api::postcopy), 100 * 100e-6 / 2, 1e-4);
-  EXPECT_NEAR(figures.blocked_share(api::warm), 200 * 100e-6 / 2, 2e-4);
+  EXPECT_NEAR(figures.blocked_share(api::hybrid), 200 * 100e-6 / 2, 2e-4);
 }
 
 TEST(Figures, NoGuestWaitsForLongerThanItsSplit) {
@@ -16,7 +16,7 @@ TEST(Figures, NoGuestWaitsForLongerThanItsSplit) {
   EXPECT_NEAR(Figures{.accesses_per_s = 1e9}.blocked_share(api::postcopy), 1, 1e-3);
 }
 
-TEST(Figures, HalfOfTheWritesFallBehindAWarmPass) {
+TEST(Figures, HalfOfTheWritesFallBehindAPrecopy) {
   const Figures figures{.rewritten_mib_per_s = 10};
   EXPECT_NEAR(figures.stale_share(100 * kGiB, 10s) * 100 * kGiB / kMiB, 50, 0.1);
   EXPECT_NEAR(figures.stale_share(kMiB, 1000s), 1, 1e-3);

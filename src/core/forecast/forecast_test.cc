@@ -64,7 +64,7 @@ TEST(Forecast, ASwitchRebootFreezesEveryGuestThatIsSplitAcrossIt) {
   EXPECT_EQ(forecast.most_frozen_by_one(), 2u);
   EXPECT_EQ(forecast.pauses(), 2);
   EXPECT_NEAR(forecast.stall_s().mean() - forecast.calm_stall_s().mean(), 25, 0.3);
-  EXPECT_EQ(predict_text(kTwoRacks + reboot + "mode: warm")->most_frozen_by_one(), 0u);
+  EXPECT_EQ(predict_text(kTwoRacks + reboot + "mode: hybrid")->most_frozen_by_one(), 0u);
 }
 
 TEST(Forecast, GivesTheSameAnswerHoweverItsThreadsRun) {

@@ -23,7 +23,7 @@ fleet::Settings settings() {
           .own_stall = kNever,
           .settle_time = 0s,
           .stuck_prepare = kNever,
-          .stuck_warm_pass = kNever,
+          .stuck_precopy = kNever,
           .ended_migrations_kept = 0};
 }
 

@@ -24,7 +24,7 @@ Move::Records::Records(uint64_t pages, const Order& order) {
   wire::MigrationSpec& spec = *migrate.mutable_spec();
   spec.set_id("m-0123456789abcdef01");  // names are as long as real ones, for hellos carry them
   spec.set_destination(kDestination);
-  spec.set_mode(order.mode == api::warm ? wire::WARM : wire::POSTCOPY);
+  spec.set_mode(order.mode == api::hybrid ? wire::HYBRID : wire::POSTCOPY);
   spec.mutable_vm()->set_vm("vm-01234");
   spec.mutable_vm()->set_pages(pages);
   spec.mutable_vm()->set_vcpus(1);  // stall is a mean over vCPUs, so one stands for all
@@ -117,7 +117,7 @@ void Move::deliver_to_source(migration::Send sent, Time now) {
   const bool is_hello = sent.message.has_hello();
   if (source_.ended()) {
     if (!is_hello) return;
-    path_.send(wire::SOURCE, {sent.lane, migration::Source::farewell("it has ended")}, now);
+    path_.send(wire::SOURCE, {sent.lane, migration::Source::source_gone("it has ended")}, now);
   } else if (is_hello) {
     FERRY_CHECK(
         source_.on_hello(HostId(kDestination), sent.lane.epoch, sent.message.hello(), cores_now_));
@@ -186,7 +186,7 @@ void Move::poll_destination(Time now) {
 // speed, as time that the guest takes to stop.
 void Move::begin_later_passes(Time now) {
   stop_at_ = now;
-  if (mode_ != api::warm || stale_share_) return;
+  if (mode_ != api::hybrid || stale_share_) return;
   const Duration pass = now - began_at_.value_or(now);
   const auto [recopied, left] = figures_.later_passes(account_.bytes, pass);
   stale_share_ = left;

@@ -49,16 +49,16 @@ TEST(Move, ReconcilesAfterALongerOneAndLosesNoGround) {
   EXPECT_NEAR(account.split_s, 35 + account.resume_s[0], 0.1);
 }
 
-TEST(Move, AWarmOneIsSplitOnlyForWhatItsLastPassLeft) {
-  const Move::Account account = fly({.mode = api::warm});
+TEST(Move, AHybridOneIsSplitOnlyForWhatItsLastPassLeft) {
+  const Move::Account account = fly({.mode = api::hybrid});
   EXPECT_NEAR(account.bytes / kGiB, 10.52, 0.01);
   EXPECT_NEAR(account.split_s, 0.03, 0.01);
-  const Move::Account after_cut = fly({.mode = api::warm}, Cut{5s, 25s});
+  const Move::Account after_cut = fly({.mode = api::hybrid}, Cut{5s, 25s});
   EXPECT_NEAR(after_cut.stall_s, after_cut.calm_stall_s, 0.001);
 }
 
 TEST(Move, TheShortcutsDoNotChangeTheAnswer) {
-  for (const api::Mode mode : {api::postcopy, api::warm}) {
+  for (const api::Mode mode : {api::postcopy, api::hybrid}) {
     const Move::Account coarse = fly({.mode = mode}, Cut{5s, 25s});
     const Move::Account exact = fly({.mode = mode, .exact = true}, Cut{5s, 25s});
     EXPECT_NEAR(coarse.calm_stall_s, exact.calm_stall_s, 0.01);
@@ -76,7 +76,7 @@ TEST(Move, EndsThoughOnlyOneSideHadGivenUpAtTheHeal) {
 }
 
 TEST(Move, EndsWhereverItIsCut) {
-  for (const api::Mode mode : {api::postcopy, api::warm}) {
+  for (const api::Mode mode : {api::postcopy, api::hybrid}) {
     for (const Duration around : {100ms, 10'130ms, 10'630ms}) {
       for (Duration at = around; at < around + 10ms; at += 40us) {
         EXPECT_GT(fly({.mode = mode}, Cut{at, 4s}).split_s, 0);

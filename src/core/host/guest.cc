@@ -125,9 +125,9 @@ bool Guest::end_migration(const MigrationPtr& migration) {
 }
 
 // None is better than the last, which could say that a guest died here that has since moved away.
-void Guest::replace_epitaph(wire::Outcome epitaph) {
-  epitaph_ = std::move(epitaph);
-  if (!save_epitaph(epitaph_)) erase_epitaph();
+void Guest::replace_tombstone(wire::Outcome tombstone) {
+  tombstone_ = std::move(tombstone);
+  if (!save_tombstone(tombstone_)) erase_tombstone();
 }
 
 }  // namespace ferry::host

@@ -58,9 +58,9 @@ class Guest {
   bool end_migration(const MigrationPtr& migration);
 
   // The outcome that an agent is to report if it finds the process gone.
-  const wire::Outcome& epitaph() const { return epitaph_; }
-  void inherit_epitaph(wire::Outcome epitaph) { epitaph_ = std::move(epitaph); }
-  void replace_epitaph(wire::Outcome epitaph);
+  const wire::Outcome& tombstone() const { return tombstone_; }
+  void inherit_tombstone(wire::Outcome tombstone) { tombstone_ = std::move(tombstone); }
+  void replace_tombstone(wire::Outcome tombstone);
 
   // As its Supervisor says; or unresponsive, if it was found and has not answered since.
   wire::GuestCondition condition() const;
@@ -75,7 +75,7 @@ class Guest {
   // Its control block. That of a guest that was found can't be had until it has answered.
   virtual migration::DestinationRecord& inbound_record() const = 0;
   virtual migration::SourceRecord& outbound_record() const = 0;
-  // Forgets which pages an earlier destination was given warm copies of.
+  // Forgets which pages an earlier destination was given provisional copies of.
   virtual void clear_copied() = 0;
 
   // Starts its process, whose end brings Host::on_exit(). An empty workload makes it incoming.
@@ -95,8 +95,8 @@ class Guest {
   Guest(wire::VmSpec spec, Generation generation)
       : spec_(std::move(spec)), generation_(generation) {}
 
-  [[nodiscard]] virtual bool save_epitaph(const wire::Outcome& epitaph) = 0;
-  virtual void erase_epitaph() = 0;
+  [[nodiscard]] virtual bool save_tombstone(const wire::Outcome& tombstone) = 0;
+  virtual void erase_tombstone() = 0;
   // Its Supervisor's tick and verdict, once it has attached.
   virtual void supervise() = 0;
   virtual wire::GuestCondition supervised_condition() const = 0;
@@ -109,7 +109,7 @@ class Guest {
   Stage stage_ = Stage::kNew;
   uint32_t ticks_unheard_ = 0;  // in kFound
   std::string arrived_by_;      // the migration that made this copy, if one did
-  wire::Outcome epitaph_;
+  wire::Outcome tombstone_;
   std::optional<wire::GuestCondition> last_condition_;
   MigrationPtr inbound_;
   MigrationPtr outbound_;

@@ -18,8 +18,8 @@ class Host {
 
   // The guests that an earlier agent left, alive or dead. These come before any tick, order or
   // lane.
-  void adopt(const GuestPtr& guest, wire::Outcome epitaph);
-  void bury(const wire::Outcome& epitaph);
+  void adopt(const GuestPtr& guest, wire::Outcome tombstone);
+  void bury(const wire::Outcome& tombstone);
   // A saved outcome that a slow disk gave up only after the start.
   void recall(const wire::Outcome& outcome);
 
@@ -64,8 +64,8 @@ class Host {
   void clear_away(const GuestPtr& guest, const std::string& reason);
   void take_in(const GuestPtr& guest, Stage stage);
   wire::Outcome death_of(const std::string& vm, Generation generation, std::string reason);
-  void set_epitaph(Guest& guest, const MigrationPtr& migration);
-  void destroy(const GuestPtr& guest, const wire::Outcome& epitaph);
+  void set_tombstone(Guest& guest, const MigrationPtr& migration);
+  void destroy(const GuestPtr& guest, const wire::Outcome& tombstone);
   void let_go(const GuestPtr& guest);
 
   // host_migrations.cc

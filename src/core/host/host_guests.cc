@@ -16,14 +16,14 @@ constexpr Duration kReattachDelay = 1s;
 
 }  // namespace
 
-void Host::adopt(const GuestPtr& guest, wire::Outcome epitaph) {
-  guest->inherit_epitaph(std::move(epitaph));
-  switchboard_.withhold_farewell(guest->key().first);
+void Host::adopt(const GuestPtr& guest, wire::Outcome tombstone) {
+  guest->inherit_tombstone(std::move(tombstone));
+  switchboard_.withhold_source_gone(guest->key().first);
   take_in(guest, Stage::kFound);
 }
 
-void Host::bury(const wire::Outcome& epitaph) {
-  if (is_valid_name(epitaph.id())) add_outcome(epitaph);
+void Host::bury(const wire::Outcome& tombstone) {
+  if (is_valid_name(tombstone.id())) add_outcome(tombstone);
 }
 
 void Host::set_hypervisor(const wire::Hypervisor& hypervisor) {
@@ -69,7 +69,7 @@ void Host::create(const wire::Orders::Create& order) {
   const std::string workload = order.workload().empty() ? "{}" : order.workload();
   const Result<> launched = guest ? (*guest)->launch(workload) : fail(guest.error());
   if (!launched) return add_outcome(death_of(vm, kFirstGeneration, launched.error()));
-  set_epitaph(**guest, nullptr);
+  set_tombstone(**guest, nullptr);
   take_in(*guest, Stage::kLaunched);
 }
 
@@ -91,7 +91,7 @@ void Host::on_attached(const GuestPtr& guest) {
   if (found && guest->outbound_record().phase != migration::SourcePhase::kNone) {
     begin_outbound(*guest);
   }
-  if (found) switchboard_.allow_farewell(guest->key().first);
+  if (found) switchboard_.allow_source_gone(guest->key().first);
   report_soon();
 }
 
@@ -151,7 +151,7 @@ void Host::clear_away(const GuestPtr& guest, const std::string& reason) {
   }
   wire::Outcome outcome = death_of(guest->spec().vm(), guest->generation(), reason);
   outcome.set_shut_down(true);
-  guest->replace_epitaph(outcome);
+  guest->replace_tombstone(outcome);
   guest->kill();
   add_outcome(outcome);
   let_go(guest);
@@ -168,15 +168,15 @@ wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::
 }
 
 // From now on its death is that migration's business; or nobody's, if there is none.
-void Host::set_epitaph(Guest& guest, const MigrationPtr& migration) {
-  wire::Outcome epitaph =
+void Host::set_tombstone(Guest& guest, const MigrationPtr& migration) {
+  wire::Outcome tombstone =
       death_of(guest.spec().vm(), guest.generation(), "the guest's process ended");
   if (migration) {
-    epitaph.set_id(migration->spec().id());
-    *epitaph.mutable_migration() = migration->spec();
-    epitaph.set_role(migration->role());
+    tombstone.set_id(migration->spec().id());
+    *tombstone.mutable_migration() = migration->spec();
+    tombstone.set_role(migration->role());
   }
-  guest.replace_epitaph(std::move(epitaph));
+  guest.replace_tombstone(std::move(tombstone));
 }
 
 void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
@@ -191,17 +191,17 @@ void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
   if (guest->inbound()) guest->inbound()->on_guest_died();
   if (guest->outbound()) guest->outbound()->on_guest_died();
   if (had_all || (!guest->inbound() && !guest->outbound())) {
-    if (guest->stage() != Stage::kFound) set_epitaph(*guest, nullptr);
-    wire::Outcome epitaph = guest->epitaph();
-    epitaph.set_reason(cause);
-    bury(epitaph);
+    if (guest->stage() != Stage::kFound) set_tombstone(*guest, nullptr);
+    wire::Outcome tombstone = guest->tombstone();
+    tombstone.set_reason(cause);
+    bury(tombstone);
   }
   let_go(guest);
 }
 
 // If we die between these steps, the next agent reports the same outcome.
-void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
-  guest->replace_epitaph(epitaph);
+void Host::destroy(const GuestPtr& guest, const wire::Outcome& tombstone) {
+  guest->replace_tombstone(tombstone);
   guest->kill();
   if (guest->inbound()) guest->inbound()->on_guest_died();
   if (guest->outbound()) guest->outbound()->on_guest_died();
@@ -209,7 +209,7 @@ void Host::destroy(const GuestPtr& guest, const wire::Outcome& epitaph) {
 }
 
 void Host::let_go(const GuestPtr& guest) {
-  if (guest->stage() == Stage::kFound) switchboard_.allow_farewell(guest->key().first);
+  if (guest->stage() == Stage::kFound) switchboard_.allow_source_gone(guest->key().first);
   if (guest->stage() == Stage::kKept)
     switchboard_.drop_image_for(guest->outbound_record().receiver);
   guest->erase();

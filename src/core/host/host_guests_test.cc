@@ -9,7 +9,7 @@ class HostGuests : public Rig {
     wire::Orders orders;
     orders.add_remove()->set_vm("vm");
     orders.mutable_remove(0)->set_generation(1);
-    deeds.clear();
+    actions.clear();
     host->obey(orders);
   }
 };
@@ -24,7 +24,7 @@ TEST_F(HostGuests, OneThatDoesNotFitIsReportedDeadAndIsNotTriedAgain) {
 
 TEST_F(HostGuests, ADeathIsSavedBeforeTheGuestIsErased) {
   host->on_exit(create("vm"), "it fell over");
-  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "outcome", "erase"));
+  EXPECT_THAT(actions, testing::ElementsAre("tombstone", "outcome", "erase"));
   EXPECT_EQ(host->report().outcomes(0).reason(), "it fell over");
 }
 
@@ -32,8 +32,8 @@ TEST_F(HostGuests, ADeletionIsNoDeath) {
   const auto guest = create("vm");
   remove_vm();
   host->on_exit(guest, "it was killed");
-  host->bury(guest->saved_epitaph);
-  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "erase"));
+  host->bury(guest->saved_tombstone);
+  EXPECT_THAT(actions, testing::ElementsAre("tombstone", "kill", "erase"));
 }
 
 TEST_F(HostGuests, AnImageThatADestinationMayNeedIsNotDeleted) {
@@ -41,22 +41,22 @@ TEST_F(HostGuests, AnImageThatADestinationMayNeedIsNotDeleted) {
   host->obey(move("m", wire::SOURCE));
   guest->outbound_block.phase = migration::SourcePhase::kCommitted;
   remove_vm();
-  EXPECT_THAT(deeds, testing::IsEmpty());
+  EXPECT_THAT(actions, testing::IsEmpty());
 }
 
 TEST_F(HostGuests, OneThatHasYetToAnswerIsNotDeleted) {
   host->adopt(*reserve(spec_of("vm"), Generation(1)), {});
   remove_vm();
-  EXPECT_THAT(deeds, testing::IsEmpty());
+  EXPECT_THAT(actions, testing::IsEmpty());
 }
 
 TEST_F(HostGuests, OneThatCannotBeReachedIsLeftRunningAndTriedAgain) {
   const GuestPtr guest = *reserve(spec_of("vm"), Generation(1));
   host->adopt(guest, {});
-  deeds.clear();
+  actions.clear();
   host->on_unreachable(guest, "its socket closed");
   run_for(2s);
-  EXPECT_THAT(deeds, testing::ElementsAre("attach"));
+  EXPECT_THAT(actions, testing::ElementsAre("attach"));
   EXPECT_EQ(guest->state(), wire::GuestReport::BOOTING);
   host->on_attached(guest);
   EXPECT_EQ(guest->state(), wire::GuestReport::RUNNING);
@@ -66,9 +66,9 @@ TEST_F(HostGuests, OneThatShutsDownInAMoveIsEndedOnceTheLeaderKnowsThatTheMoveIs
   const auto guest = create("vm");
   host->obey(move("m", wire::SOURCE));
   guest->says.set_trouble(wire::GuestCondition::SHUT_DOWN);
-  deeds.clear();
+  actions.clear();
   host->tick();
-  EXPECT_THAT(deeds, testing::ElementsAre("verdict"));
+  EXPECT_THAT(actions, testing::ElementsAre("verdict"));
   end("m", wire::SOURCE, wire::Outcome::ABORTED);
   host->tick();
   EXPECT_TRUE(guest->is_ours());
@@ -76,9 +76,9 @@ TEST_F(HostGuests, OneThatShutsDownInAMoveIsEndedOnceTheLeaderKnowsThatTheMoveIs
   wire::Orders orders;
   orders.add_acknowledged_outcomes("m");
   host->obey(orders);
-  deeds.clear();
+  actions.clear();
   host->tick();
-  EXPECT_THAT(deeds, testing::ElementsAre("epitaph", "kill", "outcome", "erase"));
+  EXPECT_THAT(actions, testing::ElementsAre("tombstone", "kill", "outcome", "erase"));
   EXPECT_TRUE(host->report().outcomes(0).shut_down());
 }
 

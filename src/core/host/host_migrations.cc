@@ -44,7 +44,8 @@ Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& s
   if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
     return fail("the guest can't be moved: " + obstacle);
   }
-  // Its destination may have warm copies from before, of which the new record would know nothing.
+  // Its destination may have provisional copies from before, of which the new record would know
+  // nothing.
   if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
   if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {
     return fail("the order describes another guest");
@@ -78,7 +79,7 @@ void Host::offer(const wire::Orders::Migrate& order) {
 void Host::begin_outbound(Guest& guest) {
   const MigrationPtr& outbound = guest.begin_outbound();
   migrations_[MigrationId(outbound->spec().id())] = outbound;
-  set_epitaph(guest, outbound);
+  set_tombstone(guest, outbound);
   switchboard_.add(outbound);
   outbound->begin();
   report_soon();
@@ -131,7 +132,7 @@ void Host::prepare(const wire::Orders::Migrate& order) {
   begin_inbound(*guest);
   const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
   if (!launched) return guest->inbound()->refuse(launched.error());
-  set_epitaph(*guest, guest->inbound());
+  set_tombstone(*guest, guest->inbound());
   take_in(guest, Stage::kLaunched);
 }
 
@@ -162,7 +163,7 @@ void Host::on_end(const wire::Outcome& outcome) {
       // The guest runs here. With the outcome saved, the block need not tell of it again.
       if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
       if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
-      set_epitaph(*guest, guest->outbound());
+      set_tombstone(*guest, guest->outbound());
     }
   }
   is_source ? switchboard_.remove(MigrationId(outcome.id())) : migration->retire();

@@ -25,7 +25,7 @@ class HostMigrations : public Rig {
     hello.set_receiver(kReceiver);
     const Switchboard::Route route = host->switchboard().route(hello);
     if (route.source) return "source";
-    return route.farewell ? "farewell" : "none";
+    return route.source_gone ? "source_gone" : "none";
   }
 };
 
@@ -35,9 +35,9 @@ TEST_F(HostMigrations, ASourceWaitsForAsLongAsItIsToldTo) {
   orders.mutable_migrate(0)->set_wait(true);
   host->obey(orders);
   host->obey(orders);
-  EXPECT_THAT(deeds, ElementsAre("epitaph"));
+  EXPECT_THAT(actions, ElementsAre("tombstone"));
   host->obey(move("m", wire::SOURCE));
-  EXPECT_THAT(deeds, ElementsAre("epitaph", "allow handover"));
+  EXPECT_THAT(actions, ElementsAre("tombstone", "allow handover"));
 }
 
 TEST_F(HostMigrations, AGuestMovesOnlyOnceAtATime) {
@@ -61,9 +61,9 @@ TEST_F(HostMigrations, OneThatHasEndedDoesNotBeginAgainEvenIfTheDiskForgotIt) {
 TEST_F(HostMigrations, ACompletionIsSavedBeforeTheImageGoes) {
   const auto guest = commit();
   end("m", wire::SOURCE, wire::Outcome::COMPLETED);
-  EXPECT_THAT(deeds, ElementsAre("outcome", "epitaph", "kill", "erase"));
-  EXPECT_EQ(guest->saved_epitaph.result(), wire::Outcome::COMPLETED);
-  EXPECT_EQ(answer_to_a_lane(), "farewell");
+  EXPECT_THAT(actions, ElementsAre("outcome", "tombstone", "kill", "erase"));
+  EXPECT_EQ(guest->saved_tombstone.result(), wire::Outcome::COMPLETED);
+  EXPECT_EQ(answer_to_a_lane(), "source_gone");
 }
 
 TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
@@ -71,11 +71,11 @@ TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
   guest->disk_is_full = true;
   host->obey(move("m", wire::SOURCE));
   start_agent();
-  host->bury(guest->saved_epitaph);
+  host->bury(guest->saved_tombstone);
   EXPECT_EQ(host->report().outcomes_size(), 0);
 }
 
-TEST_F(HostMigrations, NoFarewellIsSaidAboutAGuestThatHasYetToAnswer) {
+TEST_F(HostMigrations, NoSourceGoneIsSaidAboutAGuestThatHasYetToAnswer) {
   const auto left = commit();
   start_agent();
   const auto guest = find(*left);
@@ -98,28 +98,28 @@ TEST_F(HostMigrations, AKeptImageIsServedAgainIfItsDestinationDials) {
 
 TEST_F(HostMigrations, ASecondAnswerFromAGuestStartsNoSecondSource) {
   const auto guest = commit();
-  deeds.clear();
+  actions.clear();
   host->on_attached(guest);
-  EXPECT_THAT(deeds, testing::IsEmpty());
+  EXPECT_THAT(actions, testing::IsEmpty());
 }
 
 TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
   host->obey(move("m", wire::DESTINATION));
   host->on_attached(newest);
-  EXPECT_THAT(deeds, ElementsAre("epitaph", "attach", "introduce"));
+  EXPECT_THAT(actions, ElementsAre("tombstone", "attach", "introduce"));
   EXPECT_EQ(newest->state(), wire::GuestReport::INCOMING);
   end("m", wire::DESTINATION, wire::Outcome::COMPLETED);
   EXPECT_EQ(newest->state(), wire::GuestReport::RUNNING);
   EXPECT_EQ(host->report().guests(0).arrived_by(), "m");
-  EXPECT_FALSE(newest->saved_epitaph.has_migration());
+  EXPECT_FALSE(newest->saved_tombstone.has_migration());
 }
 
 TEST_F(HostMigrations, TheDeathOfASplitGuestIsItsMigrationsToTell) {
   host->obey(move("m", wire::DESTINATION));
   newest->inbound_block.phase = migration::DestinationPhase::kStarted;
-  deeds.clear();
+  actions.clear();
   host->on_exit(newest, "it fell over");
-  EXPECT_THAT(deeds, ElementsAre("refuse: it fell over", "guest died", "erase"));
+  EXPECT_THAT(actions, ElementsAre("refuse: it fell over", "guest died", "erase"));
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ TEST_F(HostService, SafeToRebootIsLatchedUntilTheHostIsBackInService) {
 TEST_F(HostService, ARefusalThatItsSourceHasYetToHearKeepsTheHostUnsafe) {
   set_service(wire::Orders::DRAINING);
   host->obey(move("m", wire::DESTINATION));
-  EXPECT_THAT(deeds, testing::ElementsAre("refuse: the host is cordoned"));
+  EXPECT_THAT(actions, testing::ElementsAre("refuse: the host is cordoned"));
   EXPECT_FALSE(host->report().safe_to_reboot());
   end("m", wire::DESTINATION, wire::Outcome::ABORTED);
   EXPECT_TRUE(host->report().safe_to_reboot());

@@ -8,7 +8,7 @@ Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
   if (kept != kept_for_.end()) kept->second();
   const auto found = sources_.find(MigrationId(hello.migration()));
   if (found != sources_.end()) return {.source = found->second};
-  return {.farewell = !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end()};
+  return {.source_gone = !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end()};
 }
 
 void Switchboard::add(const MigrationPtr& source) {
@@ -21,12 +21,12 @@ void Switchboard::remove(const MigrationId& id) {
   sources_.erase(id);
 }
 
-void Switchboard::withhold_farewell(const VmId& vm) {
+void Switchboard::withhold_source_gone(const VmId& vm) {
   const std::lock_guard lock(mutex_);
   withheld_.insert(vm);
 }
 
-void Switchboard::allow_farewell(const VmId& vm) {
+void Switchboard::allow_source_gone(const VmId& vm) {
   const std::lock_guard lock(mutex_);
   withheld_.extract(vm);
 }

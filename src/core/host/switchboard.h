@@ -17,7 +17,7 @@ class Switchboard {
   // With neither, the lane is closed unanswered, and its destination will dial again.
   struct Route {
     MigrationPtr source;
-    bool farewell = false;
+    bool source_gone = false;
   };
 
   Route route(const wire::Hello& hello) const;
@@ -26,8 +26,8 @@ class Switchboard {
   void remove(const MigrationId& id);
   // A farewell is evidence that the image is gone, and so never said about a VM whose process we
   // have yet to hear from, or to the control block that a kept image was committed to.
-  void withhold_farewell(const VmId& vm);
-  void allow_farewell(const VmId& vm);
+  void withhold_source_gone(const VmId& vm);
+  void allow_source_gone(const VmId& vm);
   // `on_hello` is called, from any thread, whenever that control block dials.
   void keep_image_for(uint64_t receiver, std::function<void()> on_hello);
   void drop_image_for(uint64_t receiver);

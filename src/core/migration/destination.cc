@@ -69,7 +69,7 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
 
 // After a restart the source may have committed already, and would send the guest at once.
 void Destination::on_reserving() {
-  may_dial_early_ = spec().mode() == wire::WARM && epoch().value == 0 &&
+  may_dial_early_ = spec().mode() == wire::HYBRID && epoch().value == 0 &&
                     !settings().hold_points[static_cast<size_t>(HoldPoint::kPrepare)];
 }
 
@@ -88,7 +88,7 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
     return std::nullopt;
   }
   if (!admit_frame(lane, frame, now)) return std::nullopt;
-  if (!frame.message.has_farewell()) on_source_answered(now);
+  if (!frame.message.has_source_gone()) on_source_answered(now);
   // A heartbeat answers nothing: it comes even if all that we send is lost.
   if (!frame.message.has_heartbeat()) {
     finder_.on_heard(lane.index, now);
@@ -124,8 +124,8 @@ Result<> Destination::on_message(const Message& message, Time now) {
       return on_again();
     case Message::kStart:
       return on_start(message.start());
-    case Message::kFarewell:
-      source_gone_ = message.farewell().reason();
+    case Message::kSourceGone:
+      source_gone_ = message.source_gone().reason();
       return {};
     default:
       return fail("a message that no source sends");
@@ -210,7 +210,7 @@ void Destination::heed_source_dead(Time now) {
 
 void Destination::announce_orphan(Time now) {
   const bool split = phase() == Phase::kStarted;
-  const std::string reason = word().reason();
+  const std::string reason = status().reason();
   note("orphaned", {{"result", split ? "lost" : "aborted"}, {"reason", reason}});
   emit(Orphan{split ? describe(missing_pages(), wire::Outcome::LOST, reason, now)
                     : describe({}, wire::Outcome::ABORTED, reason, now)});
@@ -277,8 +277,8 @@ void Destination::conclude(Time now) {
   if (phase() == Phase::kCompleted && source_gone_) record_.secret.assign("");
 
   if (phase() == Phase::kCompleted) end({}, wire::Outcome::COMPLETED, "", now);
-  if (phase() == Phase::kAborted) end({}, wire::Outcome::ABORTED, word().reason(), now);
-  if (phase() == Phase::kLost) end(missing_pages(), wire::Outcome::LOST, word().reason(), now);
+  if (phase() == Phase::kAborted) end({}, wire::Outcome::ABORTED, status().reason(), now);
+  if (phase() == Phase::kLost) end(missing_pages(), wire::Outcome::LOST, status().reason(), now);
 }
 
 wire::Outcome Destination::missing_pages() const {
@@ -292,14 +292,14 @@ wire::Outcome Destination::missing_pages() const {
   return outcome;
 }
 
-wire::Word Destination::word() const {
-  wire::Word word;
-  if (phase() == Phase::kStarted) word.set_stance(wire::STANCE_STARTED);
+wire::Status Destination::status() const {
+  wire::Status word;
+  if (phase() == Phase::kStarted) word.set_phase(wire::PHASE_STARTED);
   if (phase() == Phase::kFinished) {
-    word.set_stance(wire::STANCE_FINISHED);
+    word.set_phase(wire::PHASE_FINISHED);
     word.set_proof(std::string(record_.secret.view()));
   }
-  if (phase() == Phase::kRefused) word.set_stance(wire::STANCE_REFUSED);
+  if (phase() == Phase::kRefused) word.set_phase(wire::PHASE_REFUSED);
   word.set_reason(printable(record_.reason.view()));
   return word;
 }

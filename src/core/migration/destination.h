@@ -64,7 +64,7 @@ class Destination final : public Side {
     uint64_t sent_to = 0;
   };
   struct Agreed {
-    wire::Stance told;
+    wire::Phase told;
     Time lanes_due_at;
     bool proceeding = false;
     bool said_ready = false;
@@ -98,7 +98,7 @@ class Destination final : public Side {
   void on_source_answered(Time now);
   void conclude(Time now);
   wire::Outcome missing_pages() const;
-  wire::Word word() const;
+  wire::Status status() const;
 
   // destination_channel.cc: dialling and reconciling.
   void keep_channel(Time now);
@@ -136,7 +136,7 @@ class Destination final : public Side {
   std::optional<Time> stuck_since_;
   std::variant<Down, Dialing, SendingMap, Agreed> channel_;
   std::variant<Arriving, Loading> state_;
-  wire::Stance hello_stance_ = wire::STANCE_PREPARED;
+  wire::Phase hello_phase_ = wire::PHASE_PREPARED;
   bool prepared_ = false;
   bool may_dial_early_ = false;
   bool resuming_;

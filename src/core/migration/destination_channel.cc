@@ -61,11 +61,11 @@ void Destination::keep_channel(Time now) {
     }
   }
   if (auto* agreed = std::get_if<Agreed>(&channel_)) {
-    const wire::Word current = word();
-    if (current.stance() == agreed->told) return;
-    if (current.stance() == wire::STANCE_FINISHED && !passes(HoldPoint::kFinish)) return;
-    agreed->told = current.stance();
-    *send(kUrgentLane, now).message.mutable_word() = current;
+    const wire::Status current = status();
+    if (current.phase() == agreed->told) return;
+    if (current.phase() == wire::PHASE_FINISHED && !passes(HoldPoint::kFinish)) return;
+    agreed->told = current.phase();
+    *send(kUrgentLane, now).message.mutable_status() = current;
   }
 }
 
@@ -100,8 +100,8 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
 
   hello.set_fallback(path().fallback);
   hello.set_small_segments(path().small_segments);
-  *hello.mutable_word() = word();
-  hello_stance_ = hello.word().stance();
+  *hello.mutable_status() = status();
+  hello_phase_ = hello.status().phase();
   *hello.mutable_ledger() = puller_.ledger();
   const auto* arriving = std::get_if<Arriving>(&state_);
   hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
@@ -150,7 +150,7 @@ Result<> Destination::send_map_part(Time now) {
 
 void Destination::agree(uint64_t bytes, bool full_map, Time now) {
   if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
-  channel_ = Agreed{.told = hello_stance_, .lanes_due_at = now + 4 * settings().silence_limit};
+  channel_ = Agreed{.told = hello_phase_, .lanes_due_at = now + 4 * settings().silence_limit};
   for (uint32_t lane = 1; lane < lanes_; ++lane) {
     emit(Dial{{epoch(), lane}, finder_.endpoint(path())});
   }

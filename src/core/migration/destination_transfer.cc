@@ -19,7 +19,7 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
   if (phase() != DestinationPhase::kPrepared) return {};
   record_.may_be_committed = true;
   pinger_.demand_proof();  // again, for we may have waited long for our turn
-  if (spec().mode() == wire::WARM && record_.data_pages == 0) note("warming");
+  if (spec().mode() == wire::HYBRID && record_.data_pages == 0) note("precopy_started");
   record_.data_pages = std::clamp<uint64_t>(proceed.data_pages(), 1, image_pages());
   puller_.on_busy_pages(*busy);
   return {};
@@ -70,12 +70,12 @@ void Destination::pull(Time now) {
 
   while (const std::optional<uint32_t> lane = choose_bulk_lane()) {
     if (!may_pull_bulk()) break;
-    auto fetch = final ? puller_.next_final(*lane, now) : puller_.next_warm(*lane, now);
+    auto fetch = final ? puller_.next_final(*lane, now) : puller_.next_precopy(*lane, now);
     if (!fetch) break;
     if (!final) fetch->set_reserving(!prepared_);
     *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
   }
-  if (proceeding && prepared_ && puller_.warm_pass_done() && pinger_.proved() &&
+  if (proceeding && prepared_ && puller_.precopy_done() && pinger_.proved() &&
       !std::exchange(agreed->said_ready, true)) {
     send(kUrgentLane, now).message.mutable_ready();
   }

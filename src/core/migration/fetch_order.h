@@ -12,7 +12,7 @@ class FetchOrder {
  public:
   // Post-copy: the busy pages, busiest first, then the rest.
   static FetchOrder busy_first(const PageRanges& busy, uint64_t image_pages);
-  // The warm pass: the busy pages last, as they are the likeliest to be written again.
+  // The pre-copy phase: the busy pages last, as they are the likeliest to be written again.
   static FetchOrder busy_last(const PageRanges& busy, uint64_t image_pages);
 
   // Up to `most` pages that are not in `have` and not yet asked for. They now count as asked for.

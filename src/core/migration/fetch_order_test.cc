@@ -15,7 +15,7 @@ TEST(FetchOrder, PostCopyTakesTheBusiestPagesFirst) {
   EXPECT_EQ(order.take(8, PageSet(kPages)), (PageRanges{{500, 502}, {3, 4}, {0, 3}, {4, 6}}));
 }
 
-TEST(FetchOrder, TheWarmPassTakesTheBusiestPagesLast) {
+TEST(FetchOrder, ThePrecopyTakesTheBusiestPagesLast) {
   FetchOrder order = FetchOrder::busy_last({{5, 6}, {2, 3}}, 8);
   EXPECT_EQ(order.take(8, PageSet(8)), (PageRanges{{0, 2}, {3, 5}, {6, 8}, {2, 3}, {5, 6}}));
 }

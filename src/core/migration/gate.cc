@@ -27,7 +27,7 @@ PageRanges Gate::claim_runs(PageRange range, Allowed allowed) {
 
 Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& zeros,
                     const PageRanges& good) {
-  // A warm copy is written once: a crash in the middle of a second write would tear it.
+  // A provisional copy is written once: a crash in the middle of a second write would tear it.
   const auto writable = [&](uint64_t i) { return ~(provisional ? provisional_.word(i) : 0); };
   const auto copied = [&](uint64_t i) { return provisional_.word(i); };
 
@@ -47,7 +47,8 @@ Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& 
   for (const Install::Copy& copy : install.copies) {
     install.first_arrivals += copy.pages.size() - provisional_.count(copy.pages);
   }
-  // A warm copy that is being overwritten is one no longer, lest a review pass it after a crash.
+  // A provisional copy that is being overwritten is one no longer, lest a review pass it after a
+  // crash.
   for_each_range(install, [this](PageRange range) { provisional_.erase(range); });
   for (const PageRange& range : good) {
     for (const PageRange& run : claim_runs(range, copied)) install.good.push_back(run);

@@ -17,9 +17,9 @@ struct Install {
   bool provisional = false;
   std::vector<Copy> copies;
   PageRanges zeros;
-  PageRanges good;  // warm copies that become held as they are
+  PageRanges good;  // provisional copies that become held as they are
   uint64_t duplicates = 0;
-  uint64_t first_arrivals = 0;  // copies of pages that had no warm copy
+  uint64_t first_arrivals = 0;  // copies of pages that had no provisional copy
 };
 
 // Promise 2: the only way for bytes into an incoming image. A page is claimed, then written (by any
@@ -36,7 +36,7 @@ class Gate {
   uint64_t commit(const Install& install);
   // The bytes could not be written.
   void abandon(const Install& install);
-  // These pages no longer have a warm copy, and so may be given another.
+  // These pages no longer have a provisional copy, and so may be given another.
   void discard_copies(const PageRanges& pages);
 
   uint64_t pages_being_written() const { return pages_being_written_; }
@@ -49,7 +49,7 @@ class Gate {
   PageRanges claim_runs(PageRange range, Allowed allowed);
 
   TalliedSet held_;
-  PageSet provisional_;  // has a warm copy, which the guest can't see
+  PageSet provisional_;  // has a provisional copy, which the guest can't see
   PageSet claimed_;
   uint32_t installs_ = 0;
   uint64_t pages_being_written_ = 0;

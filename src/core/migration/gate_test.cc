@@ -9,7 +9,7 @@ namespace ferry::migration {
 namespace {
 
 constexpr bool kFinal = false;
-constexpr bool kWarm = true;
+constexpr bool kProvisional = true;
 
 PageRanges written_by(const Install& install) {
   PageRanges ranges;
@@ -23,11 +23,11 @@ class GateTest : public ::testing::Test {
   static constexpr uint64_t kPages = 100;
 
   // A new one each time, over the same control block.
-  Gate open_gate() { return {PageSet(held_words, kPages), PageSet(warm_words, kPages)}; }
+  Gate open_gate() { return {PageSet(held_words, kPages), PageSet(provisional_words, kPages)}; }
   PageRanges held() const { return gate.held().pages().present({0, kPages}); }
 
   std::array<uint64_t, 2> held_words{};
-  std::array<uint64_t, 2> warm_words{};
+  std::array<uint64_t, 2> provisional_words{};
   Gate gate = open_gate();
 };
 
@@ -60,22 +60,22 @@ TEST_F(GateTest, AnAbandonedInstallCanBeMadeAgain) {
   EXPECT_EQ(written_by(gate.claim(kFinal, {{0, 8}}, {}, {})), (PageRanges{{0, 8}}));
 }
 
-TEST_F(GateTest, AWarmCopyIsWrittenOnceAndHeldOnlyAfterItsReview) {
-  gate.commit(gate.claim(kWarm, {{0, 8}}, {}, {}));
-  const Install again = gate.claim(kWarm, {{0, 8}}, {}, {});
+TEST_F(GateTest, AProvisionalCopyIsWrittenOnceAndHeldOnlyAfterItsReview) {
+  gate.commit(gate.claim(kProvisional, {{0, 8}}, {}, {}));
+  const Install again = gate.claim(kProvisional, {{0, 8}}, {}, {});
   EXPECT_TRUE(written_by(again).empty() && held().empty());
   gate.commit(gate.claim(kFinal, {}, {}, {{4, 20}}));
   EXPECT_EQ(held(), (PageRanges{{4, 8}}));
 }
 
-TEST_F(GateTest, AWarmCopyThatACrashMayHaveTornIsNotPassedByAReview) {
-  gate.commit(gate.claim(kWarm, {{0, 8}}, {}, {}));
+TEST_F(GateTest, AProvisionalCopyThatACrashMayHaveTornIsNotPassedByAReview) {
+  gate.commit(gate.claim(kProvisional, {{0, 8}}, {}, {}));
   gate.claim(kFinal, {{2, 3}}, {}, {});
   EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 8}}).good, (PageRanges{{0, 2}, {3, 8}}));
 }
 
-TEST_F(GateTest, AWarmCopyThatWasBeingOverwrittenInACrashPassesNoReview) {
-  gate.commit(gate.claim(kWarm, {{0, 4}}, {}, {}));
+TEST_F(GateTest, AProvisionalCopyThatWasBeingOverwrittenInACrashPassesNoReview) {
+  gate.commit(gate.claim(kProvisional, {{0, 4}}, {}, {}));
   gate.claim(kFinal, {{1, 2}}, {}, {});
   EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 4}}).good, (PageRanges{{0, 1}, {2, 4}}));
 }
@@ -94,8 +94,8 @@ RC_GTEST_PROP(Gate, NeverLetsAPageBeWrittenByTwoOrOnceItIsHeld, ()) {
   for (int step = 0; step < 30; ++step) {
     if (open.empty() || testing::draw(0, 2) == 0) {
       const auto some = [&] { return testing::draw_ranges(pages, 2); };
-      const bool warm = testing::draw(0, 2) == 0;
-      open.push_back(gate.claim(warm, some(), some(), warm ? PageRanges{} : some()));
+      const bool hybrid = testing::draw(0, 2) == 0;
+      open.push_back(gate.claim(hybrid, some(), some(), hybrid ? PageRanges{} : some()));
       for (const uint64_t page : pages_of(open.back())) {
         RC_ASSERT(!held[page] && !claimed[page]);
         claimed[page] = true;

@@ -12,7 +12,7 @@ namespace ferry::migration {
 // The source's answers, and its mirror of what the destination holds.
 class PageServer {
  public:
-  // `copied` lives in the control block: the pages that the warm pass has read.
+  // `copied` lives in the control block: the pages that the pre-copy phase has read.
   PageServer(SourceMemory& memory, PageSet copied);
 
   // Fills in the answer, and gives the pages of its payload.

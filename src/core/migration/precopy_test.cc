@@ -14,7 +14,7 @@ bool is_copied_again(const Packet& packet) { return packet.message.fetch().again
 
 class Passes : public Transcript {
  protected:
-  Passes() : Transcript(wire::WARM) {}
+  Passes() : Transcript(wire::HYBRID) {}
 
   // The guest writes this many pages, just before the source hears that the pass is done.
   void end_pass_with(uint64_t dirty_pages) {
@@ -69,7 +69,7 @@ TEST_F(Passes, AFetchThatComesTwiceHidesNoWrite) {
 }
 
 TEST(Precopy, BeginsWhileMemoryIsReservedButHandsOverOnlyAfterwards) {
-  Pair pair(Pair::order_for(kPages, wire::WARM), 1, /*is_reserved=*/false);
+  Pair pair(Pair::order_for(kPages, wire::HYBRID), 1, /*is_reserved=*/false);
   pair.run(5s);
   EXPECT_GT(pair.destination_record.data_pages_arrived, 0);
   EXPECT_THAT(pair.take_transcript(), Not(HasSubstr("guest stops")));

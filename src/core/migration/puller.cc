@@ -27,25 +27,25 @@ Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
       image_pages_(spec.vm().pages()),
       window_(spec.bandwidth_mbit(), std::hash<std::string>{}(spec.id())),
       final_order_(FetchOrder::busy_first({}, image_pages_)),
-      warm_(spec.mode() == wire::WARM),
-      reviewed_to_(warm_ ? 0 : image_pages_) {}
+      hybrid_(spec.mode() == wire::HYBRID),
+      reviewed_to_(hybrid_ ? 0 : image_pages_) {}
 
 void Puller::on_busy_pages(const PageRanges& busy) {
   final_order_ = FetchOrder::busy_first(busy, image_pages_);
-  if (warm_) warm_order_ = FetchOrder::busy_last(busy, image_pages_);
-  warm_order_exhausted_ = false;
+  if (hybrid_) precopy_order_ = FetchOrder::busy_last(busy, image_pages_);
+  precopy_order_exhausted_ = false;
 }
 
 // The source clears a dirty bit again only for a fetch marked `again`. That is safe because the
 // page then has no copy here, and none can arrive but that fetch's own: no page is in two fetches
 // at once, and the first pass's answers, whose zeros may run on into other pages, are all in.
 void Puller::begin_another_pass() {
-  FERRY_CHECK(warm_pass_done());
-  if (!warm_order_) return;
+  FERRY_CHECK(precopy_done());
+  if (!precopy_order_) return;
   again_ = true;
   listed_to_ = 0;
-  warm_order_->rewind();
-  warm_order_exhausted_ = false;
+  precopy_order_->rewind();
+  precopy_order_exhausted_ = false;
 }
 
 void Puller::on_fault(PageIndex page, Time now) {
@@ -97,18 +97,18 @@ std::optional<Fetch> Puller::next_bulk(Fetch::Kind kind, FetchOrder& order, cons
   if (pages.empty() && window_.in_flight() == 0) {
     order.rewind();
     pages = order.take(allowance, have);
-    if (kind == Fetch::PROVISIONAL) warm_order_exhausted_ = pages.empty();
+    if (kind == Fetch::PROVISIONAL) precopy_order_exhausted_ = pages.empty();
   }
   if (pages.empty()) return std::nullopt;
   window_.on_asked(count_pages(pages), now);
   return ask(kind, lane, std::move(pages));
 }
 
-std::optional<Fetch> Puller::next_warm(uint32_t on_lane, Time now) {
-  if (!warm_order_ || warm_order_exhausted_) return std::nullopt;
+std::optional<Fetch> Puller::next_precopy(uint32_t on_lane, Time now) {
+  if (!precopy_order_ || precopy_order_exhausted_) return std::nullopt;
   if (awaits(Fetch::STALE)) return std::nullopt;
   if (listed_to_ < image_pages_) return ask(Fetch::STALE, on_lane, {{listed_to_, image_pages_}});
-  auto fetch = next_bulk(Fetch::PROVISIONAL, *warm_order_, gate_.provisional(), on_lane, now);
+  auto fetch = next_bulk(Fetch::PROVISIONAL, *precopy_order_, gate_.provisional(), on_lane, now);
   if (fetch) fetch->set_again(again_);
   return fetch;
 }
@@ -117,7 +117,7 @@ std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
   if (reviewed_to_ == image_pages_) {
     return next_bulk(Fetch::FINAL, final_order_, gate_.held().pages(), on_lane, now);
   }
-  // The last warm copies must be in before they are judged.
+  // The last provisional copies must be in before they are judged.
   if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::STALE) || awaits(Fetch::REVIEW))
     return std::nullopt;
   return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}});
@@ -168,14 +168,14 @@ void Puller::on_review(const PageRanges& good) {
 }
 
 void Puller::on_final(const PageRanges& pages) {
-  if (!warm_ || !awaits(Fetch::PROVISIONAL)) return;
+  if (!hybrid_ || !awaits(Fetch::PROVISIONAL)) return;
   credited_.insert(credited_.end(), pages.begin(), pages.end());
 }
 
 void Puller::forget(const Question& question) {
   if (question.lane == kUrgentLane) return;
   if (question.kind == Fetch::FINAL) final_order_.forget(question.pages);
-  if (question.kind == Fetch::PROVISIONAL && warm_order_) warm_order_->forget(question.pages);
+  if (question.kind == Fetch::PROVISIONAL && precopy_order_) precopy_order_->forget(question.pages);
 }
 
 Puller::Unblocked Puller::settle(uint64_t fetch, Time now) {
@@ -211,7 +211,7 @@ void Puller::abandon_fetches() {
   settled_.clear();
   for (auto& [page, wait] : waits_) wait.fetch.reset();
   final_order_.rewind();
-  if (warm_order_) warm_order_->rewind();
+  if (precopy_order_) precopy_order_->rewind();
   window_.restart();
 }
 
@@ -245,8 +245,8 @@ bool Puller::installs_urgent_answer() const {
   });
 }
 
-bool Puller::warm_pass_done() const {
-  return !warm_ || (warm_order_exhausted_ && questions_.empty());
+bool Puller::precopy_done() const {
+  return !hybrid_ || (precopy_order_exhausted_ && questions_.empty());
 }
 
 bool Puller::has_unasked_faults() const {

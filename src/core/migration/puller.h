@@ -19,7 +19,7 @@ class Puller {
   Puller(const wire::MigrationSpec& spec, const Gate& gate);
 
   void on_busy_pages(const PageRanges& busy);
-  // Only once the warm pass is done: lists the stale copies, and then fetches them again.
+  // Only once the pre-copy phase is done: lists the stale copies, and then fetches them again.
   void begin_another_pass();
   bool is_copying_again() const { return again_; }
   // A vCPU waits for a page that is not held.
@@ -30,7 +30,7 @@ class Puller {
 
   // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
   std::optional<wire::Fetch> next_urgent();
-  std::optional<wire::Fetch> next_warm(uint32_t on_lane, Time now);
+  std::optional<wire::Fetch> next_precopy(uint32_t on_lane, Time now);
   std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
 
   // The kind of a fetch that awaits this answer, which it then no longer does.
@@ -38,7 +38,7 @@ class Puller {
 
   // The pages that an accepted review calls good.
   void on_review(const PageRanges& good);
-  // The pages of an accepted answer that are no warm copies.
+  // The pages of an accepted answer that are no provisional copies.
   void on_final(const PageRanges& pages);
 
   struct Unblocked {
@@ -56,7 +56,7 @@ class Puller {
   bool awaits_answers() const { return !questions_.empty(); }
   // An answer from the urgent lane is being installed, so that lane is not being read.
   bool installs_urgent_answer() const;
-  bool warm_pass_done() const;
+  bool precopy_done() const;
   uint32_t blocked_vcpus() const;
   // The waits that are not over yet, summed over vCPUs.
   Duration waiting(Time now) const;
@@ -88,18 +88,18 @@ class Puller {
   const uint64_t image_pages_;
   Window window_;
   FetchOrder final_order_;
-  std::optional<FetchOrder> warm_order_;
-  const bool warm_;
-  bool warm_order_exhausted_ = false;
+  std::optional<FetchOrder> precopy_order_;
+  const bool hybrid_;
+  bool precopy_order_exhausted_ = false;
   bool again_ = false;
   uint64_t listed_to_ = image_pages_;  // in this pass, stale copies below this have been discarded
-  uint64_t reviewed_to_;               // warm copies below this have been judged
+  uint64_t reviewed_to_;               // provisional copies below this have been judged
   std::map<PageIndex, Wait> waits_;
   std::map<uint64_t, Question> questions_;
   uint64_t next_fetch_ = 0;
   std::vector<uint64_t> settled_;
   std::vector<uint64_t> unanswered_;
-  // Called good by a review, though their copies never came; or dropped at the gate, where a warm
+  // Called good by a review, though their copies never came; or dropped at the gate, where a hybrid
   // copy was being written. The source's mirror has them, so the ledger counts them too; they are
   // fetched like any other.
   PageRanges credited_;

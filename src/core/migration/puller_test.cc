@@ -41,7 +41,7 @@ TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
   copied.insert({10, 20});
   PageServer server(memory, std::move(copied));
   Gate gate{PageSet(kPages), PageSet(kPages)};
-  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  Puller puller(testing::Pair::order_for(kPages, wire::HYBRID).spec(), gate);
   memory.dirty.erase({0, kPages});
 
   const wire::Fetch review = puller.next_final(1, Time()).value();
@@ -58,26 +58,26 @@ TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
   EXPECT_TRUE(server.reconcile(puller.ledger()));
 }
 
-TEST(Ledger, AgreesAfterAFaultsAnswerMetAWarmCopyAtTheGate) {
+TEST(Ledger, AgreesAfterAFaultsAnswerMetAProvisionalCopyAtTheGate) {
   constexpr uint64_t kPages = 100;
   testing::ModelMemory memory(kPages);
   PageServer server(memory, PageSet(kPages));
   Gate gate{PageSet(kPages), PageSet(kPages)};
-  Puller puller(testing::Pair::order_for(kPages, wire::WARM).spec(), gate);
+  Puller puller(testing::Pair::order_for(kPages, wire::HYBRID).spec(), gate);
   puller.on_busy_pages({});
   const auto claim = [&](const wire::Fetch& fetch) {
     wire::Pages answer;
     const PageRanges data = server.answer(fetch, answer).value();
     const PageRanges zeros = decode_ranges(answer.zeros(), kPages).value();
-    const bool warm = puller.accept_answer(answer, data).value() == wire::Fetch::PROVISIONAL;
-    if (!warm) puller.on_final(data);
-    if (!warm) puller.on_final(zeros);
-    return gate.claim(warm, data, zeros, {});
+    const bool hybrid = puller.accept_answer(answer, data).value() == wire::Fetch::PROVISIONAL;
+    if (!hybrid) puller.on_final(data);
+    if (!hybrid) puller.on_final(zeros);
+    return gate.claim(hybrid, data, zeros, {});
   };
 
-  const wire::Fetch warm = puller.next_warm(1, Time(1000s)).value();
-  const Install slow = claim(warm);
-  const PageIndex page(decode_ranges(warm.ranges(), kPages)->front().begin);
+  const wire::Fetch hybrid = puller.next_precopy(1, Time(1000s)).value();
+  const Install slow = claim(hybrid);
+  const PageIndex page(decode_ranges(hybrid.ranges(), kPages)->front().begin);
   puller.on_fault(page, Time());
   for (int attempt = 0; attempt < 2; ++attempt) {
     const wire::Fetch urgent = puller.next_urgent().value();
@@ -85,7 +85,7 @@ TEST(Ledger, AgreesAfterAFaultsAnswerMetAWarmCopyAtTheGate) {
     puller.settle(urgent.id(), Time());
   }
   gate.commit(slow);
-  puller.settle(warm.id(), Time());
+  puller.settle(hybrid.id(), Time());
 
   EXPECT_FALSE(gate.held().pages().contains(page));
   EXPECT_TRUE(server.reconcile(puller.ledger()));

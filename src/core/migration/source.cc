@@ -27,9 +27,9 @@ void Source::reopen(SourceRecord& record) {
   record.phase = Phase::kCommitted;
 }
 
-wire::LaneMessage Source::farewell(std::string_view reason) {
+wire::LaneMessage Source::source_gone(std::string_view reason) {
   wire::LaneMessage message;
-  message.mutable_farewell()->set_reason(std::string(reason));
+  message.mutable_source_gone()->set_reason(std::string(reason));
   return message;
 }
 
@@ -62,9 +62,9 @@ Result<> Source::complete(std::string_view proof) {
 
 // Promise 1: the refusal below is the only way back from kCommitted. It comes from the very control
 // block that we committed to, which check_hello has seen to.
-Result<> Source::on_word(const wire::Word& word) {
-  if (word.stance() == wire::STANCE_PREPARED) return {};
-  if (word.stance() == wire::STANCE_REFUSED) {
+Result<> Source::on_status(const wire::Status& word) {
+  if (word.phase() == wire::PHASE_PREPARED) return {};
+  if (word.phase() == wire::PHASE_REFUSED) {
     if (heard_started_) return fail("a refusal after the start");
     if (phase() == Phase::kOffered || phase() == Phase::kCommitted) {
       reason_ = "the destination refused: " + printable(word.reason());
@@ -74,7 +74,7 @@ Result<> Source::on_word(const wire::Word& word) {
   }
   if (!committed()) return fail("a start before the commit");
   heard_started_ = true;
-  return word.stance() == wire::STANCE_FINISHED ? complete(word.proof()) : Result<>();
+  return word.phase() == wire::PHASE_FINISHED ? complete(word.proof()) : Result<>();
 }
 
 void Source::on_verdict(const wire::Orders::Verdict& verdict) {
@@ -142,7 +142,7 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
 void Source::hand_over(Time now) {
   if (phase() == Phase::kOffered && allowed_ && lanes_are_up() && may_hand_over() && !stopping_) {
     auto& agreed = std::get<Agreed>(channel_);
-    const bool hybrid = spec().mode() == wire::WARM;
+    const bool hybrid = spec().mode() == wire::HYBRID;
     const bool may_stop = hybrid ? precopy_is_over(agreed, now) : agreed.ready;
     if ((!hybrid || precopy_.is_tracking()) && !std::exchange(agreed.proceeding, true)) {
       record_.data_pages = memory_.data_pages();
@@ -180,7 +180,7 @@ void Source::advance(Time now) {
     on_bad_frame({epoch(), kUrgentLane}, welcomed.error(), now);
   }
   const auto leave = [&](wire::Outcome::Result result, std::string_view reason) {
-    if (has_lane(kUrgentLane)) send(kUrgentLane, now).message = farewell(reason);
+    if (has_lane(kUrgentLane)) send(kUrgentLane, now).message = source_gone(reason);
     end({}, result, reason, now);
   };
   if (phase() == Phase::kCompleted) return leave(wire::Outcome::COMPLETED, "");

@@ -22,7 +22,7 @@ class Source final : public Side {
   // The control block that a kept image was committed to has spoken, so it was not dead after all.
   static void reopen(SourceRecord& record);
   // What an agent answers to a hello for a migration that it is sure not to have.
-  static wire::LaneMessage farewell(std::string_view reason);
+  static wire::LaneMessage source_gone(std::string_view reason);
 
   // Is this hello from a control block other than the one we know? It is refused like any bad
   // hello, but is owed a farewell: nothing else would end that side.
@@ -59,7 +59,7 @@ class Source final : public Side {
   SourcePhase phase() const { return record_.phase; }
 
   // source.cc: the guest's fate.
-  Result<> on_word(const wire::Word& word);
+  Result<> on_status(const wire::Status& word);
   Result<> complete(std::string_view proof);
   void abort(std::string_view reason);
   void commit(const std::string& state);

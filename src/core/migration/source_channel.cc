@@ -89,7 +89,7 @@ Result<> Source::welcome(Time now) {
   auto* greeted = std::get_if<Greeted>(&channel_);
   if (greeted == nullptr || (resuming_ && !passes(HoldPoint::kReconcile))) return {};
   const wire::Hello hello = std::move(greeted->hello);
-  if (const Result<> heard = on_word(hello.word()); !heard) return heard;
+  if (const Result<> heard = on_status(hello.status()); !heard) return heard;
   if (phase() != SourcePhase::kOffered && phase() != SourcePhase::kCommitted) return {};
 
   state_bytes_held_ = hello.state_bytes_held();
@@ -128,7 +128,7 @@ void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
 
 Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
-  if (message.has_word()) return on_word(message.word());
+  if (message.has_status()) return on_status(message.status());
   if (message.has_ready() && agreed != nullptr && agreed->proceeding) {
     agreed->ready = true;
     return {};
@@ -151,7 +151,7 @@ uint64_t Source::ration(Time now) {
 Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
   const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
   const bool precopy = provisional || fetch.kind() == wire::Fetch::STALE;
-  if (precopy ? spec().mode() != wire::WARM : phase() != SourcePhase::kCommitted) {
+  if (precopy ? spec().mode() != wire::HYBRID : phase() != SourcePhase::kCommitted) {
     return fail("a fetch before the handover");
   }
   if (provisional && !fetch.reserving()) destination_has_room_ = true;

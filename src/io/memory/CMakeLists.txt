@@ -1,5 +1,5 @@
 ferry_library(ferry_memory
-  bus_guard.cc control_block.cc guest_memory.cc heat.cc huge_mappings.cc image.cc page_log.cc
+  bus_guard.cc control_block.cc guest_memory.cc working_set.cc huge_mappings.cc image.cc page_log.cc
   shared_file.cc userfault.cc write_tracker.cc
   LINKS ferry_migration)
 

@@ -19,7 +19,7 @@ GuestMemory::GuestMemory(Image image, PageLog page_log, ControlBlock control_blo
     : image_(std::move(image)),
       page_log_(std::move(page_log)),
       control_block_(std::move(control_block)),
-      heat_(image_.pages()) {}
+      working_set_(image_.pages()) {}
 
 Result<std::unique_ptr<GuestMemory>> GuestMemory::create(const wire::VmSpec& spec,
                                                          const std::filesystem::path& huge_dir) {
@@ -35,15 +35,15 @@ Result<std::unique_ptr<GuestMemory>> GuestMemory::adopt(const wire::VmSpec& spec
 }
 
 bool GuestMemory::lacks_accessed_bits() {
-  if (heat_.has_seen_single_pages()) return false;
-  heat_.sample(accessed_words());
+  if (working_set_.has_seen_single_pages()) return false;
+  working_set_.sample(accessed_words());
   // Even coarse bits help a guest whose busy pages lie together.
-  return !heat_.has_seen_single_pages() && heat_.busiest(1).empty();
+  return !working_set_.has_seen_single_pages() && working_set_.busiest(1).empty();
 }
 
 void GuestMemory::rank_pages() {
-  heat_.sample(accessed_words());
-  set_busy_pages(heat_.busiest(wire::kMaxBusyRanges));
+  working_set_.sample(accessed_words());
+  set_busy_pages(working_set_.busiest(wire::kMaxBusyRanges));
 }
 
 void GuestMemory::set_busy_pages(migration::PageRanges busy) {

@@ -4,9 +4,9 @@
 
 #include "core/migration/source_memory.h"
 #include "io/memory/control_block.h"
-#include "io/memory/heat.h"
 #include "io/memory/image.h"
 #include "io/memory/page_log.h"
+#include "io/memory/working_set.h"
 
 namespace ferry::memory {
 
@@ -24,7 +24,7 @@ class GuestMemory final : public migration::SourceMemory {
   const ControlBlock& control_block() const { return control_block_; }
 
   // Called often while the guest runs, to learn its busy pages. Thread-safe, as are the next four.
-  void watch(Time now) { heat_.watch(accessed_words(), now); }
+  void watch(Time now) { working_set_.watch(accessed_words(), now); }
   // They are no guide to its busy pages, because they are coarse or absent. Slow.
   bool lacks_accessed_bits();
   // Sets its busy pages from its accessed bits. Slow.
@@ -43,14 +43,14 @@ class GuestMemory final : public migration::SourceMemory {
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
  private:
-  Heat::TakeWord accessed_words() const {
+  WorkingSet::TakeWord accessed_words() const {
     return std::bind_front(&PageLog::take_accessed_word, &page_log_);
   }
 
   Image image_;
   PageLog page_log_;
   ControlBlock control_block_;
-  Heat heat_;
+  WorkingSet working_set_;
   mutable std::mutex mutex_;
   migration::PageRanges busy_;
   std::atomic<uint64_t> data_pages_ = 0;

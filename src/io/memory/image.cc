@@ -82,7 +82,7 @@ Result<> Image::write(const migration::Install& install, std::span<const std::by
       return fail("no room: the host is out of memory for a page");
     }
   }
-  // A warm copy may be there, or half of one, so zeros are written like any other bytes.
+  // A provisional copy may be there, or half of one, so zeros are written like any other bytes.
   for (const PageRange& range : install.zeros) {
     if (dense_) {
       if (const Result<> room = reserve_huge_pages(range); !room) return room;

@@ -39,7 +39,7 @@ TEST_P(DenseOrSparseImage, WritesOnlyThePartsOfAPayloadThatWereClaimed) {
   EXPECT_EQ(last_byte_of(14), 0);
 }
 
-TEST_P(DenseOrSparseImage, ZerosReplaceAWarmCopy) {
+TEST_P(DenseOrSparseImage, ZerosReplaceAProvisionalCopy) {
   ASSERT_TRUE(image.write({.copies = {{{98, 100}, 0}}}, payload_of({7, 7})));
   ASSERT_TRUE(image.write({.zeros = {{99, 100}}}, {}));
   EXPECT_EQ(last_byte_of(98), 7);

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "io/memory/heat.h"
+#include "io/memory/working_set.h"
 
 namespace ferry::memory {
 namespace {
@@ -31,25 +31,25 @@ TEST(PageLog, ClearsOnlyTheDirtyBitsOfTheRange) {
   EXPECT_EQ(log.take_accessed_word(0), 0);
 }
 
-TEST(Heat, PutsPagesThatKeepBeingUsedBeforeThoseUsedOnce) {
+TEST(WorkingSet, PutsPagesThatKeepBeingUsedBeforeThoseUsedOnce) {
   const PageLog log = PageLog::create(kPages).value();
-  Heat heat(kPages);
+  WorkingSet working_set(kPages);
   set_word(log, 0, 0b11);
   for (int second = 1; second <= 5; ++second) {
     set_word(log, 10, 0b1111);
-    heat.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
+    working_set.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
   }
-  EXPECT_EQ(heat.busiest(100), (PageRanges{{640, 644}, {0, 2}}));
+  EXPECT_EQ(working_set.busiest(100), (PageRanges{{640, 644}, {0, 2}}));
 }
 
-TEST(Heat, SaysNothingOfAGuestThatNeverComesBack) {
+TEST(WorkingSet, SaysNothingOfAGuestThatNeverComesBack) {
   const PageLog log = PageLog::create(kPages).value();
-  Heat heat(kPages);
+  WorkingSet working_set(kPages);
   for (int second = 1; second <= 5; ++second) {
     set_word(log, second, kAll);
-    heat.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
+    working_set.watch(std::bind_front(&PageLog::take_accessed_word, &log), Time(second * 1s));
   }
-  EXPECT_TRUE(heat.busiest(100).empty());
+  EXPECT_TRUE(working_set.busiest(100).empty());
 }
 
 }  // namespace

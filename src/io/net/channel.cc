@@ -110,7 +110,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void shake_hands_later() {
     const auto step = [self = shared_from_this()] { self->shake_hands(); };
     const bool begun = ssl_ && BIO_number_written(SSL_get_wbio(ssl_.get())) > 0;
-    begun ? loop_.post_sequel(step) : loop_.post_chore(step);
+    begun ? loop_.post_sequel(step) : loop_.post_background(step);
   }
 
   // Not before it is needed: in a flood, most attempts never get this far.

@@ -27,30 +27,30 @@ constexpr Duration kLongestTurn = 200ms;
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
-  std::vector<Task> chores;
+  std::vector<Task> background;
   std::vector<Task> sequels;
-  bool chores_posted = false;
+  bool background_posted = false;
   std::thread thread;
 
-  bool has_chores() const { return !chores.empty() || !sequels.empty(); }
+  bool has_background() const { return !background.empty() || !sequels.empty(); }
 
-  void post_chores() {
-    if (!has_chores() || std::exchange(chores_posted, true)) return;
+  void post_background() {
+    if (!has_background() || std::exchange(background_posted, true)) return;
     asio::post(context, [this, posted = now()] {
-      do_chores(std::clamp<Duration>(now() - posted, kShortestTurn, kLongestTurn));
+      do_background(std::clamp<Duration>(now() - posted, kShortestTurn, kLongestTurn));
     });
   }
 
-  void do_chores(Duration turn) {
+  void do_background(Duration turn) {
     const Time end = now() + turn;
-    while (has_chores() && now() < end) {
-      std::vector<Task>& pile = sequels.empty() ? chores : sequels;
-      const Task chore = std::move(pile.back());
+    while (has_background() && now() < end) {
+      std::vector<Task>& pile = sequels.empty() ? background : sequels;
+      const Task task = std::move(pile.back());
       pile.pop_back();
-      chore();
+      task();
     }
-    chores_posted = false;
-    post_chores();
+    background_posted = false;
+    post_background();
   }
 };
 
@@ -82,14 +82,14 @@ void EventLoop::run_and_wait(const Task& task) {
   waiting.wait();
 }
 
-void EventLoop::post_chore(Task task) {
-  state_->chores.push_back(std::move(task));
-  state_->post_chores();
+void EventLoop::post_background(Task task) {
+  state_->background.push_back(std::move(task));
+  state_->post_background();
 }
 
 void EventLoop::post_sequel(Task task) {
   state_->sequels.push_back(std::move(task));
-  state_->post_chores();
+  state_->post_background();
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

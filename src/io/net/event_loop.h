@@ -27,7 +27,7 @@ class EventLoop {
 
   // For work that is dear and can wait, from the loop's own thread. It takes turns with
   // everything else. The newest goes first: in a flood, the oldest have been given up.
-  void post_chore(Task task);
+  void post_background(Task task);
   // A later step of such work. It goes before any new chore, so that what was begun gets finished.
   void post_sequel(Task task);
 

@@ -13,10 +13,10 @@ TEST(EventLoop, WhatWasBegunGoesFirstAndThenTheNewest) {
   std::promise<void> done;
   EventLoop loop;
   loop.post([&] {
-    loop.post_chore([&] { done.set_value(); });
-    loop.post_chore([&] { order += "old "; });
+    loop.post_background([&] { done.set_value(); });
+    loop.post_background([&] { order += "old "; });
     loop.post_sequel([&] { order += "begun "; });
-    loop.post_chore([&] { order += "new "; });
+    loop.post_background([&] { order += "new "; });
   });
   done.get_future().wait();
   EXPECT_EQ(order, "begun new old ");

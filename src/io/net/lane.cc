@@ -20,7 +20,7 @@ constexpr uint64_t kPaceForAnyBacklog = 32'000'000;
 constexpr uint64_t kLeastTimedRate = 4'000'000;
 constexpr Duration kStalledRoundTrip = 50ms;
 constexpr Duration kLongPath = 500us;
-constexpr uint64_t kMostLooksWithoutLaps = 32;
+constexpr uint64_t kMostLooksWithoutSamples = 32;
 constexpr Duration kLongestBatch = 2ms;
 constexpr Duration kShortestBatch = 200us;
 constexpr Duration kLookInterval = 50ms;
@@ -116,7 +116,7 @@ Lane::Statistics Lane::statistics() {
   const tcp_info info = tcp_info_of(stream_->fd());
   const Duration usual = info.tcpi_rtt * 1us;
   const Duration least = std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us;
-  return {usual, least, take_laps(usual, least),
+  return {usual, least, take_samples(usual, least),
           info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
           info.tcpi_bytes_retrans - std::exchange(retransmitted_bytes_, info.tcpi_bytes_retrans)};
 }
@@ -128,17 +128,18 @@ Duration Lane::usual_round_trip() const {
 // Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
 // So that makes do with the average, except after a stall, which it would take seconds to forget,
 // and on a long path, whose jitter would make it yield to faster lanes for good.
-Stopwatch::Laps Lane::take_laps(Duration usual, Duration least) {
+Stopwatch::Samples Lane::take_samples(Duration usual, Duration least) {
   const bool is_timed =
       pace_ >= kLeastTimedRate || (pace_ != 0 && (usual > kStalledRoundTrip || least >= kLongPath));
   if (is_timed && !stopwatch_) stopwatch_.emplace(stream_->fd());
   if (!stopwatch_) return {1, usual};
   stopwatch_->run(is_timed);
-  const Stopwatch::Laps laps = stopwatch_->take_laps();
+  const Stopwatch::Samples samples = stopwatch_->take_samples();
   // A few network drivers stamp no packets.
-  looks_without_laps_ = !is_timed || laps.count > 0 ? 0 : looks_without_laps_ + 1;
-  return is_timed && looks_without_laps_ <= kMostLooksWithoutLaps ? laps
-                                                                  : Stopwatch::Laps{1, usual};
+  looks_without_samples_ = !is_timed || samples.count > 0 ? 0 : looks_without_samples_ + 1;
+  return is_timed && looks_without_samples_ <= kMostLooksWithoutSamples
+             ? samples
+             : Stopwatch::Samples{1, usual};
 }
 
 void Lane::pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes) {

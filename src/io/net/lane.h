@@ -53,7 +53,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
     Duration usual_round_trip;
     Duration least_round_trip;
     // Since the last call:
-    Stopwatch::Laps laps;  // or, if the lane isn't timed, one of the usual length
+    Stopwatch::Samples samples;  // or, if the lane isn't timed, one of the usual length
     uint64_t acknowledged_bytes;
     uint64_t retransmitted_bytes;
   };
@@ -68,7 +68,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void stop_sending();
 
  private:
-  Stopwatch::Laps take_laps(Duration usual, Duration least);
+  Stopwatch::Samples take_samples(Duration usual, Duration least);
   void detach();
   void on_ready();
   void read_frames(bool unreported_bytes);
@@ -93,7 +93,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
   size_t next_span_ = 0;  // in the first queued frame
   uint64_t retransmitted_bytes_ = 0;
   uint64_t acknowledged_bytes_ = 0;
-  uint64_t looks_without_laps_ = 0;
+  uint64_t looks_without_samples_ = 0;
   uint64_t pace_ = 0;
   std::optional<Stopwatch> stopwatch_;
   bool through_losses_ = false;

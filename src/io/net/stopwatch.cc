@@ -73,13 +73,13 @@ void Stopwatch::collect() {
 void Stopwatch::on_acknowledged(const Stamp& stamp) {
   std::erase_if(unacknowledged_, [&](const Stamp& sent) {
     if (sent.byte == stamp.byte && sent.at <= stamp.at) {  // or else the clock was set back
-      ++laps_.count;
-      laps_.quickest = std::min(laps_.quickest, stamp.at - sent.at);
+      ++samples_.count;
+      samples_.quickest = std::min(samples_.quickest, stamp.at - sent.at);
     }
     return static_cast<int32_t>(stamp.byte - sent.byte) >= 0;  // the numbers wrap
   });
 }
 
-Stopwatch::Laps Stopwatch::take_laps() { return std::exchange(laps_, {}); }
+Stopwatch::Samples Stopwatch::take_samples() { return std::exchange(samples_, {}); }
 
 }  // namespace ferry::net

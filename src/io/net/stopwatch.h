@@ -12,7 +12,7 @@ namespace ferry::net {
 // one slow packet doesn't taint those after it.
 class Stopwatch {
  public:
-  struct Laps {
+  struct Samples {
     uint32_t count = 0;
     Duration quickest = Duration::max();
   };
@@ -23,7 +23,7 @@ class Stopwatch {
   void run(bool on);
   void collect();
   // Those since the last call.
-  Laps take_laps();
+  Samples take_samples();
 
  private:
   struct Stamp {
@@ -35,7 +35,7 @@ class Stopwatch {
 
   const int socket_;
   std::deque<Stamp> unacknowledged_;
-  Laps laps_;
+  Samples samples_;
   bool running_ = false;
 };
 

@@ -26,16 +26,16 @@ TEST(Stopwatch, TimesEachWriteOnceAndLeavesNothingForEpoll) {
   pollfd stamps{.fd = sender.get()};
   for (int write = 0; write < 3; ++write) {
     ASSERT_EQ(::send(sender.get(), "page", 4, MSG_EOR), 4);
-    Stopwatch::Laps laps;
-    while (laps.count == 0) {
+    Stopwatch::Samples samples;
+    while (samples.count == 0) {
       ASSERT_EQ(::poll(&stamps, 1, 10'000), 1);
       stopwatch.collect();
-      laps = stopwatch.take_laps();
+      samples = stopwatch.take_samples();
     }
-    EXPECT_GE(laps.quickest, 0ns);
-    EXPECT_LT(laps.quickest, 10s);
+    EXPECT_GE(samples.quickest, 0ns);
+    EXPECT_LT(samples.quickest, 10s);
     EXPECT_EQ(::poll(&stamps, 1, 0), 0);
-    EXPECT_EQ(stopwatch.take_laps().count, 0U);
+    EXPECT_EQ(stopwatch.take_samples().count, 0U);
   }
 }
 

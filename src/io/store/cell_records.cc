@@ -12,16 +12,18 @@ constexpr Duration kRetryPause = 50ms;
 constexpr size_t kMaxChanges = Transaction::kMaxSteps - 1;  // one step moves the fence
 constexpr size_t kFullTransactionBytes = 512 * kKiB;        // etcd takes 1.5 MiB
 
-std::string fence_value(const std::string& reign, uint64_t transactions) {
-  return reign + "/" + std::to_string(transactions);
+std::string fence_value(const std::string& term_name, uint64_t transactions) {
+  return term_name + "/" + std::to_string(transactions);
 }
 
 }  // namespace
 
-CellRecords::CellRecords(Client& client, CellId cell, std::string reign)
-    : client_(client), cell_(std::move(cell)), reign_(std::move(reign)) {}
+CellRecords::CellRecords(Client& client, CellId cell, std::string term_name)
+    : client_(client), cell_(std::move(cell)), term_name_(std::move(term_name)) {}
 
-std::string CellRecords::opening_fence(const std::string& reign) { return fence_value(reign, 0); }
+std::string CellRecords::opening_fence(const std::string& term_name) {
+  return fence_value(term_name, 0);
+}
 
 template <typename Attempt>
 auto CellRecords::persist(Attempt attempt) -> decltype(attempt()) {
@@ -29,7 +31,7 @@ auto CellRecords::persist(Attempt attempt) -> decltype(attempt()) {
     if (auto result = attempt()) return result;
     std::this_thread::sleep_for(kRetryPause);
   }
-  return fail("the reign was abandoned");
+  return fail("the term_name was abandoned");
 }
 
 Result<std::vector<Entry>> CellRecords::load() {
@@ -62,8 +64,8 @@ Result<> CellRecords::apply(const std::vector<Change>& changes) {
 
 Result<> CellRecords::commit(Transaction transaction) {
   const std::string fence = keys::fence(cell_);
-  const std::string moved = fence_value(reign_, transactions_ + 1);
-  transaction.if_value(fence, fence_value(reign_, transactions_))
+  const std::string moved = fence_value(term_name_, transactions_ + 1);
+  transaction.if_value(fence, fence_value(term_name_, transactions_))
       .put(fence, moved)
       .otherwise_read(fence);
   const auto committed = persist([&] { return client_.commit(transaction); });

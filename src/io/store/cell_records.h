@@ -22,11 +22,11 @@ class CellRecords {
     std::optional<std::string> value;  // none: erase the key
   };
 
-  // `reign` is never used twice, even by an emptied store.
-  CellRecords(Client& client, CellId cell, std::string reign);
+  // `term_name` is never used twice, even by an emptied store.
+  CellRecords(Client& client, CellId cell, std::string term_name);
 
   // What the transaction that elects the leader must write to the fence.
-  static std::string opening_fence(const std::string& reign);
+  static std::string opening_fence(const std::string& term_name);
 
   // One at a time. Both keep trying while the store is out of reach, and fail only if the reign is
   // over or abandoned.
@@ -43,7 +43,7 @@ class CellRecords {
 
   Client& client_;
   const CellId cell_;
-  const std::string reign_;
+  const std::string term_name_;
   uint64_t transactions_ = 0;
   std::atomic<bool> abandoned_ = false;
 };

@@ -151,19 +151,19 @@ std::string Guest::cause_of_death() const {
   return line.empty() ? "the guest's process ended" : line;
 }
 
-wire::Outcome Guest::read_epitaph(const std::filesystem::path& folder) {
-  wire::Outcome epitaph;
-  epitaph.ParseFromString(read_file(folder / "epitaph").value_or(""));
-  return epitaph;
+wire::Outcome Guest::read_tombstone(const std::filesystem::path& folder) {
+  wire::Outcome tombstone;
+  tombstone.ParseFromString(read_file(folder / "tombstone").value_or(""));
+  return tombstone;
 }
 
-bool Guest::save_epitaph(const wire::Outcome& epitaph) {
-  return runtime_.save(folder_ / "epitaph", epitaph);
+bool Guest::save_tombstone(const wire::Outcome& tombstone) {
+  return runtime_.save(folder_ / "tombstone", tombstone);
 }
 
-void Guest::erase_epitaph() {
+void Guest::erase_tombstone() {
   std::error_code ignored;
-  std::filesystem::remove(folder_ / "epitaph", ignored);
+  std::filesystem::remove(folder_ / "tombstone", ignored);
 }
 
 // The guest's process can write its folder, so the file may be a link or a pipe of its making.

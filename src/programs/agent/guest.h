@@ -16,7 +16,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
 
   // From a folder that an earlier agent left. Null if the process is gone.
   static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
-  static wire::Outcome read_epitaph(const std::filesystem::path& folder);
+  static wire::Outcome read_tombstone(const std::filesystem::path& folder);
 
   void set_memory(std::shared_ptr<memory::GuestMemory> memory);
   void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
@@ -30,8 +30,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Result<> launch(const std::string& workload) override;
   Result<> verify(OnVerified on_verified) override;
   void kill() override { process_->kill(); }
-  bool save_epitaph(const wire::Outcome& epitaph) override;
-  void erase_epitaph() override;
+  bool save_tombstone(const wire::Outcome& tombstone) override;
+  void erase_tombstone() override;
   void erase() override;
   Result<Process> spawn(const std::string& workload) const;
   void watch(Process process);

@@ -88,7 +88,7 @@ void Guest::inspect() {
 // A guest that touched a hole while the tmpfs was full would die of it.
 void Guest::reserve_holes() {
   if (std::exchange(reserved_, true)) return;
-  runtime_.chores.post([&runtime = runtime_, memory = memory_, weak = weak_from_this()] {
+  runtime_.background.post([&runtime = runtime_, memory = memory_, weak = weak_from_this()] {
     if (memory->image().reserve(0, 1, [&] { runtime.cpu.charge_and_wait(); })) return;
     runtime.host.after(kReserveRetryDelay, [weak] {
       if (const auto self = weak.lock()) self->reserved_ = false;

@@ -114,9 +114,9 @@ Result<> Machine::adopt_guests() {
     const Result<std::shared_ptr<Guest>> guest = Guest::find(*this, folder);
     if (!guest) return fail(guest.error());
     if (*guest) {
-      host_->adopt(*guest, Guest::read_epitaph(folder));
+      host_->adopt(*guest, Guest::read_tombstone(folder));
     } else {
-      host_->bury(Guest::read_epitaph(folder));
+      host_->bury(Guest::read_tombstone(folder));
       std::error_code ignored;
       std::filesystem::remove_all(folder, ignored);
     }
@@ -161,8 +161,8 @@ Migration::Listener Machine::migration_listener() {
 
 // Freeing an image can take a quarter of a second for each GiB, whichever thread lets go last.
 std::shared_ptr<memory::GuestMemory> Machine::share(std::unique_ptr<memory::GuestMemory> memory) {
-  return {memory.release(), [&chores = runtime_.chores](memory::GuestMemory* unused) {
-            chores.post([unused] { delete unused; });
+  return {memory.release(), [&background = runtime_.background](memory::GuestMemory* unused) {
+            background.post([unused] { delete unused; });
           }};
 }
 

@@ -57,34 +57,34 @@ std::unique_lock<std::mutex> Migration::lock() {
 
 bool Migration::step(const std::function<void(Time)>& input) {
   const auto self = shared_from_this();
-  std::vector<Deed> deeds;
+  std::vector<DeferredAction> deferred;
   {
     const auto held = lock();
     if (side().ended()) return false;
     const Time now = net::now();
     input(now);
-    for (migration::Effect& effect : side().poll(now)) plan(effect, deeds);
-    plan_alarm(now, deeds);
+    for (migration::Effect& effect : side().poll(now)) plan(effect, deferred);
+    plan_alarm(now, deferred);
   }
-  for (const Deed& deed : deeds) deed();
+  for (const DeferredAction& action : deferred) action();
   return true;
 }
 
 // Nearly every fault moves the deadline, so the timer is set only after its fetch has gone out.
-void Migration::plan_alarm(Time now, std::vector<Deed>& deeds) {
+void Migration::plan_alarm(Time now, std::vector<DeferredAction>& deferred) {
   if (alarm_at_ <= now) alarm_at_ = Time::max();
   const Time deadline = side().deadline();
   if (deadline >= alarm_at_) return;
   alarm_at_ = deadline;
   // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
-  deeds.emplace_back([this, deadline] {
+  deferred.emplace_back([this, deadline] {
     reactor_for(1).after(deadline - net::now(), [weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->poll();
     });
   });
 }
 
-void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
+void Migration::plan(migration::Effect& effect, std::vector<DeferredAction>& deferred) {
   if (auto* request = std::get_if<migration::AskGuest>(&effect)) return ask_guest(*request);
   const auto fence = [&](const migration::Fence& fenced) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
@@ -101,24 +101,25 @@ void Migration::plan(migration::Effect& effect, std::vector<Deed>& deeds) {
     }
   };
   const auto note = [&](migration::Note& noted) {
-    deeds.emplace_back([this, noted = std::move(noted)] { write_note(noted); });
+    deferred.emplace_back([this, noted = std::move(noted)] { write_note(noted); });
   };
   const auto hold = [&](const migration::Hold& held) {
-    deeds.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
+    deferred.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
   };
   const auto promote = [&](const migration::PromoteProbe& promotion) {
-    plan_promotion(promotion, deeds);
+    plan_promotion(promotion, deferred);
   };
   const auto orphan = [&](const migration::Orphan& orphaned) {
     listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
   };
-  std::visit(Overloaded{fence, close, promote, note, hold, orphan,
-                        [&](migration::Send& send) { plan_send(send, deeds); },
-                        [&](const migration::End& end) { plan_end(end.outcome, deeds); },
-                        [&](const auto&) {
-                          deeds.emplace_back([this, own = std::move(effect)] { carry_out(own); });
-                        }},
-             effect);
+  std::visit(
+      Overloaded{fence, close, promote, note, hold, orphan,
+                 [&](migration::Send& send) { plan_send(send, deferred); },
+                 [&](const migration::End& end) { plan_end(end.outcome, deferred); },
+                 [&](const auto&) {
+                   deferred.emplace_back([this, own = std::move(effect)] { carry_out(own); });
+                 }},
+      effect);
 }
 
 // Under the lock, as the order of requests matters.
@@ -132,18 +133,19 @@ void Migration::ask_guest(migration::AskGuest& request) {
 }
 
 // In step with plan_send, so that the lane has its new name before its hello goes out.
-void Migration::plan_promotion(const migration::PromoteProbe& promotion, std::vector<Deed>& deeds) {
+void Migration::plan_promotion(const migration::PromoteProbe& promotion,
+                               std::vector<DeferredAction>& deferred) {
   const std::shared_ptr<net::Lane> lane = lanes_.extract(promotion.probe).mapped();
   lanes_[promotion.lane] = lane;
-  Deed deed = [self = shared_from_this(), id = promotion.lane, lane] {
+  DeferredAction action = [self = shared_from_this(), id = promotion.lane, lane] {
     self->listen(id, lane);
     // It may have broken just now, under its old name.
     if (lane->closed()) {
       self->step([&](Time now) { self->side().on_lane_failed(id, "the stream ended", now); });
     }
   };
-  runtime_.urgent.is_current() ? deeds.push_back(std::move(deed))
-                               : runtime_.urgent.post(std::move(deed));
+  runtime_.urgent.is_current() ? deferred.push_back(std::move(action))
+                               : runtime_.urgent.post(std::move(action));
 }
 
 net::Lane::Outgoing Migration::encode(const migration::Send& send) {
@@ -151,25 +153,26 @@ net::Lane::Outgoing Migration::encode(const migration::Send& send) {
       wire::encode_frame_head(send.lane.epoch, send.message, migration::count_pages(send.payload))};
 }
 
-void Migration::plan_send(migration::Send& send, std::vector<Deed>& deeds) {
+void Migration::plan_send(migration::Send& send, std::vector<DeferredAction>& deferred) {
   const auto found = lanes_.find(send.lane);
   if (found == lanes_.end()) return;
   net::Reactor& reactor = reactor_for(send.lane.index);
-  Deed deed = [self = shared_from_this(), lane = found->second, send = std::move(send)]() mutable {
+  DeferredAction action = [self = shared_from_this(), lane = found->second,
+                           send = std::move(send)]() mutable {
     if (send.pace)
       lane->pace(send.pace->bytes_per_s, send.pace->through_losses,
                  migration::count_pages(send.payload) * kPageBytes);
     lane->send(self->encode(send));
   };
   if (reactor.is_current()) {
-    deeds.push_back(std::move(deed));
+    deferred.push_back(std::move(action));
   } else {
     // Queued under the lock, so that frames from different threads keep their order.
-    reactor.post(std::move(deed));
+    reactor.post(std::move(action));
   }
 }
 
-void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds) {
+void Migration::plan_end(const wire::Outcome& outcome, std::vector<DeferredAction>& deferred) {
   last_report_ = outcome.last_report();
   for (const auto& [id, lane] : std::exchange(lanes_, {})) {
     net::Reactor& reactor = reactor_for(id.index);
@@ -177,7 +180,7 @@ void Migration::plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds)
       role == wire::SOURCE ? drain.take(reactor, lane, [](Epoch) {}) : lane->close();
     });
   }
-  deeds.emplace_back([this, outcome, epoch = side().epoch()] {
+  deferred.emplace_back([this, outcome, epoch = side().epoch()] {
     const std::string result = lower_case(wire::Outcome::Result_Name(outcome.result()));
     write_note({"ended", epoch, {{"result", result}, {"reason", outcome.reason()}}});
     listener_.on_end(outcome);

@@ -55,17 +55,18 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   std::shared_ptr<GuestLink> link_;
 
  private:
-  using Deed = std::function<void()>;
+  using DeferredAction = std::function<void()>;
 
   // Under the lock: turns an effect into what is to be done once it is released.
-  void plan(migration::Effect& effect, std::vector<Deed>& deeds);
+  void plan(migration::Effect& effect, std::vector<DeferredAction>& deferred);
   void ask_guest(migration::AskGuest& request);
-  void plan_promotion(const migration::PromoteProbe& promotion, std::vector<Deed>& deeds);
+  void plan_promotion(const migration::PromoteProbe& promotion,
+                      std::vector<DeferredAction>& deferred);
   void listen(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
-  void plan_send(migration::Send& send, std::vector<Deed>& deeds);
-  void plan_end(const wire::Outcome& outcome, std::vector<Deed>& deeds);
+  void plan_send(migration::Send& send, std::vector<DeferredAction>& deferred);
+  void plan_end(const wire::Outcome& outcome, std::vector<DeferredAction>& deferred);
   void write_note(const migration::Note& note);
-  void plan_alarm(Time now, std::vector<Deed>& deeds);
+  void plan_alarm(Time now, std::vector<DeferredAction>& deferred);
   void shun_revoked_peer();
 
   const Listener listener_;

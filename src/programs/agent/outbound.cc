@@ -19,7 +19,7 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
 void Outbound::begin() {
   runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
   poll();  // a record that an earlier agent left may already call for an end
-  runtime_.chores.post([self = self()] { self->survey(); });
+  runtime_.background.post([self = self()] { self->survey(); });
 }
 
 void Outbound::survey() {
@@ -49,9 +49,9 @@ void Outbound::allow_handover() {
   // about this long to start QEMU anyway.
   constexpr Duration kTimeToSample = 200ms;
   const bool samples = spec().mode() == wire::POSTCOPY && link_->samples_on_request();
-  runtime_.chores.post([self = self(), samples, kTimeToSample] {
+  runtime_.background.post([self = self(), samples, kTimeToSample] {
     if (!samples) return self->find_busy_pages();
-    self->runtime_.chores.after(kTimeToSample, [self] { self->find_busy_pages(); });
+    self->runtime_.background.after(kTimeToSample, [self] { self->find_busy_pages(); });
   });
 }
 
@@ -64,10 +64,11 @@ void Outbound::find_busy_pages() {
   allow();
 }
 
-void say_farewell(Runtime& runtime, net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                  Epoch epoch) {
-  const auto farewell = migration::Source::farewell("the source has no image for this migration");
-  lane->send({wire::encode_frame_head(epoch, farewell, 0)});
+void say_source_gone(Runtime& runtime, net::Reactor& reactor,
+                     const std::shared_ptr<net::Lane>& lane, Epoch epoch) {
+  const auto source_gone =
+      migration::Source::source_gone("the source has no image for this migration");
+  lane->send({wire::encode_frame_head(epoch, source_gone, 0)});
   runtime.drain.take(reactor, lane, [](Epoch) {});
 }
 
@@ -103,7 +104,7 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
     runtime_.drain.take(reactor_for(hello.lane()), lane, [](Epoch) {});
   }
   if (stale) drain_fenced(reactor_for(hello.lane()), lane);
-  if (second_block) say_farewell(runtime_, reactor_for(hello.lane()), lane, epoch);
+  if (second_block) say_source_gone(runtime_, reactor_for(hello.lane()), lane, epoch);
 }
 
 void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& frame) {
@@ -113,8 +114,8 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
     const net::Lane::Statistics tcp = connection.statistics();
     sample = {.delivered_bytes = tcp.acknowledged_bytes,
               .lost_bytes = tcp.retransmitted_bytes,
-              .round_trips = tcp.laps.count,
-              .quickest = tcp.laps.quickest,
+              .round_trips = tcp.samples.count,
+              .quickest = tcp.samples.quickest,
               .average = tcp.usual_round_trip,
               .quickest_ever = tcp.least_round_trip};
   }

@@ -7,8 +7,8 @@
 namespace ferry::agent {
 
 // Answers a hello from a control block that will never get an image here. On the lane's reactor.
-void say_farewell(Runtime& runtime, net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                  Epoch epoch);
+void say_source_gone(Runtime& runtime, net::Reactor& reactor,
+                     const std::shared_ptr<net::Lane>& lane, Epoch epoch);
 
 // A source at work.
 class Outbound final : public Migration {

@@ -35,11 +35,11 @@ void Reception::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>
   if (!frame.message.has_hello()) return refuse("the first frame is not a hello");
   const wire::Hello& hello = frame.message.hello();
 
-  const auto [source, farewell] = switchboard_.route(hello);
+  const auto [source, source_gone] = switchboard_.route(hello);
   if (source) return static_cast<Outbound&>(*source).take_lane(lane, frame.epoch, hello);
-  if (!farewell) return lane->close();
+  if (!source_gone) return lane->close();
   runtime_.refuse_connection("a hello for no migration of ours");
-  say_farewell(runtime_, reactor, lane, frame.epoch);
+  say_source_gone(runtime_, reactor, lane, frame.epoch);
 }
 
 }  // namespace ferry::agent

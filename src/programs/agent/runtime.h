@@ -41,7 +41,7 @@ struct Runtime {
   // Kept from the others, as each takes a millisecond.
   net::Reactor handshakes{"handshakes", [this] { cpu.charge(); }};
   // Surveying and freeing memory.
-  net::Reactor chores{"chores", [this] { cpu.charge(); }};
+  net::Reactor background{"background", [this] { cpu.charge(); }};
   std::deque<net::Reactor> bulk;
   std::deque<net::Reactor> reservers;  // touching fresh memory can take seconds for each GiB
   FaultPoller poller;

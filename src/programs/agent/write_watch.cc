@@ -33,9 +33,10 @@ void WriteWatch::finish(std::function<void()> then) {
 }
 
 void WriteWatch::sync() {
-  const auto reply = [&chores = runtime_.chores, weak = weak_from_this()](const auto& answer) {
+  const auto reply = [&background = runtime_.background,
+                      weak = weak_from_this()](const auto& answer) {
     const bool done = answer.kind == migration::GuestAnswer::Kind::kDone;
-    chores.post([weak, done] {
+    background.post([weak, done] {
       if (const auto self = weak.lock()) self->on_synced(done);
     });
   };
@@ -59,7 +60,7 @@ void WriteWatch::on_synced(bool done) {
   if (samples > 0) writes_.sample([&](uint64_t i) { return written[i]; });
   const bool is_idle = samples > 0 && !writes_.has_seen_single_pages();
   if (is_idle || samples >= (then_ ? kLeastSamples : kMostSamples)) return end();
-  runtime_.chores.after(kSampleInterval, [weak = weak_from_this()] {
+  runtime_.background.after(kSampleInterval, [weak = weak_from_this()] {
     if (const auto self = weak.lock()) self->sync();
   });
 }

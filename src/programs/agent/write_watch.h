@@ -33,7 +33,7 @@ class WriteWatch : public std::enable_shared_from_this<WriteWatch> {
   const std::shared_ptr<memory::GuestMemory> memory_;
   const std::shared_ptr<GuestLink> link_;
   const DuringMove during_move_;
-  memory::Heat writes_;
+  memory::WorkingSet writes_;
   uint32_t syncs_ = 0;
   bool ended_ = false;
   std::function<void()> then_;

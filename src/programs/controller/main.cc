@@ -125,13 +125,13 @@ net::Monitoring monitoring_of(const Services& services) {
   Housekeeping housekeeping(*store, election, name);
   Webhooks webhooks(services);
   or_exit(webhooks.load(options.webhooks));
-  Desks desks(services);
-  FleetPort port(services, desks);
+  Workers workers(services);
+  FleetPort port(services, workers);
   or_exit(port.listen());
 
   net::EventLoop api_loop;
   net::EventLoop api_store_loop;
-  Leaders leaders(services, desks, api_loop);
+  Leaders leaders(services, workers, api_loop);
   Turns turns(election, leaders, api_loop);
   JobSampler sampler(leaders, api_loop);
   const ApiParts api_parts{services, leaders, sampler.history(), api_loop, api_store_loop};
@@ -145,7 +145,7 @@ net::Monitoring monitoring_of(const Services& services) {
         or_exit(net::serve_monitoring(api_loop, options.metrics_listen, monitoring_of(services)));
   }
 
-  election.start(std::bind_front(&Desks::follow, &desks));
+  election.start(std::bind_front(&Workers::follow, &workers));
   log_info("up", {{"controller", name}, {"listen", options.listen}, {"api", options.api_listen}});
 
   for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {

@@ -52,7 +52,7 @@ Options parse_options(int argc, char** argv) {
   app.add_option_function<std::string>(
          "--default-mode",
          [&](const std::string& mode) {
-           options.default_mode = mode == "postcopy" ? api::postcopy : api::warm;
+           options.default_mode = mode == "postcopy" ? api::postcopy : api::hybrid;
          },
          "For jobs that name no mode; by default, postcopy")
       ->check(CLI::IsMember({"postcopy", "hybrid"}));

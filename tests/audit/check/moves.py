@@ -84,11 +84,13 @@ def a_cap_holds_across_resumes(record):
                 yield max(excess) <= _BURST, f"{migration} got {max(excess):.0f} bytes over its cap"
 
 
-def a_warm_pass_slows_no_guest(record):
+def a_precopy_slows_no_guest(record):
     """Not even one that is cut. Judged on new guests, whose first life is mostly that pass."""
-    warmed = {x["vm"] for x in itertools.chain(*record.moves.values()) if x["event"] == "warming"}
+    precopied = {
+        x["vm"] for x in itertools.chain(*record.moves.values()) if x["event"] == "precopy_started"
+    }
     requests = {call.body["id"]: call for call in record.writes("POST", "vms")}
-    for vm in sorted(warmed):
+    for vm in sorted(precopied):
         if requests[vm].client == "timekeeper":
             run = record.runs[vm][0]
             pace = sum(run.last_steps) / (run.last - run.began)
@@ -101,5 +103,5 @@ CHECKS = [
     a_racks_ceiling_is_respected,
     a_host_sends_its_guests_by_priority,
     a_cap_holds_across_resumes,
-    a_warm_pass_slows_no_guest,
+    a_precopy_slows_no_guest,
 ]

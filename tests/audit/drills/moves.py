@@ -37,7 +37,7 @@ class Timekeeper(Operator):
     """Moves one new guest at a time under a cap, and does one thing to it on the way."""
 
     def prepare(self):
-        upsets = itertools.product(["cut", "renew", "crash", "upgrade"], ["warm", "postcopy"])
+        upsets = itertools.product(["cut", "renew", "crash", "upgrade"], ["hybrid", "postcopy"])
         self._upsets = itertools.cycle(upsets)
 
     def turn(self):

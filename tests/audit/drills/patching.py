@@ -7,7 +7,7 @@ from tests.audit.drills.operator import Operator
 from tests.lab import sandbox
 from tests.lab.run.runbook import UNGUARDED_ROLL
 
-_DESK = sandbox.ROOT / "patch-desk"
+_DESK = sandbox.ROOT / "patch-worker"
 # Leaves a note for `attend`, and exits as the answer says.
 _SCRIPT = f"""note={_DESK}/$$
 echo "$(date +%s.%N) $1 $FERRY_HOST $FERRY_RACK $FERRY_CELL" >$note.draft

@@ -10,7 +10,7 @@ from tests.audit.drills.moves import Evacuator, Timekeeper
 from tests.audit.drills.patching import Roller, install_patch_command
 from tests.audit.drills.silence import Coroner
 from tests.audit.drills.upkeep import Janitor
-from tests.audit.nemesis import Nemesis
+from tests.audit.fault_injector import FaultInjector
 from tests.lab.plan.topology import METRICS_PORT
 
 _CEILING = 8
@@ -36,11 +36,13 @@ class Drills(run.Run):
         kinds = (Evacuator, Roller, Coroner, Timekeeper)
         self._operators = [hire(kind, f"cell{number}") for number, kind in enumerate(kinds)]
         self._janitor = janitor = hire(Janitor, None)
-        chores = [janitor.lend_a_token, janitor.recover_by_mistake, janitor.renew_a_certificate]
-        self._upkeep = itertools.cycle([janitor.back_up, *chores, janitor.flood, janitor.upgrade])
+        background = [janitor.lend_a_token, janitor.recover_by_mistake, janitor.renew_a_certificate]
+        self._upkeep = itertools.cycle(
+            [janitor.back_up, *background, janitor.flood, janitor.upgrade]
+        )
         # The other two operators bring their own faults.
         racks = list(fleet.topology.racks)[:4]
-        self._nemesis = Nemesis(fleet, seed, self._busy.stopping, racks, deadly=False)
+        self._fault_injector = FaultInjector(fleet, seed, self._busy.stopping, racks, deadly=False)
 
     def _create_guests(self):
         for operator in self._operators:
@@ -53,8 +55,8 @@ class Drills(run.Run):
         for operator in self._operators:
             self._busy.every(0.5, operator.turn)
         self._repeat(self._busy, 0.5, self._users.turn_pages, "pager")
-        self._busy.every(4, self._nemesis.break_the_network)
-        self._busy.every(4, self._nemesis.break_a_host)
+        self._busy.every(4, self._fault_injector.break_the_network)
+        self._busy.every(4, self._fault_injector.break_a_host)
         self._busy.every(4, self._break_the_control_plane)
 
     def _break_the_control_plane(self):
@@ -63,9 +65,9 @@ class Drills(run.Run):
             self._janitor.restore()
             self._users.forget_cursors()
         else:
-            self._nemesis.break_the_control_plane()
+            self._fault_injector.break_the_control_plane()
             next(self._upkeep)()
-            self._nemesis.wait_for_the_store()
+            self._fault_injector.wait_for_the_store()
 
     def _last_look(self):
         super()._last_look()

@@ -23,7 +23,7 @@ from tests.lab.plan.scenario import Fleet
 PAGES_IN_MIB = 256
 PATIENCE_S = 180  # for what has no promised time, on a machine that may be crowded
 BUSY = {"pattern": "zipf", "write_percent": 50, "accesses_per_s": 10_000}
-both_modes = pytest.mark.parametrize("mode", ["POSTCOPY", "WARM"])
+both_modes = pytest.mark.parametrize("mode", ["POSTCOPY", "HYBRID"])
 
 
 def until(condition, what):
@@ -276,7 +276,7 @@ class Agents(Testbed):
 def midway(mode="POSTCOPY", hold=(), mib=1024, **guest):
     """A guest that runs on `b` with many pages missing. It can't finish before `bed.release()`.
 
-    In post-copy, pages are in flight. In warm mode, no warm copy has been reviewed yet.
+    In post-copy, pages are in flight. In hybrid mode, no provisional copy has been reviewed yet.
     """
     point = "half" if mode == "POSTCOPY" else "postcopy"
     bed = Agents(hold=sorted({point, *hold}))

@@ -4,7 +4,7 @@ import itertools
 import threading
 import time
 
-from tests.lab.chaos.mischief import SPARED
+from tests.lab.chaos.fault_injector import SPARED
 from tests.lab.run.runbook import FINAL_STATES
 
 _POLL_S = 0.1
@@ -113,7 +113,7 @@ class Clients:
 
     def _run_job(self, request, draws):
         """Follows a job to its end, now and then meddling with it. False if it was refused."""
-        request["mode"] = draws.choice(("postcopy", "warm"))
+        request["mode"] = draws.choice(("postcopy", "hybrid"))
         key = f"chaos-{next(self._keys)}"
         status, job = self._ask("POST", "/v1/jobs", request, {"Idempotency-Key": key})
         if status != 201:

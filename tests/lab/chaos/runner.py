@@ -7,7 +7,7 @@ import time
 from tests.lab.chaos import inspection
 from tests.lab.chaos.clients import Clients
 from tests.lab.chaos.intruder import Intruder
-from tests.lab.chaos.mischief import SERIES, Mischief
+from tests.lab.chaos.fault_injector import SERIES, FaultInjector
 from tests.lab.plan.scenario import PHASES
 from tests.lab.run.runbook import StoreKeeper
 from tests.lab.run.runner import SETTLE_S, BaseRunner
@@ -21,11 +21,11 @@ _SHORT_HISTORY = {"events-kept": 10000, "migrations-kept": 500}
 class ChaosRunner(BaseRunner):
     def __init__(self, plan, keep, narrator, front_door):
         super().__init__(plan, PHASES, keep, narrator, front_door)
-        fleet, chores = self._fleet, self._chores
+        fleet, background = self._fleet, self._background
         for controller in fleet.controllers.values():
             controller.flags |= _SHORT_HISTORY
-        self._mischief = Mischief(fleet, chores, plan.scenario.seed)
-        self._clients = Clients(fleet, self._observer, plan.guests, chores.stopping)
+        self._fault_injector = FaultInjector(fleet, background, plan.scenario.seed)
+        self._clients = Clients(fleet, self._observer, plan.guests, background.stopping)
         self._replayer = inspection.Replayer(fleet, plan.guests)
         self._intruder = Intruder(fleet, self._draws("lies"))
         self._gone_home = []  # an Event for each client
@@ -36,36 +36,36 @@ class ChaosRunner(BaseRunner):
         end = time.monotonic() + 60 * minutes
         went_well = self._wait(lambda: time.monotonic() > end, float("inf"))
         self._narrator.say("no more faults")
-        self._mischief.stop()
+        self._fault_injector.stop()
         self._clients.closing.set()
         went_well = went_well and self._wait(self._clients_are_done, _LAST_JOBS_S)
         self._mark("job_end", job_ended=went_well)
         self._wait(lambda: self._settled() and not self._leftovers(), SETTLE_S)
-        self._chores.stop()
+        self._background.stop()
         self.records.add("leftovers", hosts=self._leftovers())
         self._take_stock()
 
     def _begin(self):
-        chores, clients, fleet = self._chores, self._clients, self._fleet
+        background, clients, fleet = self._background, self._clients, self._fleet
         self._observer.step()
         self._mark("job_start")
         self._narrator.job_began()
-        chores.every(0.2, self._observer.step)
-        chores.every(1, fleet.watch)
-        chores.every(0.5, StoreKeeper(fleet, self._narrator.say).step)
-        chores.every(3, self._mischief.age_a_disk)
-        chores.every(30, self._tell_progress)
+        background.every(0.2, self._observer.step)
+        background.every(1, fleet.watch)
+        background.every(0.5, StoreKeeper(fleet, self._narrator.say).step)
+        background.every(3, self._fault_injector.age_a_disk)
+        background.every(30, self._tell_progress)
         draws = self._draws("births")
-        chores.every(0.2, lambda: clients.replace_the_lost(draws))
+        background.every(0.2, lambda: clients.replace_the_lost(draws))
         for _ in range(_REPLAYERS):
-            chores.every(0, self._replayer.step)
+            background.every(0, self._replayer.step)
         errands = [clients.evacuate_a_host] * _EVACUATORS + [clients.move_a_guest] * _MOVERS
         for number, errand in enumerate(errands + [clients.browse] * _BROWSERS):
             self._gone_home.append(threading.Event())
-            chores.once(self._serve, errand, self._draws(number), self._gone_home[-1])
+            background.once(self._serve, errand, self._draws(number), self._gone_home[-1])
         for series in SERIES:
-            chores.once(self._mischief.run, series)
-        chores.every(0.1, self._intruder.step)
+            background.once(self._fault_injector.run, series)
+        background.every(0.1, self._intruder.step)
 
     def _draws(self, client):
         return random.Random(f"{self._plan.scenario.seed}/client {client}")
@@ -84,6 +84,6 @@ class ChaosRunner(BaseRunner):
 
     def _tell_progress(self):
         self._narrator.say(
-            f"{self._replayer.passed} replays passed, {self._mischief.count} faults,"
+            f"{self._replayer.passed} replays passed, {self._fault_injector.count} faults,"
             f" {len(self._observer.lost)} guests lost"
         )

@@ -62,7 +62,7 @@ def _count_migrations(history, recoveries):
         "verified_on_arrival": sum(
             r.arrival.generation in replayed[r.migration.vm] for r in verified
         ),
-        "verified_warm": sum(r.migration.has("warming") for r in verified),
+        "verified_warm": sum(r.migration.has("precopy_started") for r in verified),
         "verified_after_a_pause": sum(r.migration.has("paused", "reconciled") for r in verified),
     }
 

@@ -41,8 +41,8 @@ def _most_pages(migration, began, ended):
     during = [line["data_pages_arrived"] for line in steps if began < line["time"] <= ended]
     after = [line["data_pages_arrived"] for line in steps if line["time"] > ended][:1]
     counts = (before or [0]) + during + after
-    # After a warm pass, pages come a second time, and the count says nothing of those.
-    recopying = migration.has("warming") and migration.first("started") < ended
+    # After a pre-copy phase, pages come a second time, and the count says nothing of those.
+    recopying = migration.has("precopy_started") and migration.first("started") < ended
     if not after or recopying or any(a > b for a, b in itertools.pairwise(counts)):
         return math.inf
     return counts[-1] - counts[0]

@@ -31,7 +31,7 @@ def test_a_move_may_not_wait_for_the_main_network(story):
 
 
 def test_a_move_that_has_not_committed_may_wait_for_it(story):
-    story.log(80, "warming")
+    story.log(80, "precopy_started")
     story.log(80, "flowing")
     story.fault("cut", "r0", 81, 100)
     story.resume(82.5, 100.2)

@@ -13,6 +13,8 @@ def stamped(entry, host):
     # An hour of chaos keeps millions of lines, so they share their words.
     line = {intern(key): intern(v) if isinstance(v, str) else v for key, v in entry.items()}
     line.update(host=host, time=entry.get("time_ns", 0) / 1e9)
+    if line.get("event") == "warming":  # the benchmarks also run versions that call it so
+        line["event"] = "precopy_started"
     return line
 
 

@@ -10,8 +10,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.lab.network import siding
-from tests.lab.network.siding import Siding
+from tests.lab.network import packet_trap
+from tests.lab.network.packet_trap import PacketTrap
 from tests.lab.plan.scenario import NETWORK_FAULTS
 
 _RECORDED_KEYS = ("network", "one_way", "mbit", "mtu", "loss_percent", "disk")
@@ -145,7 +145,7 @@ class Injector:
 
     def _hang(self, _, targets, network):
         held = []
-        track = Siding(self._topology, lambda _, packet: held.append(packet))
+        track = PacketTrap(self._topology, lambda _, packet: held.append(packet))
         stop_diverting = self._filters.divert_open_streams(targets, network, track.device)
 
         def deliver():
@@ -154,7 +154,7 @@ class Injector:
             for packet in held:
                 track.send_on(packet)
             track.close()
-            return {"held_bytes": sum(len(p) - siding.payload_offset(p) for p in held)}
+            return {"held_bytes": sum(len(p) - packet_trap.payload_offset(p) for p in held)}
 
         return deliver
 
@@ -164,14 +164,14 @@ class Injector:
         def damage(track, packet):
             # Small packets mostly pass, so that a new channel can live long enough to carry pages.
             nonlocal flips
-            size = len(packet) - siding.payload_offset(packet)
+            size = len(packet) - packet_trap.payload_offset(packet)
             if self._random.random() < (0.25 if size > 1200 else 0.02):
-                damaged = siding.flip_past_checksum(packet, self._random)
+                damaged = packet_trap.flip_past_checksum(packet, self._random)
                 flips += damaged != packet
                 packet = damaged
             track.send_on(packet)
 
-        track = Siding(self._topology, damage)
+        track = PacketTrap(self._topology, damage)
         stop_diverting = self._filters.divert_all_streams(targets, network, track.device)
 
         def stop():

@@ -47,8 +47,8 @@ class Migration:
 
     @property
     def took_off(self):
-        """The commit, or the beginning of a warm pass."""
-        return self.first("committed", "started", "warming")
+        """The commit, or the beginning of a pre-copy phase."""
+        return self.first("committed", "started", "precopy_started")
 
     @property
     def landed(self):
@@ -62,7 +62,7 @@ class Migration:
 
     @property
     def in_flight(self):
-        return self.has("started", "warming") and self.landed == math.inf
+        return self.has("started", "precopy_started") and self.landed == math.inf
 
 
 class Migrations:

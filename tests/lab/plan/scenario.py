@@ -9,7 +9,7 @@ from tests.lab.plan.topology import FALLBACK, MAIN, MAX_HOSTS_PER_RACK, Topology
 PHASES = ("prepare", "handover", "postcopy", "paused", "reconcile", "finish")
 MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")
 CONTROLLER_TARGETS = ("leader", "all_controllers")
-MODES = ("postcopy", "hybrid", "warm")  # the last two are one mode
+MODES = ("postcopy", "hybrid", "warm")  # the last is the old name of the second
 
 LEAST_LINUX_MIB = 192
 

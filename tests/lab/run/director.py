@@ -16,11 +16,11 @@ def hold_points(faults):
 
 
 class Director:
-    def __init__(self, plan, deployment, chores, say):
+    def __init__(self, plan, deployment, background, say):
         self._plan = plan
         self._faults = plan.scenario.faults
         self._deployment = deployment
-        self._chores = chores
+        self._background = background
         self._say = say
         self._lock = threading.Lock()
         self._job_over = threading.Event()
@@ -65,7 +65,7 @@ class Director:
 
         with self._lock:
             self._busy += 1
-        self._chores.once(counted)
+        self._background.once(counted)
 
     def _elapsed_s(self):
         return time.monotonic() - self._began
@@ -76,7 +76,7 @@ class Director:
     def _fire_once(self, index):
         when = self._faults[index].when
         if when.at_s is not None:
-            due = not self._chores.stopping.wait(when.at_s - self._elapsed_s())
+            due = not self._background.stopping.wait(when.at_s - self._elapsed_s())
         elif when.in_flight is not None:
             due = self._await(lambda: self._crowd_is_ready(when.in_flight))
         else:

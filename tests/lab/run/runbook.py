@@ -81,13 +81,13 @@ class JobKeeper:
 class Patcher:
     """Powers a host off, on the API's word alone, as soon as it is called safe to reboot."""
 
-    def __init__(self, deployment, job, chores, say):
+    def __init__(self, deployment, job, background, say):
         # What the patch does to a host: "fails", "never_returns" or "kills_guests". None is well.
         self.firmware = lambda host: None
         self._killers = set()
         self._deployment = deployment
         self._patch_s = job.patch_s
-        self._chores = chores
+        self._background = background
         self._say = say
         self._boots_patched = set()
 
@@ -105,7 +105,7 @@ class Patcher:
                 and boot not in self._boots_patched
             ):
                 self._boots_patched.add(boot)
-                self._chores.once(self._patch, host)
+                self._background.once(self._patch, host)
 
     def step_if_rolling(self):
         """For a fleet whose jobs a person submits. A host that is merely emptied stays on."""
@@ -118,7 +118,7 @@ class Patcher:
         began = time.time()
         guests = [vm for vm, _, _ in host.guests()]
         power_on = host.power_off()
-        self._chores.stopping.wait(self._patch_s)
+        self._background.stopping.wait(self._patch_s)
         effect = self.firmware(host)
         if effect != "fails":
             host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")

@@ -5,7 +5,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.lab.chores import Chores
+from tests.lab.background import BackgroundWork
 from tests.lab.fleet import credentials
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.network.cross_traffic import CrossTraffic
@@ -33,7 +33,7 @@ class BaseRunner:
             plan.scenario.fleet, hold_points, keep, plan.scenario.seed, plan.has_linux
         )
         self.records = self._fleet.records
-        self._chores = Chores()
+        self._background = BackgroundWork()
         self._observer = Observer(self._fleet, narrator.say)
 
     def _set_up(self, remember_disks):
@@ -51,7 +51,7 @@ class BaseRunner:
         if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
-        self._chores.once(KernelView(fleet).follow, self._chores.stopping)
+        self._background.once(KernelView(fleet).follow, self._background.stopping)
         time.sleep(plan.scenario.job.warmup_s)
 
     def _measure_real_vms(self):
@@ -70,7 +70,7 @@ class BaseRunner:
         """Gives up at once if a program dies by itself, since the run has then failed."""
         deadline = time.monotonic() + timeout_s
         while not condition():
-            self._chores.raise_errors()
+            self._background.raise_errors()
             if time.monotonic() > deadline or any(m.died for m in self._fleet.machines.values()):
                 return False
             time.sleep(0.02)
@@ -116,13 +116,13 @@ class Runner(BaseRunner):
     def __init__(self, plan, keep, narrator, front_door):
         hold_points = director.hold_points(plan.scenario.faults)
         super().__init__(plan, hold_points, keep, narrator, front_door)
-        self._director = director.Director(plan, self._fleet, self._chores, narrator.say)
+        self._director = director.Director(plan, self._fleet, self._background, narrator.say)
         self._job = JobKeeper(self._fleet, plan.scenario.job)
 
     def run(self):
         self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
         mappings = HugeMappings(self._fleet, self._plan.to_move)
-        self._chores.every(0.5, mappings.step)
+        self._background.every(0.5, mappings.step)
         tenants = self._plan.scenario.fleet.cross_traffic and CrossTraffic(self.records)
         self._begin_job()
         went_well = self._wait(self._job.ended.is_set, self._plan.scenario.timeout_s)
@@ -137,7 +137,7 @@ class Runner(BaseRunner):
             self._wait(mappings.step, SETTLE_S)
             time.sleep(CLIENTS_LINGER_S if self._fleet.tenants else 0)
         self._director.cut_short()
-        self._chores.stop()
+        self._background.stop()
         self._take_stock()
 
     def _begin_job(self):
@@ -147,18 +147,18 @@ class Runner(BaseRunner):
         self._narrator.job_began()
         say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
         self._director.begin()
-        self._chores.once(self._follow_job)
-        self._chores.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
-        self._chores.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
-        self._chores.every(0.5, StoreKeeper(fleet, say).step)
-        self._chores.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
+        self._background.once(self._follow_job)
+        self._background.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
+        self._background.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)
+        self._background.every(0.5, StoreKeeper(fleet, say).step)
+        self._background.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
         if fleet.tenants and len(self._plan.guests) == 1:
-            self._chores.every(1, ClientWatch(fleet.tenants, self._observer, say).step)
+            self._background.every(1, ClientWatch(fleet.tenants, self._observer, say).step)
         if job.kind == "rolling":
-            self._chores.every(0.1, Patcher(fleet, job, self._chores, say).step)
+            self._background.every(0.1, Patcher(fleet, job, self._background, say).step)
         else:
-            self._chores.every(max(0.5, len(fleet.hosts) / 100), Inspector(fleet).step)
+            self._background.every(max(0.5, len(fleet.hosts) / 100), Inspector(fleet).step)
 
     def _follow_job(self):
         self._job.step()
-        self._chores.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)
+        self._background.every(max(0.02, len(self._plan.guests) / 4000), self._job.step)

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from tests.lab import sandbox
-from tests.lab.chores import Chores
+from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.fleet import credentials, targets
 from tests.lab.fleet.deployment import Deployment
@@ -114,9 +114,9 @@ class Standing:
             machine.remember_disk()
         self._open_doors(doors)
         self._dashboard = front_door.open(fleet.topology, credentials.ADMIN_TOKEN)
-        chores, say = Chores(), Narrator().say
-        chores.every(0.5, StoreKeeper(fleet, say).step)
-        chores.every(0.5, Patcher(fleet, plan.scenario.job, chores, say).step_if_rolling)
+        background, say = BackgroundWork(), Narrator().say
+        background.every(0.5, StoreKeeper(fleet, say).step)
+        background.every(0.5, Patcher(fleet, plan.scenario.job, background, say).step_if_rolling)
 
     def serve(self, control):
         while self._open:

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab import system
-from tests.lab.chores import Chores
+from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.run.observer import Observer
 from tests.lab.run.runbook import FINAL_STATES, JobKeeper, Patcher
@@ -29,29 +29,31 @@ class ShareRunner:
         self._fleet = fleet
         self._records = fleet.records
         self._narrator = narrator
-        self._chores = Chores()
+        self._background = BackgroundWork()
 
     def run(self):
         plan, fleet, say = self._plan, self._fleet, self._narrator.say
         if self._index == 0:
             clock.tell_time(self._layout.addresses[0])
         else:
-            self._chores.every(1, lambda: clock.measure(self._layout.addresses[0], self._records))
+            self._background.every(
+                1, lambda: clock.measure(self._layout.addresses[0], self._records)
+            )
         booted_before = self._describe()
         say(f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers")
         fleet.start()
         if not booted_before:
             fleet.create(plan.guests)
-        self._chores.every(max(0.5, len(fleet.hosts) / 40), fleet.watch)
-        self._chores.every(0.5, self._record_traffic)
+        self._background.every(max(0.5, len(fleet.hosts) / 40), fleet.watch)
+        self._background.every(0.5, self._record_traffic)
         if plan.scenario.job.kind == "rolling":
-            self._chores.every(1, Patcher(fleet, plan.scenario.job, self._chores, say).step)
+            self._background.every(1, Patcher(fleet, plan.scenario.job, self._background, say).step)
         if self._index == 0:
             self._operate()
         else:
             self._wait(self._job_is_over, START_PATIENCE_S + plan.scenario.timeout_s, every_s=1)
         self._wait(self._hosts_are_idle, _SETTLE_S, every_s=1)
-        self._chores.stop()
+        self._background.stop()
         self._take_stock()
 
     def _describe(self):
@@ -76,7 +78,7 @@ class ShareRunner:
         time.sleep(plan.scenario.job.warmup_s)
         self._records.add("moments", moment="job_start")
         self._narrator.job_began()
-        watching = Chores()
+        watching = BackgroundWork()
         watching.every(max(0.2, len(plan.guests) / 2000), observer.step)
         watching.every(max(0.1, len(plan.guests) / 40000), job.step)
         watching.every(2, self._record_status)
@@ -112,10 +114,10 @@ class ShareRunner:
     def _wait(self, condition, timeout_s, every_s=0.02):
         try:
             system.wait_until(
-                lambda: self._chores.raise_errors() or condition(), "", timeout_s, every_s
+                lambda: self._background.raise_errors() or condition(), "", timeout_s, every_s
             )
         except LabError:
-            self._chores.raise_errors()
+            self._background.raise_errors()
             return False
         return True
 

@@ -127,7 +127,7 @@ export interface JobRequest {
   vm?: string;
   destination?: string;
   hosts?: string[];
-  mode?: "postcopy" | "warm";
+  mode?: "postcopy" | "hybrid";
   max_in_flight?: number;
   max_per_host?: number;
   max_hosts_down?: number;

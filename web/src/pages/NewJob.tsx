@@ -135,7 +135,7 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
             Mode
             <select name="mode">
               <option value="postcopy">Post-copy</option>
-              <option value="warm">Warm: one pass of copying first</option>
+              <option value="hybrid">Hybrid: one pass of copying first</option>
             </select>
           </label>
           <button class={dryRun ? "" : "primary"}>Dry run</button>

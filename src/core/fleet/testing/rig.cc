@@ -31,9 +31,9 @@ Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, ui
 void Rig::elect() {
   std::vector<records::Record> records;
   for (const auto& [key, record] : store) records.push_back(record);
-  const Reign reign{CellId("cell"), Term(++term_), now, to_seconds(now.time_since_epoch()),
-                    [this] { return random(); }};
-  cell = std::make_unique<Cell>(reign, settings_, records);
+  const Leadership leadership{CellId("cell"), Term(++term_), now,
+                              to_seconds(now.time_since_epoch()), [this] { return random(); }};
+  cell = std::make_unique<Cell>(leadership, settings_, records);
   if (hosts_file) cell->set_hosts(*hosts_file);
   writes_.clear();
   for (auto& [name, link] : links_) link.up = false;

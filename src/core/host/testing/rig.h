@@ -8,57 +8,57 @@
 
 namespace ferry::host {
 
-using Deeds = std::vector<std::string>;
+using Actions = std::vector<std::string>;
 
 struct NotedMigration final : Migration {
-  NotedMigration(Deeds& deeds, const migration::Record& record, wire::Role role)
-      : Migration(record.spec(), role), deeds(deeds) {}
+  NotedMigration(Actions& actions, const migration::Record& record, wire::Role role)
+      : Migration(record.spec(), role), actions(actions) {}
 
   wire::MigrationReport report() override { return {}; }
-  void on_verdict(const wire::Orders::Verdict&) override { deeds.push_back("verdict"); }
-  void on_guest_died() override { deeds.push_back("guest died"); }
-  void allow_handover() override { deeds.push_back("allow handover"); }
-  void refuse(const std::string& reason) override { deeds.push_back("refuse: " + reason); }
+  void on_verdict(const wire::Orders::Verdict&) override { actions.push_back("verdict"); }
+  void on_guest_died() override { actions.push_back("guest died"); }
+  void allow_handover() override { actions.push_back("allow handover"); }
+  void refuse(const std::string& reason) override { actions.push_back("refuse: " + reason); }
 
-  Deeds& deeds;
+  Actions& actions;
 };
 
 struct NotedGuest final : Guest {
-  NotedGuest(Deeds& deeds, wire::VmSpec spec, Generation generation)
-      : Guest(std::move(spec), generation), deeds(deeds) {}
+  NotedGuest(Actions& actions, wire::VmSpec spec, Generation generation)
+      : Guest(std::move(spec), generation), actions(actions) {}
 
   migration::DestinationRecord& inbound_record() const override { return inbound_block; }
   migration::SourceRecord& outbound_record() const override { return outbound_block; }
   void clear_copied() override {}
   Result<> launch(const std::string&) override { return {}; }
-  void attach() override { deeds.push_back("attach"); }
+  void attach() override { actions.push_back("attach"); }
   void supervise() override {}
   wire::GuestCondition supervised_condition() const override { return says; }
   Result<> verify(OnVerified then) override {
     on_verified = std::move(then);
     return {};
   }
-  void kill() override { deeds.push_back("kill"); }
-  bool save_epitaph(const wire::Outcome& outcome) override {
+  void kill() override { actions.push_back("kill"); }
+  bool save_tombstone(const wire::Outcome& outcome) override {
     if (disk_is_full) return false;
-    saved_epitaph = outcome;
-    deeds.push_back("epitaph");
+    saved_tombstone = outcome;
+    actions.push_back("tombstone");
     return true;
   }
-  void erase_epitaph() override { saved_epitaph.Clear(); }
-  void erase() override { deeds.push_back("erase"); }
+  void erase_tombstone() override { saved_tombstone.Clear(); }
+  void erase() override { actions.push_back("erase"); }
   MigrationPtr make_outbound() override {
-    return std::make_shared<NotedMigration>(deeds, outbound_block, wire::SOURCE);
+    return std::make_shared<NotedMigration>(actions, outbound_block, wire::SOURCE);
   }
   MigrationPtr make_inbound() override {
-    return std::make_shared<NotedMigration>(deeds, inbound_block, wire::DESTINATION);
+    return std::make_shared<NotedMigration>(actions, inbound_block, wire::DESTINATION);
   }
-  void introduce_to(Migration&) override { deeds.push_back("introduce"); }
+  void introduce_to(Migration&) override { actions.push_back("introduce"); }
 
-  Deeds& deeds;
+  Actions& actions;
   mutable migration::DestinationRecord inbound_block{};
   mutable migration::SourceRecord outbound_block{};
-  wire::Outcome saved_epitaph;
+  wire::Outcome saved_tombstone;
   wire::GuestCondition says;
   bool disk_is_full = false;
   OnVerified on_verified;
@@ -102,16 +102,16 @@ class Rig : public testing::Test, public Machine {
     *orders.add_create()->mutable_spec() = spec_of(vm);
     host->obey(orders);
     host->on_attached(newest);
-    deeds.clear();
+    actions.clear();
     return newest;
   }
 
   // The present agent finds a source that an earlier one left. It has yet to answer.
   std::shared_ptr<NotedGuest> find(const NotedGuest& left) {
-    const auto guest = std::make_shared<NotedGuest>(deeds, left.spec(), left.generation());
+    const auto guest = std::make_shared<NotedGuest>(actions, left.spec(), left.generation());
     static_cast<migration::Record&>(guest->outbound_block) = left.outbound_block;
     guest->outbound_block.phase = left.outbound_block.phase.load();
-    host->adopt(guest, left.saved_epitaph);
+    host->adopt(guest, left.saved_tombstone);
     return guest;
   }
 
@@ -136,7 +136,7 @@ class Rig : public testing::Test, public Machine {
     outcome.set_result(result);
     outcome.set_vm("vm");
     outcome.set_generation(role == wire::SOURCE ? 1 : 2);
-    deeds.clear();
+    actions.clear();
     host->on_end(outcome);
   }
 
@@ -161,18 +161,18 @@ class Rig : public testing::Test, public Machine {
   }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
-    deeds.push_back("outcome");
+    actions.push_back("outcome");
   }
   void erase_outcome(const std::string& id) override { saved_outcomes.erase(id); }
   Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override {
-    return newest = std::make_shared<NotedGuest>(deeds, spec, generation);
+    return newest = std::make_shared<NotedGuest>(actions, spec, generation);
   }
   Result<GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override {
     return reserve(spec, generation);
   }
 
   Scheduler scheduler;
-  Deeds deeds;
+  Actions actions;
   uint64_t life = 0;
   uint64_t names = 0;
   int published = 0;

@@ -14,24 +14,24 @@ using wire::SOURCE;
 constexpr Duration kTick = 50ms;
 constexpr uint8_t kGarbage = 0xee;
 
-std::string name_of(wire::Stance stance) {
-  return wire::Stance_IsValid(stance) ? lower_case(wire::Stance_Name(stance).substr(7)) : "?";
+std::string name_of(wire::Phase phase) {
+  return wire::Phase_IsValid(phase) ? lower_case(wire::Phase_Name(phase).substr(6)) : "?";
 }
 
 // Empty for what would only clutter a transcript.
 std::string describe(const wire::LaneMessage& message) {
   if (message.has_hello() && message.hello().lane() == kUrgentLane) {
     const std::string blocked = message.hello().has_blocked() ? ", with a fault" : "";
-    return "hello, " + name_of(message.hello().word().stance()) + blocked;
+    return "hello, " + name_of(message.hello().status().phase()) + blocked;
   }
-  if (message.has_word()) return name_of(message.word().stance());
+  if (message.has_status()) return name_of(message.status().phase());
   if (message.has_welcome()) return message.welcome().agreed() ? "welcome" : "welcome, no match";
   if (message.has_map_part()) return "map";
   if (message.has_proceed()) return "proceed";
   if (message.has_ready()) return "ready";
   if (message.has_again()) return "again";
   if (message.has_start()) return "start";
-  return message.has_farewell() ? "farewell" : "";
+  return message.has_source_gone() ? "source_gone" : "";
 }
 
 }  // namespace
@@ -214,8 +214,8 @@ void Pair::greet(LaneId lane, const wire::Frame& frame) {
   if (taken && *taken == lane) return;
   closed_.insert(lane);
   if (source || source_record.phase == SourcePhase::kKept) return;
-  Send farewell{lane, Source::farewell("no image")};
-  post(SOURCE, farewell);
+  Send source_gone{lane, Source::source_gone("no image")};
+  post(SOURCE, source_gone);
 }
 
 // Whatever the source says, nothing that the guest could have seen may be written.

@@ -16,7 +16,7 @@ source: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
   EXPECT_GT(pair.destination_record.stale_frames, 0);
@@ -33,7 +33,7 @@ destination: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -49,7 +49,7 @@ destination: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -69,7 +69,7 @@ TEST_F(Channel, AnOldHelloAndAnOldLanesEndLeaveTheNewChannelAlone) {
 destination: finished
 <- 3 finished
 source: completed
--> 3 farewell
+-> 3 source_gone
 destination: completed
 )");
 }
@@ -95,7 +95,7 @@ source: paused
 destination: finished
 <- 3 finished
 source: completed
--> 3 farewell
+-> 3 source_gone
 destination: completed
 )");
 }
@@ -114,7 +114,7 @@ destination: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -143,7 +143,7 @@ destination: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }

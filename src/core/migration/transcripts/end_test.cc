@@ -13,18 +13,18 @@ source: paused
 destination: paused
 <- 2 hello, finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
 
-TEST_F(TheEnd, TheFarewellIsLost) {
-  skip_to(is(Message::kFarewell));
+TEST_F(TheEnd, TheSourceGoneIsLost) {
+  skip_to(is(Message::kSourceGone));
   lose_the_channel();
   EXPECT_EQ(rest(), R"(
 destination: paused
 <- 2 hello, finished
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -139,7 +139,7 @@ destination: completed
 )");
 }
 
-TEST_F(TheEnd, ADestinationThatIsCalledDeadGetsNoFarewell) {
+TEST_F(TheEnd, ADestinationThatIsCalledDeadGetsNoSourceGone) {
   skip_to_the_middle();
   pair.source->on_verdict(verdict(Verdict::DESTINATION_DEAD));
   pair.run(1s);

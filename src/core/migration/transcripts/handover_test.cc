@@ -19,7 +19,7 @@ destination: guest runs
 destination: finished
 <- 1 finished
 source: completed
--> 1 farewell
+-> 1 source_gone
 destination: completed
 )");
 }
@@ -38,13 +38,13 @@ destination: guest runs
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
 
 TEST_F(Handover, TheStartsAcknowledgementIsLostAndAnAbortChangesNothing) {
-  skip_to(is(Message::kWord));
+  skip_to(is(Message::kStatus));
   lose_the_channel();
   pair.source->on_verdict(verdict(Verdict::ABORT));
   pair.destination->on_verdict(verdict(Verdict::ABORT));
@@ -56,7 +56,7 @@ destination: paused
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -72,7 +72,7 @@ TEST_F(Handover, AnAbortComesBetweenTheStopAndTheCommit) {
 source: guest stops
 source: guest runs
 source: aborted
--> 1 farewell
+-> 1 source_gone
 destination: aborted
 )");
 }
@@ -85,7 +85,7 @@ TEST_F(Handover, AStartArrivesAfterTheRefusal) {
 <- 1 refused
 source: guest runs
 source: aborted
--> 1 farewell
+-> 1 source_gone
 destination: aborted
 )");
 }
@@ -128,7 +128,7 @@ destination: guest runs
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }
@@ -138,7 +138,7 @@ TEST_F(Handover, ASecondControlBlockCannotRefuseForTheFirst) {
   wire::Hello hello = pair.packets.front().message.hello();
   skip_to(is(Message::kStart));
   hello.set_receiver(Pair::kReceiver + 1);
-  hello.mutable_word()->set_stance(wire::STANCE_REFUSED);
+  hello.mutable_status()->set_phase(wire::PHASE_REFUSED);
   EXPECT_FALSE(pair.source->on_hello(HostId("d"), Epoch(9), hello, pair.now));
   EXPECT_EQ(rest(), R"(
 -> 1 start
@@ -147,7 +147,7 @@ destination: guest runs
 destination: finished
 <- 1 finished
 source: completed
--> 1 farewell
+-> 1 source_gone
 destination: completed
 )");
 }
@@ -171,7 +171,7 @@ TEST_F(Handover, TheStateWontLoadThoughPagesHaveMoved) {
 <- 1 refused
 source: guest runs
 source: aborted
--> 1 farewell
+-> 1 source_gone
 destination: aborted
 )");
 }
@@ -201,17 +201,17 @@ TEST_F(Handover, ALargeStateCarriesOnFromWhereItsChannelBroke) {
   EXPECT_TRUE(pair.loaded_state == pair.state);
 }
 
-class WarmMode : public Transcript {
+class HybridMode : public Transcript {
  protected:
-  WarmMode() : Transcript(wire::WARM) {}
+  HybridMode() : Transcript(wire::HYBRID) {}
 };
 
-TEST_F(WarmMode, APageWrittenAfterItsCopyIsFetchedAgainEvenAfterACrash) {
+TEST_F(HybridMode, APageWrittenAfterItsCopyIsFetchedAgainEvenAfterACrash) {
   skip_to(is(Message::kReady));
   pair.touch(0, 0);
   pair.touch(16, 9);
   pair.touch(kPages - 1, 9);
-  skip_to(is(Message::kWord));
+  skip_to(is(Message::kStatus));
   pair.restart(SOURCE);
   pair.restart(DESTINATION);
   EXPECT_EQ(rest(), R"(
@@ -222,7 +222,7 @@ destination: restarted
 destination: finished
 <- 2 finished
 source: completed
--> 2 farewell
+-> 2 source_gone
 destination: completed
 )");
 }

@@ -22,7 +22,7 @@ inline auto is(Message::BodyCase body) {
 }
 
 inline bool says_finished(const Packet& packet) {
-  return packet.message.word().stance() == wire::STANCE_FINISHED;
+  return packet.message.status().phase() == wire::PHASE_FINISHED;
 }
 
 inline Verdict verdict(Verdict::Kind kind) {

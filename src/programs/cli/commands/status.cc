@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMostRacksNamed = 5;
 
 // "12: 10 in_service, 2 draining"
-std::string census(const Json& counts) {
+std::string resync(const Json& counts) {
   if (!counts.is_object()) return "";
   std::vector<std::string> states;
   for (const auto& [state, count] : counts.get_object()) {
@@ -121,7 +121,7 @@ Exit show_status(Client& client) {
   const auto led_cells = cells(status, true);
   // With no leader at all, zeros would say that the fleet is empty.
   const auto count = [&](const char* kind) {
-    return is_led || !led_cells.empty() ? census(field(status, kind)) : "unknown";
+    return is_led || !led_cells.empty() ? resync(field(status, kind)) : "unknown";
   };
   std::string words = details({{"Controllers", controllers(status)},
                                {"Cells", some_of(led_cells)},

@@ -83,9 +83,10 @@ class JobCommand {
           return std::ranges::all_of(key, ::isgraph) ? "" : "must be printable, without spaces";
         });
     add_timeout_flag(command, client);
-    add_text("--mode", "mode", "warm copies some memory before the handover")
+    add_text("--mode", "mode", "hybrid copies some memory before the handover")
         ->type_name("MODE")
-        ->check(CLI::IsMember({"postcopy", "warm"}));
+        ->check(CLI::IsMember({"postcopy", "hybrid"}))
+        ->transform([](const std::string& mode) { return mode == "warm" ? "hybrid" : mode; });
     add_count("--bandwidth-mbit", "bandwidth_mbit", "A cap for each migration");
     command.add_flag_callback(
         "--over-fallback", [set = setter("over_fallback")] { set(true); },

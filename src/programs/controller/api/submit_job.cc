@@ -97,7 +97,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
     for (const Answer& answer : answers) plans.push_back(answer.plan());
     api::Plan plan = join_plans(plans);
     if (whole_.request().dry_run()) {
-      for (const api::Mode mode : {api::postcopy, api::warm}) {
+      for (const api::Mode mode : {api::postcopy, api::hybrid}) {
         *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
       }
       return call_->respond(200, to_json(plan));

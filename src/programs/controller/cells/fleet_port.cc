@@ -59,13 +59,13 @@ class FleetPort::Call {
     if (parsed && link_ && message.has_report()) return take_report(*message.mutable_report());
     if (parsed && link_ && message.has_keys()) return keys_->set_held(message.keys());
     if (parsed && link_ && message.has_console())
-      return desk_->take_console(link_, message.console());
+      return worker_->take_console(link_, message.console());
     refuse(channel, Refusal::kBadFrame, "a frame is malformed or out of turn");
   }
 
   void on_close() {
     if (peer_.kind.empty()) port_.services_.metrics.count_refusal(Refusal::kHandshake);
-    if (link_) desk_->detach(std::exchange(link_, nullptr));
+    if (link_) worker_->detach(std::exchange(link_, nullptr));
     port_.leave(counted_as_);
   }
 
@@ -84,10 +84,10 @@ class FleetPort::Call {
     keys_ = {.cell = cell_, .host = peer_.name, .certificate = channel->peer_certificate()};
     const Result<> admitted = port_.services_.host_keys.admit(*keys_, channel->peer_validity());
     if (!admitted) return refuse(channel, Refusal::kIdentity, admitted.error());
-    desk_ = port_.desks_.find_or_open(cell_);
-    if (desk_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
+    worker_ = port_.workers_.find_or_open(cell_);
+    if (worker_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
     link_.reset(new HostLink{HostId(peer_.name), channel});
-    desk_->attach(link_, Term(hello.highest_term()));
+    worker_->attach(link_, Term(hello.highest_term()));
   }
 
   void take_report(wire::Report& report) {
@@ -97,7 +97,7 @@ class FleetPort::Call {
     }
     const auto offer = port_.services_.host_keys.review(*keys_);
     if (!offer) return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity, offer.error());
-    desk_->take_report(link_, std::move(report));
+    worker_->take_report(link_, std::move(report));
     if (!*offer) return;
     wire::ToAgent message;
     *message.mutable_keys() = **offer;
@@ -110,7 +110,7 @@ class FleetPort::Call {
       return refuse(channel, Refusal::kBadFrame, "a question is malformed");
     }
     const uint64_t id = question.id();
-    port_.desks_.answer(std::move(question), [channel, id](Answer answer) {
+    port_.workers_.answer(std::move(question), [channel, id](Answer answer) {
       answer.set_id(id);
       channel->send(answer.SerializeAsString());
     });
@@ -127,8 +127,8 @@ class FleetPort::Call {
   net::Identity peer_;
   std::string counted_as_ = kStrangers;
   CellId cell_;
-  CellDesk* desk_ = nullptr;
-  CellDesk::Link link_;
+  CellWorker* worker_ = nullptr;
+  CellWorker::Link link_;
   std::optional<HostKeys::Session> keys_;
 };
 
@@ -136,8 +136,8 @@ size_t FleetPort::thread_count() {
   return std::clamp(std::thread::hardware_concurrency(), 1U, kMostLoops);
 }
 
-FleetPort::FleetPort(const Services& services, Desks& desks)
-    : services_(services), desks_(desks), loops_(thread_count()) {}
+FleetPort::FleetPort(const Services& services, Workers& workers)
+    : services_(services), workers_(workers), loops_(thread_count()) {}
 
 Result<> FleetPort::listen() {
   for (const std::string& address : {services_.options.listen, services_.options.fallback_listen}) {

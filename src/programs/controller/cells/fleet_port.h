@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "io/net/tcp.h"
-#include "programs/controller/cells/desks.h"
+#include "programs/controller/cells/workers.h"
 
 namespace ferry::controller {
 
@@ -17,7 +17,7 @@ class FleetPort {
   // Several, because after a leader's death all of its hosts shake hands at once.
   static size_t thread_count();
 
-  FleetPort(const Services& services, Desks& desks);
+  FleetPort(const Services& services, Workers& workers);
 
   Result<> listen();
 
@@ -31,7 +31,7 @@ class FleetPort {
   void leave(const std::string& who);
 
   const Services& services_;
-  Desks& desks_;
+  Workers& workers_;
   std::vector<net::EventLoop> loops_;
   net::EventLoop accept_loop_;  // apart, so that a flood of calls silences nobody
   size_t next_loop_ = 0;

@@ -9,8 +9,8 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
-Leaders::Leaders(const Services& services, Desks& desks, net::EventLoop& loop)
-    : services_(services), desks_(desks), loop_(loop) {}
+Leaders::Leaders(const Services& services, Workers& workers, net::EventLoop& loop)
+    : services_(services), workers_(workers), loop_(loop) {}
 
 void Leaders::ask(const std::string& cell, Question question, OnAnswer on_answer) {
   const uint64_t id = ++last_id_;
@@ -34,7 +34,7 @@ void Leaders::ask(const std::string& cell, Question question, OnAnswer on_answer
     return settle_later(unavailable("cell " + cell + " is electing a leader"));
   }
   const Leadership::Leader& leader = found->second;
-  if (!leader.reign.empty()) return desks_.answer(std::move(question), settle_later);
+  if (!leader.term_name.empty()) return workers_.answer(std::move(question), settle_later);
 
   pending.address = leader.address;
   const auto channel = channel_to(leader.address);

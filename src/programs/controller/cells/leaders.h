@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "io/net/channel.h"
-#include "programs/controller/cells/desks.h"
+#include "programs/controller/cells/workers.h"
 
 namespace ferry::controller {
 
@@ -17,7 +17,7 @@ class Leaders {
  public:
   using OnAnswers = std::function<void(std::vector<Answer>)>;
 
-  Leaders(const Services& services, Desks& desks, net::EventLoop& loop);
+  Leaders(const Services& services, Workers& workers, net::EventLoop& loop);
 
   void ask(const std::string& cell, Question question, OnAnswer on_answer);
   // Each question names its cell. The answers come in the same order.
@@ -44,7 +44,7 @@ class Leaders {
   void settle(uint64_t id, Answer answer);
 
   const Services& services_;
-  Desks& desks_;
+  Workers& workers_;
   net::EventLoop& loop_;
   uint64_t last_id_ = 0;
   std::map<uint64_t, Pending> pending_;

@@ -20,7 +20,7 @@ void Turns::look_for_waiting_parts() {
   Question question;
   question.mutable_jobs()->set_active(true);
   for (const auto& [cell, leader] : leadership->cells) {
-    if (leader.reign.empty()) continue;
+    if (leader.term_name.empty()) continue;
     leaders_.ask(cell.value, question, [this](const Answer& answer) {
       for (const api::Job& part : answer.jobs()) {
         if (!part.after_cell().empty()) release_after(part.after_cell(), answer.cell(), part.id());

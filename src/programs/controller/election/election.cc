@@ -75,7 +75,7 @@ bool Election::is_ours(const Roster::Seat& seat) const {
   return seat.office.controller() == name_ && seat.office.boot() == boot_;
 }
 
-std::string Election::reign_name(Term term) const {
+std::string Election::term_name(Term term) const {
   return fmt::format("{}-{:016x}", term.value, boot_);
 }
 
@@ -163,7 +163,7 @@ void Election::claim(const CellId& cell) {
   store::Transaction transaction;
   transaction.if_written_at(keys::kLeaders + cell.value, seat.written_at)
       .put(keys::kLeaders + cell.value, office.SerializeAsString())
-      .put(keys::fence(cell), store::CellRecords::opening_fence(reign_name(term)));
+      .put(keys::fence(cell), store::CellRecords::opening_fence(term_name(term)));
   // A heartbeat since we last looked would have renewed the old holder's lease.
   const auto old = roster_.members().find(seat.office.controller());
   if (old != roster_.members().end() && !old->second.is_alive()) {
@@ -195,7 +195,7 @@ void Election::publish(Time lease_end) {
     if (holder == nullptr || (is_ours(seat) && leader.term <= spent(cell))) continue;
     leader.controller = seat.office.controller();
     leader.address = holder->heartbeat.address();
-    if (is_ours(seat)) leader.reign = reign_name(leader.term);
+    if (is_ours(seat)) leader.term_name = term_name(leader.term);
   }
   {
     const std::lock_guard lock(mutex_);

@@ -43,7 +43,7 @@ class Election {
   void publish(Time lease_end);
   bool is_ours(const Roster::Seat& seat) const;
   Term spent(const CellId& cell) const;
-  std::string reign_name(Term term) const;
+  std::string term_name(Term term) const;
 
   store::Client& store_;
   const std::string name_;

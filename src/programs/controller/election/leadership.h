@@ -18,7 +18,7 @@ struct Leadership {
     std::string controller;  // empty during an election
     std::string address;
     Term term;
-    std::string reign;  // if it is this controller: the name under which it writes
+    std::string term_name;  // if it is this controller: the name under which it writes
   };
 
   std::map<CellId, Leader> cells;

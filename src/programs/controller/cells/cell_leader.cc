@@ -1,4 +1,4 @@
-#include "programs/controller/cells/reign.h"
+#include "programs/controller/cells/cell_leader.h"
 
 #include <fmt/format.h>
 
@@ -20,17 +20,17 @@ fleet::Power to_power(const Result<std::string>& printed) {
 
 }  // namespace
 
-Reign::Reign(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop,
-             CellId cell, const Leadership::Leader& leader, Hooks hooks)
+CellLeader::CellLeader(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop,
+                       CellId cell, const Leadership::Leader& leader, Hooks hooks)
     : services_(services),
       loop_(loop),
       store_loop_(store_loop),
       cell_(std::move(cell)),
       term_(leader.term),
       hooks_(std::move(hooks)),
-      records_(std::make_shared<store::CellRecords>(services.store, cell_, leader.reign)) {}
+      records_(std::make_shared<store::CellRecords>(services.store, cell_, leader.term_name)) {}
 
-Reign::~Reign() {
+CellLeader::~CellLeader() {
   records_->abandon();
   services_.metrics.hide_cell(cell_);
   const Answer gone = unavailable("cell " + cell_.value + " changed its leader during the request");
@@ -40,7 +40,7 @@ Reign::~Reign() {
 }
 
 template <typename Step>
-auto Reign::resuming(Step step) {
+auto CellLeader::resuming(Step step) {
   return [weak = weak_from_this(), &loop = loop_, step](auto... results) {
     loop.post([weak, step, ... results = std::move(results)] {
       if (const auto alive = weak.lock()) step(results...);
@@ -48,13 +48,13 @@ auto Reign::resuming(Step step) {
   };
 }
 
-void Reign::load() {
+void CellLeader::load() {
   store_loop_.post([records = records_, done = resuming([this](const auto& entries) {
                                           begin(entries);
                                         })] { done(records->load()); });
 }
 
-void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
+void CellLeader::begin(const Result<std::vector<store::Entry>>& entries) {
   if (!entries) return hooks_.on_over(term_, entries.error());
   std::vector<records::Record> records;
   for (const store::Entry& entry : *entries) {
@@ -69,8 +69,8 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
       .max_in_flight = max_in_flight_,
       .presume_lost_after = from_seconds(services_.options.presume_lost_after_s),
       .ended_migrations_kept = services_.options.migrations_kept};
-  mind_.emplace(fleet::Reign{cell_, term_, now(), unix_seconds(), random_number}, settings,
-                records);
+  state_machine_.emplace(fleet::Leadership{cell_, term_, now(), unix_seconds(), random_number},
+                         settings, records);
   follow_files();
 
   api::Event elected;
@@ -82,51 +82,57 @@ void Reign::begin(const Result<std::vector<store::Entry>>& entries) {
 
   poll_timer_.every(kPollInterval, [this] { poll_soon(); });
   metrics_timer_.every(kMetricsInterval, [this] {
-    api::CellStatus status = mind_->status();
+    api::CellStatus status = state_machine_->status();
     services_.host_keys.add_concerns(status);
-    services_.metrics.show_cell({std::move(status), mind_->jobs({.active = true}),
-                                 mind_->migrations({.states = {"paused"}, .active = true})});
+    services_.metrics.show_cell(
+        {std::move(status), state_machine_->jobs({.active = true}),
+         state_machine_->migrations({.states = {"paused"}, .active = true})});
   });
   hooks_.on_loaded();
 }
 
-void Reign::renew(Time lease_end, uint32_t max_in_flight) {
+void CellLeader::renew(Time lease_end, uint32_t max_in_flight) {
   lease_end_ = lease_end;
   max_in_flight_ = max_in_flight;
-  if (!mind_) return;
-  mind_->set_max_in_flight(max_in_flight);
+  if (!state_machine_) return;
+  state_machine_->set_max_in_flight(max_in_flight);
   follow_files();
 }
 
-void Reign::follow_files() {
+void CellLeader::follow_files() {
   if (const auto rules = services_.rules_file.rules(); std::exchange(rules_, rules) != rules) {
-    mind_->set_rules(*rules);
+    state_machine_->set_rules(*rules);
   }
   const auto cells = services_.hosts_file.cells();
   if (std::exchange(listed_, cells) == cells) return;
-  mind_->set_hosts(cells->contains(cell_) ? cells->at(cell_) : std::vector<fleet::ListedHost>());
+  state_machine_->set_hosts(cells->contains(cell_) ? cells->at(cell_)
+                                                   : std::vector<fleet::ListedHost>());
 }
 
-void Reign::handle_connected(const HostId& host) { mind_->handle_connected(host, now()); }
+void CellLeader::handle_connected(const HostId& host) {
+  state_machine_->handle_connected(host, now());
+}
 
-void Reign::handle_disconnected(const HostId& host) { mind_->handle_disconnected(host, now()); }
+void CellLeader::handle_disconnected(const HostId& host) {
+  state_machine_->handle_disconnected(host, now());
+}
 
-wire::Report Reign::handle_report(wire::Report report) {
+wire::Report CellLeader::handle_report(wire::Report report) {
   poll_soon();
-  return mind_->handle_report(std::move(report), now());
+  return state_machine_->handle_report(std::move(report), now());
 }
 
-void Reign::answer(const Question& question, OnAnswer on_answer) {
-  if (!mind_ || now() >= lease_end_) {
+void CellLeader::answer(const Question& question, OnAnswer on_answer) {
+  if (!state_machine_ || now() >= lease_end_) {
     return on_answer(unavailable("cell " + cell_.value + " is waiting for the store"));
   }
-  if (asks_only_names(question)) return on_answer(look_up(*mind_, question));
+  if (asks_only_names(question)) return on_answer(look_up(*state_machine_, question));
   if (question.has_command()) {
     ++last_command_.value;
     commands_.emplace(last_command_, std::move(on_answer));
-    mind_->handle_command(last_command_, question.command(), now());
+    state_machine_->handle_command(last_command_, question.command(), now());
   } else {
-    Answer answer = look_up(*mind_, question);
+    Answer answer = look_up(*state_machine_, question);
     if (answer.has_status()) services_.host_keys.add_concerns(*answer.mutable_status());
     new_reads_.push_back({std::move(answer), std::move(on_answer)});
   }
@@ -134,14 +140,14 @@ void Reign::answer(const Question& question, OnAnswer on_answer) {
 }
 
 // Behind whatever else is queued, so that a busy cell takes many inputs for each poll.
-void Reign::poll_soon() {
+void CellLeader::poll_soon() {
   if (!std::exchange(poll_posted_, true)) resuming([this] { poll(); })();
 }
 
-void Reign::poll() {
+void CellLeader::poll() {
   poll_posted_ = false;
   if (now() >= lease_end_) return;
-  fleet::Effects effects = mind_->poll(now());
+  fleet::Effects effects = state_machine_->poll(now());
   if (effects.superseded_by) {
     return hooks_.on_over(*effects.superseded_by, "a host has obeyed another leader in this term");
   }
@@ -161,7 +167,7 @@ void Reign::poll() {
   for (api::Event& event : effects.events) announce(std::move(event));
 }
 
-void Reign::write(const std::vector<fleet::Write>& writes) {
+void CellLeader::write(const std::vector<fleet::Write>& writes) {
   std::vector<store::CellRecords::Change> changes;
   for (const auto& [key, record] : writes) {
     changes.push_back({key, record ? std::optional(record->SerializeAsString()) : std::nullopt});
@@ -170,7 +176,7 @@ void Reign::write(const std::vector<fleet::Write>& writes) {
     if (!applied) return hooks_.on_over(term_, applied.error());
     services_.metrics.count_store_write(now() - start);
     writing_ = false;
-    mind_->handle_written();
+    state_machine_->handle_written();
     release_reads();
     poll_soon();
   });
@@ -179,20 +185,20 @@ void Reign::write(const std::vector<fleet::Write>& writes) {
       [records = records_, changes = std::move(changes), done] { done(records->apply(changes)); });
 }
 
-void Reign::release_reads() {
+void CellLeader::release_reads() {
   for (Read& read : std::exchange(covered_reads_, {})) read.on_answer(std::move(read.answer));
 }
 
-void Reign::probe(const fleet::Probe& probe) {
+void CellLeader::probe(const fleet::Probe& probe) {
   if (!probed_.insert(probe.host).second) return;
   services_.power_probe.run(target(probe.host), resuming([this, probe](const auto& printed) {
                               probed_.erase(probe.host);
-                              mind_->handle_probe(probe, to_power(printed), now());
+                              state_machine_->handle_probe(probe, to_power(printed), now());
                               poll_soon();
                             }));
 }
 
-void Reign::patch(const fleet::Patch& patch) {
+void CellLeader::patch(const fleet::Patch& patch) {
   if (!services_.patch_command.exists()) return;
   services_.patch_locks.lock(patch.host, resuming([this, patch](const PatchLocks::Lock& lock) {
                                run_patch(patch, lock);
@@ -200,39 +206,40 @@ void Reign::patch(const fleet::Patch& patch) {
 }
 
 // An earlier leader's run may have held the lock for long, and the host be back in service by now.
-void Reign::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock) {
+void CellLeader::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock) {
   if (now() >= lease_end_) {
     return hooks_.on_over(term_, "its lease ran out while it waited to patch " + patch.host.value);
   }
-  if (!mind_->confirm_patch(patch, now())) return;
+  if (!state_machine_->confirm_patch(patch, now())) return;
   log_info("patch_started", {{"host", patch.host}, {"job", patch.job}});
   HostCommand::Target locked = target(patch.host);
   locked.lock = lock;
   services_.patch_command.run(std::move(locked), resuming([this, patch](const auto& printed) {
-                                mind_->handle_patched(patch, printed ? "" : printed.error(), now());
+                                state_machine_->handle_patched(
+                                    patch, printed ? "" : printed.error(), now());
                                 poll_soon();
                               }));
 }
 
-void Reign::check_health(const fleet::Patch& patch) {
+void CellLeader::check_health(const fleet::Patch& patch) {
   services_.health_command.run(target(patch.host), resuming([this, patch](const auto& printed) {
-                                 mind_->handle_patched(patch, printed ? "" : printed.error(),
-                                                       now());
+                                 state_machine_->handle_patched(
+                                     patch, printed ? "" : printed.error(), now());
                                  poll_soon();
                                }));
 }
 
-void Reign::seek_approval(const MigrationId& id) {
-  const std::optional<api::Migration> move = mind_->migration(id);
+void CellLeader::seek_approval(const MigrationId& id) {
+  const std::optional<api::Migration> move = state_machine_->migration(id);
   if (!move) return;
   services_.before_move_command.run(target(*move), resuming([this, id](const auto& printed) {
-                                      mind_->handle_approval(id, printed ? "" : printed.error(),
-                                                             now());
+                                      state_machine_->handle_approval(
+                                          id, printed ? "" : printed.error(), now());
                                       poll_soon();
                                     }));
 }
 
-HostCommand::Target Reign::target(const api::Migration& move) const {
+HostCommand::Target CellLeader::target(const api::Migration& move) const {
   HostCommand::Target subject = target(HostId(move.source()));
   subject.vm = move.vm();
   subject.environment = {"FERRY_VM_UID=" + move.vm_uid(), "FERRY_MIGRATION=" + move.id(),
@@ -241,12 +248,12 @@ HostCommand::Target Reign::target(const api::Migration& move) const {
   return subject;
 }
 
-void Reign::announce(api::Event event) {
+void CellLeader::announce(api::Event event) {
   const bool ends_move =
       event.kind() == "migration" &&
       (event.state() == "completed" || event.state() == "aborted" || event.state() == "lost");
   if (ends_move && services_.after_move_command.exists()) {
-    if (const auto move = mind_->migration(MigrationId(event.migration()))) {
+    if (const auto move = state_machine_->migration(MigrationId(event.migration()))) {
       services_.after_move_command.run(target(*move), [id = move->id()](const auto& printed) {
         if (!printed)
           log_warning("after_move_failed", {{"migration", id}, {"reason", printed.error()}});
@@ -259,8 +266,8 @@ void Reign::announce(api::Event event) {
   services_.events.add(std::move(event));
 }
 
-HostCommand::Target Reign::target(const HostId& host) const {
-  return {host, RackId(mind_->host(host).value_or(api::Host()).rack()), cell_};
+HostCommand::Target CellLeader::target(const HostId& host) const {
+  return {host, RackId(state_machine_->host(host).value_or(api::Host()).rack()), cell_};
 }
 
 }  // namespace ferry::controller

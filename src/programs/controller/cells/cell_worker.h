@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "io/net/channel.h"
-#include "programs/controller/cells/reign.h"
+#include "programs/controller/cells/cell_leader.h"
 
 namespace ferry::controller {
 
@@ -25,11 +25,11 @@ struct HostLink {
 
 // All that this controller does for one cell, on a thread of the cell's own: it leads the cell
 // when elected, and otherwise tells the hosts that call who does. Thread-safe.
-class CellDesk {
+class CellWorker {
  public:
   using Link = std::shared_ptr<HostLink>;
 
-  CellDesk(const Services& services, CellId cell);
+  CellWorker(const Services& services, CellId cell);
 
   void follow(std::shared_ptr<const Leadership> leadership);
   void answer(Question question, OnAnswer on_answer);
@@ -49,15 +49,15 @@ class CellDesk {
 
   void ask_for_console(const Question::Console& question, const OnAnswer& on_answer);
   void review();
-  void begin_reign(const Leadership::Leader& leader);
-  void end_reign(Term spent, const std::string& reason);
+  void begin_leading(const Leadership::Leader& leader);
+  void end_leading(Term spent, const std::string& reason);
   void greet(const HostLink& link);
   void greet_all();
   void read_report(const Link& link);
   void challenge(const HostLink& link, Term term);
   void send_orders(const HostId& host, wire::Orders orders);
   bool is_current(const Link& link) const;
-  bool is_leading() const { return reign_ && reign_->is_loaded(); }
+  bool is_leading() const { return leader_ && leader_->is_loaded(); }
 
   const Services& services_;
   const CellId cell_;
@@ -68,7 +68,7 @@ class CellDesk {
   net::Timer timer_{loop_};
   std::shared_ptr<const Leadership> leadership_;
   std::string leader_address_;  // if elsewhere
-  std::shared_ptr<Reign> reign_;
+  std::shared_ptr<CellLeader> leader_;
   Term spent_;
   uint64_t console_requests_ = 0;
   std::unordered_map<HostId, Caller> callers_;

@@ -11,9 +11,9 @@ namespace ferry::sim {
 
 // Knows what is true of every VM, is told all that happens, and throws a Violation at the first
 // broken promise.
-class Referee {
+class Checker {
  public:
-  explicit Referee(Stage& stage) : stage_(stage) {}
+  explicit Checker(Stage& stage) : stage_(stage) {}
 
   Contents new_contents() { return ++last_contents_; }
 

@@ -1,4 +1,4 @@
-#include "tests/sim/nemesis.h"
+#include "tests/sim/fault_injector.h"
 
 #include "tests/sim/agent.h"
 #include "tests/sim/world.h"
@@ -7,44 +7,44 @@ namespace ferry::sim {
 
 using Disk = Machine::Disk;
 
-Nemesis::Nemesis(World& world)
+FaultInjector::FaultInjector(World& world)
     : world_(world),
       mean_gap_(world.random.scale(200ms, 6s)),
       longest_(world.random.percent(3) ? 100s : world.random.scale(500ms, 8s)),
       ambush_percent_(world.random.one_of({0, 5, 15, 30})) {
   const std::initializer_list<Kind> every_kind = {
-      {"cut host", &Nemesis::cut_host},
-      {"cut pair", &Nemesis::cut_pair},
-      {"cut control", &Nemesis::cut_control},
-      {"flap", &Nemesis::flap},
-      {"reboot switch", &Nemesis::reboot_switch},
-      {"reset", &Nemesis::reset},
-      {"hang", &Nemesis::hang},
-      {"black hole", &Nemesis::black_hole},
-      {"renumber", &Nemesis::renumber},
-      {"repeat packet", &Nemesis::repeat_packet},
-      {"replay", &Nemesis::replay},
-      {"freeze", &Nemesis::freeze},
-      {"jump clock", &Nemesis::jump_clock},
-      {"crash agent", &Nemesis::crash_agent},
-      {"light fuse", &Nemesis::light_fuse},
-      {"light fuse", &Nemesis::light_fuse},
-      {"exhaust memory", &Nemesis::exhaust_memory},
-      {"fill disk", &Nemesis::fill_disk},
-      {"kill guest", &Nemesis::kill_guest},
-      {"misstamp", &Nemesis::misstamp},
-      {"disobey", &Nemesis::disobey},
-      {"upset guest", &Nemesis::upset_guest},
-      {"lose prepared", &Nemesis::lose_prepared},
-      {"power off", &Nemesis::power_off},
-      {"crash controller", &Nemesis::crash_controller},
-      {"freeze controller", &Nemesis::freeze_controller},
-      {"cut controller", &Nemesis::cut_controller},
-      {"roll back store", &Nemesis::roll_back_store},
-      {"lie", &Nemesis::lie},
-      {"misjudge", &Nemesis::misjudge},
-      {"forget host", &Nemesis::forget_host},
-      {"bury alive", &Nemesis::bury_alive},
+      {"cut host", &FaultInjector::cut_host},
+      {"cut pair", &FaultInjector::cut_pair},
+      {"cut control", &FaultInjector::cut_control},
+      {"flap", &FaultInjector::flap},
+      {"reboot switch", &FaultInjector::reboot_switch},
+      {"reset", &FaultInjector::reset},
+      {"hang", &FaultInjector::hang},
+      {"black hole", &FaultInjector::black_hole},
+      {"renumber", &FaultInjector::renumber},
+      {"repeat packet", &FaultInjector::repeat_packet},
+      {"replay", &FaultInjector::replay},
+      {"freeze", &FaultInjector::freeze},
+      {"jump clock", &FaultInjector::jump_clock},
+      {"crash agent", &FaultInjector::crash_agent},
+      {"light fuse", &FaultInjector::light_fuse},
+      {"light fuse", &FaultInjector::light_fuse},
+      {"exhaust memory", &FaultInjector::exhaust_memory},
+      {"fill disk", &FaultInjector::fill_disk},
+      {"kill guest", &FaultInjector::kill_guest},
+      {"misstamp", &FaultInjector::misstamp},
+      {"disobey", &FaultInjector::disobey},
+      {"upset guest", &FaultInjector::upset_guest},
+      {"lose prepared", &FaultInjector::lose_prepared},
+      {"power off", &FaultInjector::power_off},
+      {"crash controller", &FaultInjector::crash_controller},
+      {"freeze controller", &FaultInjector::freeze_controller},
+      {"cut controller", &FaultInjector::cut_controller},
+      {"roll back store", &FaultInjector::roll_back_store},
+      {"lie", &FaultInjector::lie},
+      {"misjudge", &FaultInjector::misjudge},
+      {"forget host", &FaultInjector::forget_host},
+      {"bury alive", &FaultInjector::bury_alive},
   };
   const uint64_t share = world.random.one_of({15, 30, 60});
   for (const Kind& kind : every_kind) {
@@ -53,9 +53,9 @@ Nemesis::Nemesis(World& world)
   for (Node node = 0; node <= world.store_node; ++node) every_node_.push_back(node);
 }
 
-bool Nemesis::is_spent() const { return !world_.storming() && unended_ == 0; }
+bool FaultInjector::is_spent() const { return !world_.storming() && unended_ == 0; }
 
-void Nemesis::strike_now_and_then() {
+void FaultInjector::strike_now_and_then() {
   world_.scheduler.after(world_.random.up_to(2 * mean_gap_), [this] {
     if (!world_.storming()) return;
     Machine& host = world_.random.pick(world_.machines);
@@ -64,7 +64,7 @@ void Nemesis::strike_now_and_then() {
   });
 }
 
-void Nemesis::on_milestone(const wire::MigrationSpec& spec) {
+void FaultInjector::on_milestone(const wire::MigrationSpec& spec) {
   Random& random = world_.random;
   if (!world_.storming() || !random.percent(ambush_percent_)) return;
   Machine* host = &world_.machine(spec.source());
@@ -74,20 +74,20 @@ void Nemesis::on_milestone(const wire::MigrationSpec& spec) {
   world_.scheduler.after(delay, [this, host, other] { strike(*host, *other); });
 }
 
-void Nemesis::strike(Machine& host, Machine& other) {
+void FaultInjector::strike(Machine& host, Machine& other) {
   if (kinds_.empty() || !world_.storming()) return;
   const Kind& kind = world_.random.pick(kinds_);
   world_.trace("FAULT {}: {}, {}", kind.name, host.name, other.name);
-  world_.referee.on_fault();
+  world_.checker.on_fault();
   (this->*kind.bring_on)(host, other);
 }
 
-Duration Nemesis::a_while() {
+Duration FaultInjector::a_while() {
   return world_.random.percent(50) ? world_.random.up_to(longest_)
                                    : world_.random.scale(1ms, longest_);
 }
 
-void Nemesis::undo_after(Duration delay, Task undo) {
+void FaultInjector::undo_after(Duration delay, Task undo) {
   world_.trace("  for {:.6f} s", to_seconds(delay));
   ++unended_;
   world_.scheduler.after(delay, [this, undo = std::move(undo)] {
@@ -96,14 +96,14 @@ void Nemesis::undo_after(Duration delay, Task undo) {
   });
 }
 
-Nemesis::Networks Nemesis::some_networks() {
+FaultInjector::Networks FaultInjector::some_networks() {
   if (!world_.mix.fallback) return Networks::kMain;
   return world_.random.one_of(
       {Networks::kMain, Networks::kMain, Networks::kFallback, Networks::kBoth});
 }
 
-void Nemesis::sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
-                    Duration length, Networks networks) {
+void FaultInjector::sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
+                          Duration length, Networks networks) {
   const auto change = [=, this](int cuts) {
     for (const Node a : from) {
       for (const Node b : to) {
@@ -122,7 +122,7 @@ void Nemesis::sever(const std::vector<Node>& from, const std::vector<Node>& to, 
   });
 }
 
-void Nemesis::cut_host(Machine& host, Machine& /*other*/) {
+void FaultInjector::cut_host(Machine& host, Machine& /*other*/) {
   const bool one_way = world_.random.percent(40);
   const Duration length = a_while();
   const Networks networks = some_networks();
@@ -130,19 +130,19 @@ void Nemesis::cut_host(Machine& host, Machine& /*other*/) {
                             : sever(every_node_, {host.node}, one_way, length, networks);
 }
 
-void Nemesis::cut_pair(Machine& host, Machine& other) {
+void FaultInjector::cut_pair(Machine& host, Machine& other) {
   const bool one_way = world_.random.percent(40);
   sever({host.node}, {other.node}, one_way, a_while(), some_networks());
 }
 
-void Nemesis::cut_control(Machine& host, Machine& /*other*/) {
+void FaultInjector::cut_control(Machine& host, Machine& /*other*/) {
   std::vector<Node> controllers;
   for (const Controller& controller : world_.controllers) controllers.push_back(controller.node);
   const bool one_way = world_.random.percent(40);
   sever({host.node}, controllers, one_way, a_while(), some_networks());
 }
 
-void Nemesis::flap(Machine& host, Machine& /*other*/) {
+void FaultInjector::flap(Machine& host, Machine& /*other*/) {
   const Duration down = world_.random.scale(10ms, 2s);
   const Duration up = world_.random.scale(1ms, 500ms);
   for (int turn = 0; turn < 4; ++turn) {
@@ -151,7 +151,7 @@ void Nemesis::flap(Machine& host, Machine& /*other*/) {
   }
 }
 
-void Nemesis::reboot_switch(Machine& host, Machine& /*other*/) {
+void FaultInjector::reboot_switch(Machine& host, Machine& /*other*/) {
   std::vector<Node> rack;
   for (const Machine& machine : world_.machines) {
     if (machine.state.rack() == host.state.rack()) rack.push_back(machine.node);
@@ -159,14 +159,14 @@ void Nemesis::reboot_switch(Machine& host, Machine& /*other*/) {
   sever(rack, every_node_, false, a_while(), some_networks());
 }
 
-void Nemesis::reset(Machine& host, Machine& /*other*/) { world_.network.reset(host.node); }
+void FaultInjector::reset(Machine& host, Machine& /*other*/) { world_.network.reset(host.node); }
 
-void Nemesis::hang(Machine& host, Machine& /*other*/) {
+void FaultInjector::hang(Machine& host, Machine& /*other*/) {
   const Duration length = a_while();
   undo_after(length, world_.network.hang(host.node));
 }
 
-void Nemesis::black_hole(Machine& host, Machine& /*other*/) {
+void FaultInjector::black_hole(Machine& host, Machine& /*other*/) {
   world_.network.drop_large_packets(host.node, 1);
   undo_after(a_while(), [this, &host] {
     world_.network.drop_large_packets(host.node, -1);
@@ -175,30 +175,30 @@ void Nemesis::black_hole(Machine& host, Machine& /*other*/) {
 }
 
 // The agent is restarted with another address, and nothing answers at the old one.
-void Nemesis::renumber(Machine& host, Machine& /*other*/) {
+void FaultInjector::renumber(Machine& host, Machine& /*other*/) {
   on_crash(host);
   ++host.renumberings;
 }
 
-void Nemesis::repeat_packet(Machine& host, Machine& /*other*/) {
-  world_.referee.on_garbled();
+void FaultInjector::repeat_packet(Machine& host, Machine& /*other*/) {
+  world_.checker.on_garbled();
   world_.network.stutter(host.node);
 }
 
-void Nemesis::replay(Machine& host, Machine& /*other*/) {
+void FaultInjector::replay(Machine& host, Machine& /*other*/) {
   if (host.agent) {
     world_.random.percent(50) ? host.agent->replay_hello() : host.agent->replay_orders();
   }
 }
 
-void Nemesis::freeze_all(const std::vector<Process*>& processes) {
+void FaultInjector::freeze_all(const std::vector<Process*>& processes) {
   for (Process* process : processes) process->freeze();
   undo_after(a_while(), [processes] {
     for (Process* process : processes) process->thaw();
   });
 }
 
-void Nemesis::freeze(Machine& host, Machine& /*other*/) {
+void FaultInjector::freeze(Machine& host, Machine& /*other*/) {
   const uint64_t share = world_.random.one_of({50, 100});
   std::vector<Process*> processes;
   if (world_.random.percent(share)) processes.push_back(&host.process);
@@ -208,52 +208,52 @@ void Nemesis::freeze(Machine& host, Machine& /*other*/) {
   freeze_all(processes);
 }
 
-void Nemesis::jump_clock(Machine& host, Machine& /*other*/) {
+void FaultInjector::jump_clock(Machine& host, Machine& /*other*/) {
   Process& process = world_.random.percent(60) ? host.process : some_controller().process;
   process.jump_clock(world_.random.scale(100ms, 1h));
 }
 
-void Nemesis::crash_agent(Machine& host, Machine& /*other*/) { on_crash(host); }
+void FaultInjector::crash_agent(Machine& host, Machine& /*other*/) { on_crash(host); }
 
-void Nemesis::on_crash(Machine& host) {
+void FaultInjector::on_crash(Machine& host) {
   if (!host.agent) return;
   host.kill_agent();
   host.swap_disk(world_.random.one_of({Disk::kKept, Disk::kKept, Disk::kOld, Disk::kEmpty}));
   undo_after(a_while(), [&host] { host.start_agent(); });
 }
 
-void Nemesis::light_fuse(Machine& host, Machine& /*other*/) {
+void FaultInjector::light_fuse(Machine& host, Machine& /*other*/) {
   const auto point = static_cast<CrashPoint>(world_.random.below(5));
   host.light_fuse(point, world_.random.below(point == CrashPoint::kEffect ? 8 : 4));
   undo_after(2s, [&host] { host.put_out_fuse(); });
 }
 
-void Nemesis::exhaust_memory(Machine& host, Machine& /*other*/) {
+void FaultInjector::exhaust_memory(Machine& host, Machine& /*other*/) {
   ++host.failing_installs;
   undo_after(1s, [&host] { host.failing_installs = 0; });
 }
 
-void Nemesis::fill_disk(Machine& host, Machine& /*other*/) {
+void FaultInjector::fill_disk(Machine& host, Machine& /*other*/) {
   ++host.disk_fillers;
   undo_after(a_while(), [&host] { --host.disk_fillers; });
 }
 
-void Nemesis::kill_guest(Machine& host, Machine& /*other*/) {
+void FaultInjector::kill_guest(Machine& host, Machine& /*other*/) {
   if (!host.guests.empty()) host.kill_guest(*world_.random.pick(host.guests).second);
 }
 
-void Nemesis::misstamp(Machine& /*host*/, Machine& /*other*/) {
-  world_.referee.on_garbled();
+void FaultInjector::misstamp(Machine& /*host*/, Machine& /*other*/) {
+  world_.checker.on_garbled();
   ++world_.misstamping;
   undo_after(a_while(), [this] { --world_.misstamping; });
 }
 
-void Nemesis::disobey(Machine& /*host*/, Machine& /*other*/) {
+void FaultInjector::disobey(Machine& /*host*/, Machine& /*other*/) {
   ++world_.disobedience;
   undo_after(a_while(), [this] { --world_.disobedience; });
 }
 
-void Nemesis::upset_guest(Machine& host, Machine& /*other*/) {
+void FaultInjector::upset_guest(Machine& host, Machine& /*other*/) {
   for (const auto& [key, guest] : host.guests) {
     if (world_.random.percent(30)) guest->stop_by_itself();
     if (world_.random.percent(10)) guest->shut_down();
@@ -262,7 +262,7 @@ void Nemesis::upset_guest(Machine& host, Machine& /*other*/) {
 }
 
 // Before the leader has heard of them, so that it gives the same order again.
-void Nemesis::lose_prepared(Machine& host, Machine& /*other*/) {
+void FaultInjector::lose_prepared(Machine& host, Machine& /*other*/) {
   const Duration length = world_.random.up_to(1s);
   for (const Controller& controller : world_.controllers) {
     sever({host.node}, {controller.node}, true, length);
@@ -272,12 +272,12 @@ void Nemesis::lose_prepared(Machine& host, Machine& /*other*/) {
     for (const auto& [key, guest] : host.guests) {
       if (!guest->awaits_pages()) continue;
       host.kill_guest(*guest);
-      guest->epitaph.Clear();
+      guest->tombstone.Clear();
     }
   });
 }
 
-void Nemesis::power_off(Machine& host, Machine& /*other*/) {
+void FaultInjector::power_off(Machine& host, Machine& /*other*/) {
   if (!host.powered) return;
   host.power_off();
   host.swap_disk(world_.random.one_of({Disk::kKept, Disk::kOld, Disk::kEmpty}));
@@ -288,24 +288,24 @@ void Nemesis::power_off(Machine& host, Machine& /*other*/) {
   }
 }
 
-Controller& Nemesis::some_controller() {
+Controller& FaultInjector::some_controller() {
   for (Controller& controller : world_.controllers) {
     if (controller.leading_cell() && world_.random.percent(80)) return controller;
   }
   return world_.random.pick(world_.controllers);
 }
 
-void Nemesis::crash_controller(Machine& /*host*/, Machine& /*other*/) {
+void FaultInjector::crash_controller(Machine& /*host*/, Machine& /*other*/) {
   Controller& controller = some_controller();
   controller.kill();
   undo_after(a_while(), [&controller] { controller.start(); });
 }
 
-void Nemesis::freeze_controller(Machine& /*host*/, Machine& /*other*/) {
+void FaultInjector::freeze_controller(Machine& /*host*/, Machine& /*other*/) {
   freeze_all({&some_controller().process});
 }
 
-void Nemesis::cut_controller(Machine& host, Machine& /*other*/) {
+void FaultInjector::cut_controller(Machine& host, Machine& /*other*/) {
   const Node node = some_controller().node;
   const std::vector<Node> from = world_.random.one_of<std::vector<Node>>(
       {{world_.store_node}, {world_.store_node, host.node}, every_node_});
@@ -313,7 +313,7 @@ void Nemesis::cut_controller(Machine& host, Machine& /*other*/) {
 }
 
 // Often just after a write that later ones undid: a move not yet ended, or a host called dead.
-size_t Nemesis::moment_to_restore() {
+size_t FaultInjector::moment_to_restore() {
   const auto& log = world_.store.log;
   if (world_.random.percent(30)) return 0;
   const bool seeks_death = world_.random.percent(50);
@@ -328,10 +328,10 @@ size_t Nemesis::moment_to_restore() {
                                                       : world_.random.pick(moments);
 }
 
-void Nemesis::roll_back_store(Machine& host, Machine& other) {
+void FaultInjector::roll_back_store(Machine& host, Machine& other) {
   Store& store = world_.store;
   store.roll_back(moment_to_restore());
-  world_.referee.on_rollback();
+  world_.checker.on_rollback();
   world_.trace("  to {} writes", store.log.size());
   // A host that the store calls dead again would soon show that it is not, unless it is silent.
   for (Machine& machine : world_.machines) {
@@ -349,7 +349,7 @@ void Nemesis::roll_back_store(Machine& host, Machine& other) {
 }
 
 // It stays silent for minutes, while all that could remember it loses its memory.
-void Nemesis::forget_host(Machine& host, Machine& other) {
+void FaultInjector::forget_host(Machine& host, Machine& other) {
   sever({host.node}, every_node_, false, world_.random.scale(5s, 90s));
   for (Machine& machine : world_.machines) {
     if (&machine != &host && world_.random.percent(80)) power_off(machine, other);
@@ -360,17 +360,17 @@ void Nemesis::forget_host(Machine& host, Machine& other) {
 }
 
 // Cut off for so long that a careless operator will declare it dead.
-void Nemesis::bury_alive(Machine& host, Machine& /*other*/) {
+void FaultInjector::bury_alive(Machine& host, Machine& /*other*/) {
   sever({host.node}, every_node_, false, 4s + world_.random.up_to(4s));
 }
 
-void Nemesis::lie(Machine& host, Machine& /*other*/) {
+void FaultInjector::lie(Machine& host, Machine& /*other*/) {
   ++host.liars;
   undo_after(a_while(), [&host] { --host.liars; });
 }
 
 // A controller with a bug gives a host any verdict at all about each of its migrations.
-void Nemesis::misjudge(Machine& host, Machine& /*other*/) {
+void FaultInjector::misjudge(Machine& host, Machine& /*other*/) {
   if (!host.agent) return;
   using Verdict = wire::Orders::Verdict;
   wire::Orders orders;
@@ -384,7 +384,7 @@ void Nemesis::misjudge(Machine& host, Machine& /*other*/) {
     verdict.set_migration(spec.id());
     verdict.set_proof(std::string(guest->block.outbound.lock.view()));
     if (verdict.kind() == Verdict::COMPLETED || spec.id().empty()) continue;
-    world_.referee.on_false_testimony(
+    world_.checker.on_false_testimony(
         world_.machine(inbound ? spec.source() : spec.destination()).node);
   }
   host.process.after(0ns, [&host, orders] { host.agent->host().obey(orders); });

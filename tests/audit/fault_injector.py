@@ -9,7 +9,7 @@ import time
 from tests.lab import system
 
 
-class Nemesis:
+class FaultInjector:
     def __init__(self, fleet, seed, stopping, racks, deadly=True):
         """Spares the hosts of other racks, and unless it is deadly, every guest's memory."""
         self._fleet = fleet

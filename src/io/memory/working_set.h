@@ -11,9 +11,9 @@ namespace ferry::memory {
 
 // Which pages a guest keeps coming back to, learned from its accessed or dirty bits: for each page,
 // in how many samples it was seen, up to seven. Thread-safe.
-class Heat {
+class WorkingSet {
  public:
-  explicit Heat(uint64_t pages);
+  explicit WorkingSet(uint64_t pages);
 
   // Gives 64 pages' bits, and clears them.
   using TakeWord = std::function<uint64_t(uint64_t index)>;

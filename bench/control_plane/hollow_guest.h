@@ -1,19 +1,19 @@
 #pragma once
 
-#include "light_host.h"
+#include "hollow_host.h"
 
 namespace ferry::bench {
 
 // A control block, less its page maps.
-struct LightBlock {
+struct HollowBlock {
   migration::DestinationRecord inbound{};
   migration::SourceRecord outbound{};
 };
 
 // A guest that is only a name and a control block. It answers at once, and never dies.
-class LightGuest final : public host::Guest, public std::enable_shared_from_this<LightGuest> {
+class HollowGuest final : public host::Guest, public std::enable_shared_from_this<HollowGuest> {
  public:
-  LightGuest(LightHost& machine, wire::VmSpec spec, Generation generation)
+  HollowGuest(HollowHost& machine, wire::VmSpec spec, Generation generation)
       : Guest(std::move(spec), generation), machine_(machine) {}
 
  private:
@@ -26,22 +26,22 @@ class LightGuest final : public host::Guest, public std::enable_shared_from_this
   wire::GuestCondition supervised_condition() const override { return {}; }
   Result<> verify(OnVerified) override { return fail("it has no memory"); }
   void kill() override {}
-  bool save_epitaph(const wire::Outcome&) override { return true; }
-  void erase_epitaph() override {}
+  bool save_tombstone(const wire::Outcome&) override { return true; }
+  void erase_tombstone() override {}
   void erase() override {}
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
 
-  LightHost& machine_;
-  const std::shared_ptr<LightBlock> block_ = std::make_shared<LightBlock>();
+  HollowHost& machine_;
+  const std::shared_ptr<HollowBlock> block_ = std::make_shared<HollowBlock>();
 };
 
 // One end of a migration in which no page moves. It reaches the other end through that host's
 // switchboard, and from the handover on it is a timer.
-class LightMigration final : public host::Migration {
+class HollowMigration final : public host::Migration {
  public:
-  LightMigration(LightHost& machine, std::shared_ptr<LightBlock> block, wire::Role role);
+  HollowMigration(HollowHost& machine, std::shared_ptr<HollowBlock> block, wire::Role role);
 
   wire::MigrationReport report() override;
   void on_verdict(const wire::Orders::Verdict& verdict) override;
@@ -57,9 +57,9 @@ class LightMigration final : public host::Migration {
   // Both ends.
   void end(wire::Outcome::Result result, const std::string& reason);
 
-  LightHost& machine_;
-  const std::shared_ptr<LightBlock> block_;
-  LightMigration* peer_ = nullptr;
+  HollowHost& machine_;
+  const std::shared_ptr<HollowBlock> block_;
+  HollowMigration* peer_ = nullptr;
   bool allowed_ = false;
   bool ended_ = false;
   std::optional<Time> started_at_;

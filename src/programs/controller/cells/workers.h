@@ -4,17 +4,17 @@
 #include <memory>
 #include <mutex>
 
-#include "programs/controller/cells/cell_desk.h"
+#include "programs/controller/cells/cell_worker.h"
 
 namespace ferry::controller {
 
 // A desk for each cell that this controller has heard of. They are never removed. Thread-safe.
-class Desks {
+class Workers {
  public:
-  explicit Desks(const Services& services) : services_(services) {}
+  explicit Workers(const Services& services) : services_(services) {}
 
   // Nothing if there are too many cells.
-  CellDesk* find_or_open(const CellId& cell);
+  CellWorker* find_or_open(const CellId& cell);
 
   void follow(const std::shared_ptr<const Leadership>& leadership);
 
@@ -24,7 +24,7 @@ class Desks {
  private:
   const Services& services_;
   std::mutex mutex_;
-  std::map<CellId, CellDesk> desks_;
+  std::map<CellId, CellWorker> workers_;
 };
 
 }  // namespace ferry::controller

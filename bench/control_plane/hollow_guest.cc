@@ -1,4 +1,4 @@
-#include "light_guest.h"
+#include "hollow_guest.h"
 
 #include <algorithm>
 
@@ -12,35 +12,35 @@ constexpr size_t kPageMapParts = 128;
 
 }  // namespace
 
-void LightGuest::attach() {
+void HollowGuest::attach() {
   machine_.after(0s, [self = shared_from_this()] { self->machine_.host()->on_attached(self); });
 }
 
-host::MigrationPtr LightGuest::make_outbound() {
-  return std::make_shared<LightMigration>(machine_, block_, wire::SOURCE);
+host::MigrationPtr HollowGuest::make_outbound() {
+  return std::make_shared<HollowMigration>(machine_, block_, wire::SOURCE);
 }
 
-host::MigrationPtr LightGuest::make_inbound() {
-  return std::make_shared<LightMigration>(machine_, block_, wire::DESTINATION);
+host::MigrationPtr HollowGuest::make_inbound() {
+  return std::make_shared<HollowMigration>(machine_, block_, wire::DESTINATION);
 }
 
-void LightGuest::introduce_to(host::Migration& inbound) {
-  static_cast<LightMigration&>(inbound).dial();
+void HollowGuest::introduce_to(host::Migration& inbound) {
+  static_cast<HollowMigration&>(inbound).dial();
 }
 
-LightMigration::LightMigration(LightHost& machine, std::shared_ptr<LightBlock> block,
-                               wire::Role role)
+HollowMigration::HollowMigration(HollowHost& machine, std::shared_ptr<HollowBlock> block,
+                                 wire::Role role)
     : Migration(role == wire::SOURCE ? block->outbound.spec() : block->inbound.spec(), role),
       machine_(machine),
       block_(std::move(block)) {}
 
-void LightMigration::dial() {
+void HollowMigration::dial() {
   if (ended_ || peer_) return;
   wire::Hello hello;
   hello.set_migration(spec().id());
   host::Host* const theirs = machine_.cell().hosts.at(spec().source())->host();
   const host::MigrationPtr found = theirs ? theirs->switchboard().route(hello).source : nullptr;
-  auto* const source = static_cast<LightMigration*>(found.get());
+  auto* const source = static_cast<HollowMigration*>(found.get());
   if (!source || source->ended_) return abort("the source has no image for this migration");
   peer_ = source;
   source->peer_ = this;
@@ -48,14 +48,14 @@ void LightMigration::dial() {
   if (block_->inbound.phase == DestinationPhase::kPrepared) source->hand_over();
 }
 
-void LightMigration::allow_handover() {
+void HollowMigration::allow_handover() {
   allowed_ = true;
   hand_over();
 }
 
-void LightMigration::hand_over() {
+void HollowMigration::hand_over() {
   if (ended_ || !allowed_ || !peer_ || started_at_) return;
-  LightCell& cell = machine_.cell();
+  HollowCell& cell = machine_.cell();
   block_->outbound.phase = SourcePhase::kCommitted;
   peer_->block_->inbound.phase = DestinationPhase::kStarted;
   started_at_ = peer_->started_at_ = machine_.now();
@@ -70,11 +70,11 @@ void LightMigration::hand_over() {
   });
 }
 
-void LightMigration::on_verdict(const wire::Orders::Verdict& verdict) {
+void HollowMigration::on_verdict(const wire::Orders::Verdict& verdict) {
   if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
 }
 
-void LightMigration::refuse(const std::string& reason) {
+void HollowMigration::refuse(const std::string& reason) {
   if (role() == wire::DESTINATION && !started_at_) {
     block_->inbound.phase = DestinationPhase::kRefused;
     dial();
@@ -82,11 +82,11 @@ void LightMigration::refuse(const std::string& reason) {
   abort(reason);
 }
 
-void LightMigration::abort(const std::string& reason) {
+void HollowMigration::abort(const std::string& reason) {
   if (!started_at_) end(wire::Outcome::ABORTED, reason);
 }
 
-void LightMigration::end(wire::Outcome::Result result, const std::string& reason) {
+void HollowMigration::end(wire::Outcome::Result result, const std::string& reason) {
   if (std::exchange(ended_, true)) return;
   const bool is_source = role() == wire::SOURCE;
   if (result == wire::Outcome::COMPLETED && !is_source) {
@@ -105,7 +105,7 @@ void LightMigration::end(wire::Outcome::Result result, const std::string& reason
   if (peer_) std::exchange(peer_, nullptr)->end(result, reason);
 }
 
-wire::MigrationReport LightMigration::report() {
+wire::MigrationReport HollowMigration::report() {
   wire::MigrationReport report;
   *report.mutable_spec() = spec();
   report.set_role(role());

@@ -11,15 +11,15 @@
 
 namespace ferry::bench {
 
-class LightHost;
+class HollowHost;
 
 // What the hosts of one cell share. They all live on its loop.
-struct LightCell {
+struct HollowCell {
   net::EventLoop& loop;
   std::vector<std::string> controllers;
   Duration transfer_time;  // on average, from handover to the last page
   Duration patch_time;
-  std::map<std::string, LightHost*> hosts;
+  std::map<std::string, HollowHost*> hosts;
   std::mt19937_64 random{std::random_device{}()};
   // Real hosts shake hands at the same time, each on its own processor.
   std::array<net::EventLoop, 6> link_loops;
@@ -29,16 +29,16 @@ struct LightCell {
 
 // The agent's own Host and its own link to the controllers, on a machine that has no disk, no
 // processes and no guest memory.
-class LightHost final : public host::Machine {
+class HollowHost final : public host::Machine {
  public:
   // `description` also lists the guests that it starts with.
-  LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credentials,
-            wire::Report description);
+  HollowHost(HollowCell& cell, std::unique_ptr<net::Credentials> credentials,
+             wire::Report description);
 
   // Reboots into the next patch level, if that is safe.
   void patch();
 
-  LightCell& cell() { return cell_; }
+  HollowCell& cell() { return cell_; }
   // Null during a reboot.
   host::Host* host() { return host_ ? &*host_ : nullptr; }
 
@@ -57,7 +57,7 @@ class LightHost final : public host::Machine {
 
   void boot();
 
-  LightCell& cell_;
+  HollowCell& cell_;
   const std::unique_ptr<net::Credentials> credentials_;
   wire::Report description_;
   uint64_t reboots_ = 0;

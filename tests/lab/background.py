@@ -3,7 +3,7 @@
 import threading
 
 
-class Chores:
+class BackgroundWork:
     def __init__(self):
         self.stopping = threading.Event()
         self._errors = []

@@ -1,4 +1,4 @@
-#include "io/memory/heat.h"
+#include "io/memory/working_set.h"
 
 #include "base/check.h"
 
@@ -15,13 +15,13 @@ constexpr double kLeastLift = 1.5;
 
 }  // namespace
 
-Heat::Heat(uint64_t pages)
+WorkingSet::WorkingSet(uint64_t pages)
     : pages_(pages),
       counts_(static_cast<Counts*>(std::calloc(words_for(pages), sizeof(Counts))), std::free) {
   FERRY_CHECK(counts_ != nullptr);
 }
 
-void Heat::watch(const TakeWord& take, Time now) {
+void WorkingSet::watch(const TakeWord& take, Time now) {
   std::unique_lock lock(mutex_);
   const Duration interval = words_for(pages_) * kSampleIntervalPerWord;
   if (now - sampled_at_ < std::max(kSampleInterval, interval)) return;
@@ -30,12 +30,12 @@ void Heat::watch(const TakeWord& take, Time now) {
   sample(take);
 }
 
-bool Heat::has_seen_single_pages() {
+bool WorkingSet::has_seen_single_pages() {
   const std::lock_guard lock(mutex_);
   return has_seen_single_pages_;
 }
 
-void Heat::sample(const TakeWord& take) {
+void WorkingSet::sample(const TakeWord& take) {
   const std::lock_guard lock(mutex_);
   const bool halve = pages_seen_ > pages_ / 3 || ++samples_since_halving_ > kSamplesBetweenHalvings;
   if (halve) samples_since_halving_ = 0;
@@ -63,7 +63,7 @@ void Heat::sample(const TakeWord& take) {
   pages_seen_ = seen;
 }
 
-migration::PageRanges Heat::busiest(size_t most_ranges) {
+migration::PageRanges WorkingSet::busiest(size_t most_ranges) {
   const std::lock_guard lock(mutex_);
   if (repeats_ < kLeastLift * chance_repeats_) return {};
 

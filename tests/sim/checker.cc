@@ -1,4 +1,4 @@
-#include "tests/sim/referee.h"
+#include "tests/sim/checker.h"
 
 #include "tests/sim/liar.h"
 
@@ -35,7 +35,7 @@ bool says(const migration::Note& note, std::string_view key) {
 
 }  // namespace
 
-const Guest* Referee::receiver_of(const Vm& vm, const Guest& source) {
+const Guest* Checker::receiver_of(const Vm& vm, const Guest& source) {
   const auto found = std::ranges::find_if(vm.images, [&](const Guest* image) {
     return image->generation == source.generation + 1 &&
            image->block.inbound.receiver == source.block.outbound.receiver;
@@ -43,7 +43,7 @@ const Guest* Referee::receiver_of(const Vm& vm, const Guest& source) {
   return found == vm.images.end() ? nullptr : *found;
 }
 
-bool Referee::needs(const Vm& vm, const Guest& image) {
+bool Checker::needs(const Vm& vm, const Guest& image) {
   const Guest& owner = *vm.owner;
   if (&image == &owner) return true;
   if (has_committed(owner) && receiver_of(vm, owner) == &image) return true;
@@ -51,12 +51,12 @@ bool Referee::needs(const Vm& vm, const Guest& image) {
          receiver_of(vm, image) == &owner;
 }
 
-bool Referee::lives(const Vm& vm) {
+bool Checker::lives(const Vm& vm) {
   return vm.owner->process.alive() && !has_committed(*vm.owner) &&
          vm.whole_generation == vm.owner->generation;
 }
 
-void Referee::on_boot(Guest& guest) {
+void Checker::on_boot(Guest& guest) {
   Vm& vm = vms_[guest.spec.vm()];
   // A creation is repeated only if nothing was ever heard of the first.
   demand(!vm.owner || (vm.owner->generation == 1 && !vm.owner->process.alive() && !vm.called_lost),
@@ -67,9 +67,9 @@ void Referee::on_boot(Guest& guest) {
   vm.misled = awaited && awaited.mapped().contains(guest.node);
 }
 
-void Referee::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
+void Checker::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
 
-void Referee::on_run(const Guest& guest, uint64_t steps) {
+void Checker::on_run(const Guest& guest, uint64_t steps) {
   const Vm& vm = vm_of(guest);
   demand(&guest == vm.owner, kOneHost, "{} runs, but {} has started", guest.name(),
          vm.owner->name());
@@ -77,7 +77,7 @@ void Referee::on_run(const Guest& guest, uint64_t steps) {
          vm.steps);
 }
 
-void Referee::on_read(const Guest& guest, uint64_t page) {
+void Checker::on_read(const Guest& guest, uint64_t page) {
   Vm& vm = vm_of(guest);
   demand(&guest == vm.owner && !has_committed(guest), kOneHost, "{} runs after its commit",
          guest.name());
@@ -86,18 +86,18 @@ void Referee::on_read(const Guest& guest, uint64_t page) {
   ++vm.steps;
 }
 
-void Referee::on_write(const Guest& guest, uint64_t page) {
+void Checker::on_write(const Guest& guest, uint64_t page) {
   vm_of(guest).memory[page] = guest.pages[page];
 }
 
-void Referee::on_map(const Guest& guest, PageRange range) const {
+void Checker::on_map(const Guest& guest, PageRange range) const {
   for (uint64_t page = range.begin; page < range.end; ++page) {
     if (guest.block.held.has(page)) continue;
     demand(false, kNoGuess, "{} can see page {}, which is not held", guest.name(), page);
   }
 }
 
-void Referee::on_install(const Guest& guest, PageRange range, Epoch admitted_in) const {
+void Checker::on_install(const Guest& guest, PageRange range, Epoch admitted_in) const {
   if (admitted_in.value != guest.block.inbound.epoch) {
     demand(false, kCurrentEpoch, "pages of epoch {} land on {} in epoch {}", admitted_in.value,
            guest.name(), guest.block.inbound.epoch);
@@ -108,7 +108,7 @@ void Referee::on_install(const Guest& guest, PageRange range, Epoch admitted_in)
   }
 }
 
-void Referee::on_source_step(const Guest& guest) {
+void Checker::on_source_step(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!has_committed(guest)) {
     if (&guest == vm.owner) return;
@@ -123,7 +123,7 @@ void Referee::on_source_step(const Guest& guest) {
   }
 }
 
-void Referee::on_destination_step(Guest& guest) {
+void Checker::on_destination_step(Guest& guest) {
   Vm& vm = vm_of(guest);
   const ControlBlock& block = guest.block;
   if (!is_started(block.inbound.phase) || vm.whole_generation >= guest.generation) return;
@@ -147,7 +147,7 @@ void Referee::on_destination_step(Guest& guest) {
   }
 }
 
-void Referee::on_note(const wire::MigrationSpec& spec, const migration::Note& note) {
+void Checker::on_note(const wire::MigrationSpec& spec, const migration::Note& note) {
   if (note.event == "paused") {
     stage_.reach("pause");
     demand(faults_began_, "no false pause", "{} paused before any fault", spec.id());
@@ -176,13 +176,13 @@ void Referee::on_note(const wire::MigrationSpec& spec, const migration::Note& no
   }
 }
 
-void Referee::on_ledger_broken(const std::string& name) {
+void Checker::on_ledger_broken(const std::string& name) {
   Vm& vm = vms_.at(name);
   vm.ledger_broken_in =
       std::max(vm.owner->block.inbound.epoch, vm.images.back()->block.inbound.epoch);
 }
 
-void Referee::on_end(const wire::Outcome& outcome, const migration::Record& speaker) {
+void Checker::on_end(const wire::Outcome& outcome, const migration::Record& speaker) {
   const Vm& vm = vms_.at(outcome.vm());
   const bool completed = outcome.result() == wire::Outcome::COMPLETED;
   demand(!completed || finished_.contains(outcome.id()), kTrueOutcome,
@@ -200,24 +200,24 @@ void Referee::on_end(const wire::Outcome& outcome, const migration::Record& spea
   } else if (outcome.result() == wire::Outcome::LOST) {
     stage_.reach("lost with its destination");
   } else if (completed && outcome.role() == wire::DESTINATION) {
-    outcome.migration().mode() == wire::WARM ? stage_.reach("completed warm")
-                                             : stage_.reach("completed by post-copy");
+    outcome.migration().mode() == wire::HYBRID ? stage_.reach("completed hybrid")
+                                               : stage_.reach("completed by post-copy");
     if (outcome.generation() == 6) stage_.reach("a guest's fifth move");
   }
 }
 
-void Referee::on_destroyed(const Guest& guest) {
+void Checker::on_destroyed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!needs(vm, guest)) return;
   demand(vm.doomed, kNoFalseLoss, "{} is destroyed while it is needed", guest.name());
 }
 
-void Referee::on_shut_down(const Guest& guest) {
+void Checker::on_shut_down(const Guest& guest) {
   if (guest.awaits_pages()) stage_.reach("shut down with pages missing");
   vm_of(guest).doomed = true;
 }
 
-void Referee::on_killed(const Guest& guest) {
+void Checker::on_killed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   const bool needed = needs(vm, guest);
   vm.doomed |= needed;
@@ -226,20 +226,20 @@ void Referee::on_killed(const Guest& guest) {
   }
 }
 
-void Referee::on_recorded(const records::Vm& record) {
+void Checker::on_recorded(const records::Vm& record) {
   const auto found = vms_.find(record.spec().vm());
   if (found != vms_.end()) found->second.in_store |= record.life() == records::Vm::ALIVE;
 }
 
-void Referee::on_rollback() {
+void Checker::on_rollback() {
   for (auto& [name, vm] : vms_) vm.in_store = false;
 }
 
-void Referee::on_delete_accepted(const std::string& name) {
+void Checker::on_delete_accepted(const std::string& name) {
   vms_.at(name).doomed = vms_.at(name).deleted = true;
 }
 
-void Referee::on_false_testimony(Node node) {
+void Checker::on_false_testimony(Node node) {
   for (auto& [name, declared] : unborn_) declared.insert(node);
   for (auto& [name, vm] : vms_) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
@@ -250,14 +250,14 @@ void Referee::on_false_testimony(Node node) {
   }
 }
 
-bool Referee::is_stranger_to(const std::string& name, Node node) const {
+bool Checker::is_stranger_to(const std::string& name, Node node) const {
   return knows(name) && std::ranges::none_of(vms_.at(name).images, [&](const Guest* image) {
            return image->node == node ||
                   image->block.outbound.spec().destination() == fmt::format("h{}", node);
          });
 }
 
-size_t Referee::count_split_guests() const {
+size_t Checker::count_split_guests() const {
   return std::ranges::count_if(vms_, [](const auto& entry) {
     const Vm& vm = entry.second;
     return !vm.doomed && !vm.misled &&
@@ -265,14 +265,14 @@ size_t Referee::count_split_guests() const {
   });
 }
 
-void Referee::on_given_up(const std::string& name) const {
+void Checker::on_given_up(const std::string& name) const {
   if (!knows(name)) return;  // it was never created
   const Vm& vm = vms_.at(name);
   demand((vm.doomed || vm.misled) && !lives(vm), kNoFalseLoss, "{} is presumed lost in the calm",
          vm.owner->name());
 }
 
-void Referee::on_event(const api::Event& event) {
+void Checker::on_event(const api::Event& event) {
   // What a liar says of its own guests can't be checked by anybody.
   if (is_made_up(event.vm_uid())) return;
   if (event.kind() == "audit") {
@@ -303,7 +303,7 @@ void Referee::on_event(const api::Event& event) {
   }
 }
 
-void Referee::on_called_safe(Node node) const {
+void Checker::on_called_safe(Node node) const {
   for (const auto& [name, vm] : vms_) {
     for (const Guest* image : vm.images) {
       if (image->node != node || !image->process.alive() || !needs(vm, *image)) continue;
@@ -312,7 +312,7 @@ void Referee::on_called_safe(Node node) const {
   }
 }
 
-void Referee::demand_progress() {
+void Checker::demand_progress() {
   const auto before = std::exchange(held_at_last_look_, {});
   for (const auto& [name, vm] : vms_) {
     for (const Guest* source : vm.images) {
@@ -328,14 +328,14 @@ void Referee::demand_progress() {
   }
 }
 
-std::string Referee::unrest(const fleet::Cell& leader) const {
+std::string Checker::unrest(const fleet::Cell& leader) const {
   for (const auto& [name, vm] : vms_) {
     if (std::string what = unrest(name, vm, leader); !what.empty()) return name + " " + what;
   }
   return "";
 }
 
-std::string Referee::unrest(const std::string& name, const Vm& vm,
+std::string Checker::unrest(const std::string& name, const Vm& vm,
                             const fleet::Cell& leader) const {
   const Guest& owner = *vm.owner;
   for (const Guest* image : vm.images) {

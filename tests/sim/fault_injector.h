@@ -6,9 +6,9 @@ namespace ferry::sim {
 
 // Brings on the faults. Each run has its own few kinds, so that no kind is always hidden by
 // another.
-class Nemesis {
+class FaultInjector {
  public:
-  explicit Nemesis(World& world);
+  explicit FaultInjector(World& world);
 
   void begin() { strike_now_and_then(); }
   // A migration has taken a step, which is the likeliest time for a fault to matter.
@@ -22,7 +22,7 @@ class Nemesis {
 
  private:
   // `other` is the host's peer in a migration, or any other.
-  using Fault = void (Nemesis::*)(Machine& host, Machine& other);
+  using Fault = void (FaultInjector::*)(Machine& host, Machine& other);
   struct Kind {
     std::string_view name;
     Fault bring_on;

@@ -7,9 +7,9 @@ namespace {
 
 // The guest has moved to r0h1, which is now silent. The store is older than that host, and the
 // others have rebooted, so no memory that a leader can reach has a trace of it.
-class Census : public ::testing::Test {
+class Resync : public ::testing::Test {
  protected:
-  Census() {
+  Resync() {
     rig.create("vm", "r0h0", 1024);
     Store old = rig.store;
     old.erase("host/r0h1");
@@ -43,33 +43,33 @@ class Census : public ::testing::Test {
   ModelHosts::Host& forgotten = rig.hosts["r0h1"];
 };
 
-TEST_F(Census, WaitsForAListedHostThatAllHaveForgotten) { expect_no_loss_however_long(); }
+TEST_F(Resync, WaitsForAListedHostThatAllHaveForgotten) { expect_no_loss_however_long(); }
 
-TEST_F(Census, ProvesNothingWithoutAHostsFile) {
+TEST_F(Resync, ProvesNothingWithoutAHostsFile) {
   rig.hosts_file.reset();
   expect_no_loss_however_long();
 }
 
-TEST_F(Census, DoesNotCountAHostOnAStoredDeclaration) {
+TEST_F(Resync, DoesNotCountAHostOnAStoredDeclaration) {
   records::Host& record = *rig.store["host/r0h1"].mutable_host();
   record.set_name("r0h1");
   record.set_declared_dead(true);
   expect_no_loss_however_long();
 }
 
-TEST_F(Census, FindsOutThatAForgottenHostIsDead) {
+TEST_F(Resync, FindsOutThatAForgottenHostIsDead) {
   rig.hosts.power_off(forgotten);
   rig.elect();
   EXPECT_TRUE(becomes(api::Vm::lost, 5s));
 }
 
-TEST_F(Census, AJobOnARackWaitsForItsForgottenHost) {
+TEST_F(Resync, AJobOnARackWaitsForItsForgottenHost) {
   rig.elect();
   rig.submit("hosts: 'r0'", "rack");
   EXPECT_EQ(rig.job("rack").hosts().total(), 3u);
 }
 
-TEST_F(Census, WithoutAHostsFileTheOperatorGivesAGuestUp) {
+TEST_F(Resync, WithoutAHostsFileTheOperatorGivesAGuestUp) {
   rig.hosts_file.reset();
   rig.hosts.power_off(forgotten);
   rig.elect();
@@ -80,7 +80,7 @@ TEST_F(Census, WithoutAHostsFileTheOperatorGivesAGuestUp) {
   EXPECT_TRUE(rig.cell->vms().empty());
 }
 
-TEST_F(Census, AHostThatIsNotListedIsGivenNoGuest) {
+TEST_F(Resync, AHostThatIsNotListedIsGivenNoGuest) {
   const std::vector<ListedHost> all = *rig.hosts_file;
   rig.hosts_file->pop_back();
   rig.elect();

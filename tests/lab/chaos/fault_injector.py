@@ -52,10 +52,10 @@ SERIES = {
 }
 
 
-class Mischief:
-    def __init__(self, deployment, chores, seed):
+class FaultInjector:
+    def __init__(self, deployment, background, seed):
         self._deployment = deployment
-        self._chores = chores
+        self._background = background
         self._seed = seed
         self._ambushes = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
         self._lock = threading.Lock()  # faults land one at a time
@@ -77,7 +77,7 @@ class Mischief:
             if fault.target in _ON_A_MIGRATION and draws.random() < _AIMED_AT_A_PHASE:
                 self._ambushes[draws.choice(PHASES)].append((fault, draws))
             else:
-                self._chores.once(self._land, fault, draws)
+                self._background.once(self._land, fault, draws)
 
     def stop(self):
         """Returns once every fault has run its course."""
@@ -125,7 +125,7 @@ class Mischief:
         except IndexError:
             hold.release()
         else:
-            self._chores.once(self._land, fault, draws, hold)
+            self._background.once(self._land, fault, draws, hold)
 
     def _land(self, fault, draws, held=None):
         found = targets.resolve(self._deployment, fault.target, draws, held)

@@ -45,11 +45,11 @@ def flip_past_checksum(packet, random):
     return packet
 
 
-class Siding:
-    """Calls `on_packet(siding, packet)`, on its own thread, for all that is sent to `device`."""
+class PacketTrap:
+    """Calls `on_packet(packet_trap, packet)`, on its own thread, for all that is sent to `device`."""
 
     def __init__(self, topology, on_packet):
-        self.device = f"siding{next(_numbers)}"
+        self.device = f"packet_trap{next(_numbers)}"
         self._edges = {
             socket.inet_aton(address): device("edge", *whose)
             for address, whose in topology.names.items()

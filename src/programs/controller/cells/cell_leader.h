@@ -18,7 +18,7 @@ namespace ferry::controller {
 
 // One term as a cell's leader: it feeds a fleet::Cell, and carries out what that decides. It lives
 // on `loop`, and waits for the store on `store_loop`.
-class Reign : public std::enable_shared_from_this<Reign> {
+class CellLeader : public std::enable_shared_from_this<CellLeader> {
  public:
   struct Hooks {
     std::function<void()> on_loaded;
@@ -27,22 +27,22 @@ class Reign : public std::enable_shared_from_this<Reign> {
     std::function<void(Term spent, const std::string& reason)> on_over;
   };
 
-  Reign(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop, CellId cell,
-        const Leadership::Leader& leader, Hooks hooks);
-  ~Reign();
+  CellLeader(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop,
+             CellId cell, const Leadership::Leader& leader, Hooks hooks);
+  ~CellLeader();
 
   void load();
   // Without a lease the reign neither answers nor acts: a frozen leader wakes up harmless.
   void renew(Time lease_end, uint32_t max_in_flight);
 
   Term term() const { return term_; }
-  bool is_loaded() const { return mind_.has_value(); }
+  bool is_loaded() const { return state_machine_.has_value(); }
 
   // Only once loaded.
   void handle_connected(const HostId& host);
   void handle_disconnected(const HostId& host);
   bool is_superseded_in(const wire::Report& report) const {
-    return mind_->is_superseded_in(report);
+    return state_machine_->is_superseded_in(report);
   }
   wire::Report handle_report(wire::Report report);  // as fleet::Cell's
 
@@ -81,7 +81,7 @@ class Reign : public std::enable_shared_from_this<Reign> {
   const Term term_;
   const Hooks hooks_;
   const std::shared_ptr<store::CellRecords> records_;
-  std::optional<fleet::Cell> mind_;
+  std::optional<fleet::Cell> state_machine_;
   std::shared_ptr<const HostsFile::Cells> listed_;  // as the mind last heard
   std::shared_ptr<const api::Rules> rules_;         // likewise
   Time lease_end_;

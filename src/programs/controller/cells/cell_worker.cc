@@ -1,4 +1,4 @@
-#include "programs/controller/cells/cell_desk.h"
+#include "programs/controller/cells/cell_worker.h"
 
 #include <algorithm>
 
@@ -26,7 +26,7 @@ uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const Ce
 
 }  // namespace
 
-CellDesk::CellDesk(const Services& services, CellId cell)
+CellWorker::CellWorker(const Services& services, CellId cell)
     : services_(services), cell_(std::move(cell)), leadership_(services.election.leadership()) {
   loop_.post([this] {
     review();
@@ -34,22 +34,22 @@ CellDesk::CellDesk(const Services& services, CellId cell)
   });
 }
 
-void CellDesk::follow(std::shared_ptr<const Leadership> leadership) {
+void CellWorker::follow(std::shared_ptr<const Leadership> leadership) {
   loop_.post([this, leadership = std::move(leadership)] {
     leadership_ = leadership;
     review();
   });
 }
 
-void CellDesk::answer(Question question, OnAnswer on_answer) {
+void CellWorker::answer(Question question, OnAnswer on_answer) {
   loop_.post([this, question = std::move(question), on_answer = std::move(on_answer)] {
     if (question.has_console()) return ask_for_console(question.console(), on_answer);
-    if (!reign_) return on_answer(unavailable("cell " + cell_.value + " is changing its leader"));
-    reign_->answer(question, on_answer);
+    if (!leader_) return on_answer(unavailable("cell " + cell_.value + " is changing its leader"));
+    leader_->answer(question, on_answer);
   });
 }
 
-void CellDesk::attach(const Link& link, Term highest_term) {
+void CellWorker::attach(const Link& link, Term highest_term) {
   services_.election.note_term(cell_, highest_term);
   loop_.post([this, link] {
     const Link old = std::exchange(callers_[link->host], {link, now()}).link;
@@ -58,7 +58,7 @@ void CellDesk::attach(const Link& link, Term highest_term) {
   });
 }
 
-void CellDesk::take_report(const Link& link, wire::Report report) {
+void CellWorker::take_report(const Link& link, wire::Report report) {
   wire::Report spent;
   const std::lock_guard lock(link->mutex);
   spent.Swap(&link->spent);
@@ -67,7 +67,7 @@ void CellDesk::take_report(const Link& link, wire::Report report) {
 }
 
 // Whoever asks has a deadline of its own, so a request that is never answered is merely forgotten.
-void CellDesk::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
+void CellWorker::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
   const auto caller = callers_.find(HostId(question.host()));
   if (caller == callers_.end()) return on_answer(unavailable(question.host() + " is unreachable"));
   auto& readers = caller->second.console_readers;
@@ -79,7 +79,7 @@ void CellDesk::ask_for_console(const Question::Console& question, const OnAnswer
   caller->second.link->channel->send(message.SerializeAsString());
 }
 
-void CellDesk::take_console(const Link& link, wire::ConsoleReply reply) {
+void CellWorker::take_console(const Link& link, wire::ConsoleReply reply) {
   loop_.post([this, link, reply = std::move(reply)] {
     if (!is_current(link)) return;
     const auto reader = callers_.at(link->host).console_readers.extract(reply.id());
@@ -90,32 +90,33 @@ void CellDesk::take_console(const Link& link, wire::ConsoleReply reply) {
   });
 }
 
-void CellDesk::detach(const Link& link) {
+void CellWorker::detach(const Link& link) {
   loop_.post([this, link] {
     if (!is_current(link)) return;
     callers_.erase(link->host);
-    if (is_leading()) reign_->handle_disconnected(link->host);
+    if (is_leading()) leader_->handle_disconnected(link->host);
   });
 }
 
-void CellDesk::review() {
+void CellWorker::review() {
   const bool sighted = leadership_->store_reachable(now());
   const auto found = leadership_->cells.find(cell_);
   const auto leader =
       sighted && found != leadership_->cells.end() ? found->second : Leadership::Leader();
-  const bool ours = !leader.reign.empty();
+  const bool ours = !leader.term_name.empty();
 
   const std::string address = ours ? "" : leader.address;
   const bool moved = std::exchange(leader_address_, address) != address;
-  if (reign_ && (!ours || leader.term != reign_->term())) {
-    end_reign(reign_->term(), sighted ? "the seat is no longer ours" : "the store is out of reach");
+  if (leader_ && (!ours || leader.term != leader_->term())) {
+    end_leading(leader_->term(),
+                sighted ? "the seat is no longer ours" : "the store is out of reach");
   } else if (moved) {
     greet_all();
   }
-  if (ours && !reign_ && leader.term > spent_) begin_reign(leader);
-  if (reign_) {
-    reign_->renew(leadership_->lease_end,
-                  share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
+  if (ours && !leader_ && leader.term > spent_) begin_leading(leader);
+  if (leader_) {
+    leader_->renew(leadership_->lease_end,
+                   share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
   }
 
   if (sighted) return;
@@ -124,59 +125,59 @@ void CellDesk::review() {
   }
 }
 
-void CellDesk::begin_reign(const Leadership::Leader& leader) {
-  reign_ = std::make_shared<Reign>(
+void CellWorker::begin_leading(const Leadership::Leader& leader) {
+  leader_ = std::make_shared<CellLeader>(
       services_, loop_, store_loop_, cell_, leader,
-      Reign::Hooks{.on_loaded = [this] { greet_all(); },
-                   .send_orders = std::bind_front(&CellDesk::send_orders, this),
-                   .on_over = std::bind_front(&CellDesk::end_reign, this)});
-  reign_->load();
+      CellLeader::Hooks{.on_loaded = [this] { greet_all(); },
+                        .send_orders = std::bind_front(&CellWorker::send_orders, this),
+                        .on_over = std::bind_front(&CellWorker::end_leading, this)});
+  leader_->load();
 }
 
-void CellDesk::end_reign(Term spent, const std::string& reason) {
-  log_info("stepped_down", {{"cell", cell_}, {"term", reign_->term()}, {"reason", reason}});
-  spent_ = std::max({spent_, spent, reign_->term()});
+void CellWorker::end_leading(Term spent, const std::string& reason) {
+  log_info("stepped_down", {{"cell", cell_}, {"term", leader_->term()}, {"reason", reason}});
+  spent_ = std::max({spent_, spent, leader_->term()});
   services_.election.spend_term(cell_, spent_);
-  reign_ = nullptr;
+  leader_ = nullptr;
   greet_all();
 }
 
-void CellDesk::greet(const HostLink& link) {
-  if (is_leading()) reign_->handle_connected(link.host);
+void CellWorker::greet(const HostLink& link) {
+  if (is_leading()) leader_->handle_connected(link.host);
   wire::ToAgent message;
   message.mutable_leader()->set_here(is_leading());
   message.mutable_leader()->set_address(leader_address_);
   link.channel->send(message.SerializeAsString());
 }
 
-void CellDesk::greet_all() {
+void CellWorker::greet_all() {
   for (const auto& [host, caller] : callers_) greet(*caller.link);
 }
 
-void CellDesk::read_report(const Link& link) {
+void CellWorker::read_report(const Link& link) {
   std::unique_lock lock(link->mutex);
   wire::Report report = *std::exchange(link->unread, std::nullopt);
   lock.unlock();
   if (!is_leading() || !is_current(link)) return;
   services_.metrics.count_report();
-  if (reign_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
-  report = reign_->handle_report(std::move(report));
+  if (leader_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
+  report = leader_->handle_report(std::move(report));
   lock.lock();
   link->spent.Swap(&report);
 }
 
-void CellDesk::challenge(const HostLink& link, Term term) {
+void CellWorker::challenge(const HostLink& link, Term term) {
   const auto [last, first] = last_challenges_.try_emplace(link.host, now());
   if (!first && now() - last->second < kChallengeInterval) {
     services_.metrics.count_refusal(Metrics::Refusal::kTerm);
     return link.channel->close("it claims again to have obeyed a later leader");
   }
   last->second = now();
-  end_reign(std::min(term, Term(reign_->term().value + kLongestChallenge)),
-            link.host.value + " has obeyed a later leader");
+  end_leading(std::min(term, Term(leader_->term().value + kLongestChallenge)),
+              link.host.value + " has obeyed a later leader");
 }
 
-void CellDesk::send_orders(const HostId& host, wire::Orders orders) {
+void CellWorker::send_orders(const HostId& host, wire::Orders orders) {
   const auto caller = callers_.find(host);
   if (caller == callers_.end()) return;
   wire::ToAgent message;
@@ -184,7 +185,7 @@ void CellDesk::send_orders(const HostId& host, wire::Orders orders) {
   caller->second.link->channel->send_newest(message.SerializeAsString());
 }
 
-bool CellDesk::is_current(const Link& link) const {
+bool CellWorker::is_current(const Link& link) const {
   const auto caller = callers_.find(link->host);
   return caller != callers_.end() && caller->second.link == link;
 }

@@ -1,11 +1,11 @@
-#include "light_host.h"
+#include "hollow_host.h"
 
-#include "light_guest.h"
+#include "hollow_guest.h"
 
 namespace ferry::bench {
 
-LightHost::LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credentials,
-                     wire::Report description)
+HollowHost::HollowHost(HollowCell& cell, std::unique_ptr<net::Credentials> credentials,
+                       wire::Report description)
     : cell_(cell), credentials_(std::move(credentials)), description_(std::move(description)) {
   cell_.hosts[description_.host()] = this;
   boot();
@@ -14,7 +14,7 @@ LightHost::LightHost(LightCell& cell, std::unique_ptr<net::Credentials> credenti
   }
 }
 
-void LightHost::boot() {
+void HollowHost::boot() {
   host_.emplace(*this, *host::State::open(*this, description_, {}), std::vector<wire::Outcome>());
   net::EventLoop& link_loop = cell_.link_loops[cell_.random() % cell_.link_loops.size()];
   link_ = std::make_unique<net::ControllerLink>(
@@ -28,7 +28,7 @@ void LightHost::boot() {
                     [this] { tick_timer_.every(host::kTickInterval, [this] { host_->tick(); }); });
 }
 
-void LightHost::patch() {
+void HollowHost::patch() {
   if (!host_ || !host_->report().safe_to_reboot()) return;
   link_ = nullptr;
   host_.reset();
@@ -37,18 +37,18 @@ void LightHost::patch() {
   tick_timer_.after(cell_.patch_time, [this] { boot(); });
 }
 
-void LightHost::after(Duration delay, std::function<void()> task) {
+void HollowHost::after(Duration delay, std::function<void()> task) {
   const auto timer = std::make_shared<net::Timer>(cell_.loop);
   timer->after(delay, [this, timer, reboots = reboots_, task = std::move(task)] {
     if (reboots == reboots_) task();
   });
 }
 
-Result<host::GuestPtr> LightHost::reserve(const wire::VmSpec& spec, Generation generation) {
-  return std::make_shared<LightGuest>(*this, spec, generation);
+Result<host::GuestPtr> HollowHost::reserve(const wire::VmSpec& spec, Generation generation) {
+  return std::make_shared<HollowGuest>(*this, spec, generation);
 }
 
-Result<host::GuestPtr> LightHost::make_stand_in(const wire::VmSpec& spec, Generation generation) {
+Result<host::GuestPtr> HollowHost::make_stand_in(const wire::VmSpec& spec, Generation generation) {
   return reserve(spec, generation);
 }
 

@@ -1,0 +1,29 @@
+#include "programs/controller/cells/workers.h"
+
+namespace ferry::controller {
+
+CellWorker* Workers::find_or_open(const CellId& cell) {
+  const std::lock_guard lock(mutex_);
+  if (workers_.size() >= kMaxCells && !workers_.contains(cell)) return nullptr;
+  return &workers_.try_emplace(cell, services_, cell).first->second;
+}
+
+void Workers::follow(const std::shared_ptr<const Leadership>& leadership) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [cell, leader] : leadership->cells) {
+    if (!leader.term_name.empty()) workers_.try_emplace(cell, services_, cell);
+  }
+  for (auto& [cell, worker] : workers_) worker.follow(leadership);
+}
+
+void Workers::answer(Question question, OnAnswer on_answer) {
+  std::unique_lock lock(mutex_);
+  const auto found = workers_.find(CellId(question.cell()));
+  CellWorker* worker = found == workers_.end() ? nullptr : &found->second;
+  lock.unlock();
+  if (worker == nullptr)
+    return on_answer(unavailable("cell " + question.cell() + " has no leader"));
+  worker->answer(std::move(question), std::move(on_answer));
+}
+
+}  // namespace ferry::controller
