@@ -2,7 +2,7 @@
 
 This is the design that Ferry was built from, kept for its reasons and its list of traps. Its promises and states still
 hold; [the probes](first-probes.md) that it rests on are in the journal. [architecture.md](../docs/internals/architecture.md) and
-[protocol.md](../docs/internals/protocol.md) describe what was built; the first lists [where we left this design](../docs/internals/architecture.md#where-we-left-the-design).
+[protocol.md](../docs/internals/protocol.md) describe what was built, and the last section here lists where they differ.
 
 ## The job and its number
 **Main job:** empty hosts, wave after wave, so that they can be patched, while links and controllers fail.
@@ -132,3 +132,13 @@ In full, with sources: [prior-art.md](prior-art.md).
 | Google (VEE 2018) | not published | over a million migrations a month; blackout 50 ms median, 300 ms p99 |
 | Ceph's msgr2 | | reconnect with a cookie, a connection number and the last sequence received |
 | Kubernetes | | full heartbeats in etcd failed near 2,000 nodes |
+
+## Where the first release left this design
+| the design | what was built | why |
+| --- | --- | --- |
+| a resume lists what was installed since the last acknowledgement | it lists the fetches that went unanswered | [smaller, and needs no acknowledgements](reconciliation.md) |
+| `UFFDIO_COPY` where there are no huge pages | minor faults everywhere | [one gate to prove](data-path.md) |
+| the destination keeps queues short with its window | the source paces, and advises the window | [bursts queued ahead of faults](pacing.md) |
+| `lost` is final | it is retracted if a host was wrongly called dead, and the guest can still run | [no data is destroyed to keep a word](what-lost-means.md) |
+| a new leader rebuilds from the hosts alone | it does, but only a hosts file can tell it that it has heard them all | [every memory can be lost at once](what-lost-means.md) |
+| Asio for I/O | bare epoll on the page path | it must poll, and write from the image |
