@@ -91,7 +91,8 @@ Result<> Original::migrate(Qmp& ours, Duration patience) {
   if (begun) begun = qmp_.call("migrate", {{"uri", "fd:ferry"}});
   if (!begun) return fail(begun.error());
 
-  // Both must be done: an original that thinks it has failed runs on by itself.
+  // Wait for both sides to report success: if the original sees a failure, it resumes the VM
+  // itself.
   for (const Time give_up_at = now() + patience; now() < give_up_at;) {
     const Json sending = ask("query-migrate");
     const std::string status = text_at(sending, "/status");

@@ -37,7 +37,7 @@ class Child {
     std::vector<int> named_fds_;
   };
 
-  // What the library hands over, as in preload.h. Only an incoming VM has the last.
+  // The descriptors that the library hands over (preload.h). Only an incoming VM has the last one.
   struct Handles {
     Fd maps;
     Fd pagemap;
@@ -46,7 +46,7 @@ class Child {
     Fd page_userfault;
   };
 
-  // Only while this process has one thread.
+  // It forks, so it may be called only while this process has one thread.
   static Result<Child> spawn(Plan plan, bool incoming);
 
   Child(Child&&) = default;

@@ -31,7 +31,7 @@ class Console {
   const Fd record_;
   std::mutex mutex_;
   std::string text_;  // what the file should hold
-  Fd file_;           // closed if it may hold something else
+  Fd file_;           // closed when the file must be rewritten from text_
 };
 
 }  // namespace ferry::qemu

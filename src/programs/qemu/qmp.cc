@@ -82,7 +82,7 @@ Result<Json> Qmp::exchange(std::string_view command, boost::json::object argumen
   // QEMU reads a byte for each turn of its main loop, and some commands are inside the blackout.
   boost::json::object request{{"execute", command}};
   if (!arguments.empty()) request["arguments"] = std::move(arguments);
-  if (patience_) request["id"] = id;  // only then can an answer to an earlier command still come
+  if (patience_) request["id"] = id;  // after a timeout, a stale answer may still come
   if (!send_text(fd(), boost::json::serialize(request) + "\n", passed_fd)) {
     return fail_with_errno("can't write to QEMU's monitor");
   }

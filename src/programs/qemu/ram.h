@@ -20,7 +20,7 @@ class Ram {
   uint64_t address() const { return address_; }
   int userfaultfd() const { return page_userfault_.get(); }
 
-  // Asks the kernel, until the agent has once let go.
+  // Whether the agent has yet to unregister the image, which it does once every page has arrived.
   bool is_awaiting_pages();
   // Does any userfaultfd have the image? Thread-safe, and only for an incoming VM.
   bool is_registered() const;

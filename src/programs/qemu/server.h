@@ -29,11 +29,11 @@ class Server {
     std::vector<Fd> fds;
   };
 
-  // The first thread.
+  // These run on the thread that reads commands.
   void accept_connection();
   bool receive(const std::shared_ptr<const Connection>& connection);
 
-  // The second.
+  // These run on the thread that drives QEMU.
   void work();
   std::optional<Task> take_task();
   void obey(const Task& task);

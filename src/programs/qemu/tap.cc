@@ -159,7 +159,7 @@ void FrameRelay::run() {
   }
 }
 
-// Only frames on their way from the bridge to the VM count.
+// Reads one frame. False unless it was on its way from the bridge to the VM.
 bool FrameRelay::receive(Frame& frame) const {
   std::array<char, kLargestFrame> buffer;  // NOLINT(*-member-init): recvmsg fills it
   iovec bytes{buffer.data(), buffer.size()};

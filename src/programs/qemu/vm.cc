@@ -101,7 +101,7 @@ Result<> Vm::adopt(const std::function<Result<>(Qmp&)>& receive) {
   return {};
 }
 
-// QEMU's own migration then carries everything but RAM, in one go.
+// Sets QEMU's own migration up to save everything but RAM, in a single pass.
 Result<> Vm::prepare_for_moves() {
   note_blockers();
   Result<> set = qmp_.set_migration_capability("x-ignore-shared", true);
@@ -119,7 +119,7 @@ void Vm::note_blockers() {
   change_status([&](Status& status) { status.set_unmovable(reason); });
 }
 
-// All that can be done before the blackout.
+// Does now whatever a Load needs that doesn't depend on the state, to keep it out of the blackout.
 Result<> Vm::prepare_to_load() {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
@@ -185,7 +185,7 @@ Result<Fd> Vm::stop() {
 // QEMU's migration stops the vCPUs itself, as late as it can, and not at all if it refuses. It then
 // drains the disks, and gives up their locks.
 Result<Fd> Vm::save() {
-  // QEMU flushes them too, but by then the VM is waiting.
+  // QEMU flushes the disks too, but only after it has stopped the VM. This leaves it less to write.
   for (const Launched::WritableDisk& disk : launched_.disks) ::fdatasync(disk.file.get());
   Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
   if (!state) return fail_with_errno("can't make a file for the VM's state");

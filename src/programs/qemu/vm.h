@@ -26,7 +26,8 @@ class Vm {
 
   Vm(Launched launched, guest::Identity identity, guest::Record record, const Files& files);
 
-  // First of all. Then the VM is EMPTY, and one of run(), load() and adopt() follows.
+  // Must be called first. Then run() boots the VM, or load() or adopt() gives it a running VM's
+  // state.
   Result<> connect(Origin origin);
   Result<> adopt(const std::function<Result<>(Qmp& ours)>& receive);
 
@@ -73,8 +74,8 @@ class Vm {
   std::list<FrameRelay> relays_;  // from just before a Stop until the VM runs here again
 
   Fd incoming_stream_;     // QEMU waits at its other end, until the state has been loaded
-  Fd saved_state_;         // while it is still the VM's state
-  std::string migration_;  // the status of QEMU's own, by its last event
+  Fd saved_state_;         // the last Stop's answer, until the VM runs again
+  std::string migration_;  // the status of QEMU's own migration, by its last event
   std::string load_failure_;
   uint64_t resets_ = 0;
   Duration rebooted_at_{};  // Unix time

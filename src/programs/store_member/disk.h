@@ -22,7 +22,7 @@ class Disk {
   // Starts afresh in `store`, with whatever is in the scratch folder as etcd's files.
   Result<> replace(uint64_t store);
 
-  // The mark lets the next start go ahead without the other members, once.
+  // The founder's mark lets the next start, and only that one, go ahead without the other members.
   Result<> mark_as_founder();
   bool take_founder_mark();
 

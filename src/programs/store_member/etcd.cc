@@ -10,7 +10,7 @@ using namespace cli;
 
 namespace {
 
-std::vector<EtcdMember> seats_in(const Json& answer) {
+std::vector<EtcdMember> members_in(const Json& answer) {
   std::vector<EtcdMember> members;
   for (const auto& member : items(answer, "members")) {
     for (const auto& url : items(member, "peerURLs")) {
@@ -48,7 +48,7 @@ Result<std::vector<EtcdMember>> Etcd::current_members() const {
   if (const auto read = call("kv/range", {{"key", "AA=="}}); !read) return fail(read.error());
   const auto answer = call("cluster/member/list", boost::json::object());
   if (!answer) return fail(answer.error());
-  return seats_in(*answer);
+  return members_in(*answer);
 }
 
 Result<> Etcd::remove(const EtcdMember& listed) const {
@@ -61,7 +61,7 @@ Result<std::vector<EtcdMember>> Etcd::add_learner(const std::string& raft_url) c
   const auto answer =
       call("cluster/member/add", {{"peerURLs", boost::json::array{raft_url}}, {"isLearner", true}});
   if (!answer) return fail(answer.error());
-  return seats_in(*answer);
+  return members_in(*answer);
 }
 
 Result<> Etcd::promote(const EtcdMember& listed) const {
@@ -83,7 +83,8 @@ std::vector<std::string> etcd_flags(const StoreSettings& settings,
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=5m",
       "--snapshot-count=10000",
-      // The check refuses a learner while any voter is down. We only ever remove a member that is
+      // etcd's strict check refuses a learner while any voter is down. We only ever remove a member
+      // that is
       // down and promote one that is up, and neither can cost a majority.
       "--strict-reconfig-check=false",
       "--logger=zap",

@@ -55,7 +55,7 @@ class Member {
       : settings_(settings), program_(std::move(program)), disk_(std::move(disk)) {}
 
   // Thread-safe.
-  MemberStatus reported(Detail detail) const {
+  MemberStatus status(Detail detail) const {
     MemberStatus reported;
     reported.set_name(settings_.self.name);
     reported.set_running(running_);
@@ -72,7 +72,7 @@ class Member {
     return reported;
   }
 
-  // Returns how long to rest before the next one.
+  // Does one step, and returns how long to sleep before the next.
   Duration tick() {
     if (etcd_ && !etcd_->running()) stop("etcd exited");
     const auto progress = !etcd_ ? start() : !votes_ ? become_voter() : yield_to_later_store();
@@ -98,7 +98,7 @@ class Member {
   Result<> start_without_majority() {
     const auto statuses = ask_for_statuses(settings_, Detail::kWithLog);
     if (auto all = require_everyone(statuses); !all) return all;
-    // Such a disk may be the most complete, so only a person may decide to do without it.
+    // An unreadable log may be the most complete one, so only an operator may decide to drop it.
     for (const MemberStatus& member : statuses) {
       if (member.log_trouble().empty()) continue;
       return fail(
@@ -119,7 +119,7 @@ class Member {
   }
 
   Result<> rejoin(const HealthyPeer& peer, const std::vector<MemberStatus>& statuses) {
-    // etcd has room for one learner, so one that has gone away must make way.
+    // etcd 3.4 allows only one learner, so remove a learner that no longer answers.
     for (const auto& listed : peer.members) {
       if (!listed.is_learner || is_ours(listed)) continue;
       const std::string learner = name_of(listed);
@@ -160,7 +160,7 @@ class Member {
     return listed->is_learner ? peer->etcd.promote(*listed) : Result<>();
   }
 
-  // After `ferry-store recover` on another member, what this one runs is obsolete.
+  // Stops etcd if `ferry-store recover` on another member has started a newer store.
   Result<> yield_to_later_store() {
     if (now() < next_look_) return {};
     const auto statuses = ask_for_statuses(settings_, Detail::kBrief);
@@ -246,7 +246,7 @@ Result<> run_store_member(const StoreSettings& settings, const std::atomic<bool>
 
   Member member(settings, *program, std::move(*disk));
   const StatusServer server(std::move(*listener), settings.tls_dir,
-                            [&](Detail detail) { return member.reported(detail); });
+                            [&](Detail detail) { return member.status(detail); });
   log_info("up", {{"member", settings.self.name}});
   while (!stop) std::this_thread::sleep_for(member.tick());
   return {};

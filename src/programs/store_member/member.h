@@ -9,12 +9,13 @@ namespace ferry::store_member {
 // Keeps this machine's etcd in the store until `stop` is set.
 //
 // A member can't tell whether its disk is old, and Raft is unsafe with a voter that has forgotten
-// what it promised. So while the others have a majority, a starting member gives up its listed and
-// its disk, joins as a learner, and is promoted once it has caught up. If they have none, it waits
-// to hear from all of them; see choose_who_restarts().
+// what it promised. So while the others have a majority, a starting member leaves the cluster,
+// gives up its disk, joins as a learner, and is promoted once it has caught up. If they have none,
+// it waits to hear from all of them; see choose_who_restarts().
 Result<> run_store_member(const StoreSettings& settings, const std::atomic<bool>& stop);
 
-// Above every store that came before: the clock covers those whose disks are all out of sight.
+// A number above that of every earlier store. It is at least the Unix time in milliseconds, because
+// an earlier store's disks may all be unreachable.
 uint64_t new_store_number(uint64_t highest_known);
 
 }  // namespace ferry::store_member

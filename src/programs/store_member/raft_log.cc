@@ -29,7 +29,7 @@ std::set<fs::path> files_in(const fs::path& folder, std::string_view extension) 
   return files;
 }
 
-// Carries on from `before`, as etcd's does from one record to the next.
+// CRC-32C, continued from `before`, because etcd chains the checksum from record to record.
 uint32_t crc32c(uint32_t before, std::string_view bytes) {
   uint32_t remainder = 0;  // Boost wants it with its bits in the other order
   for (int bit = 0; bit < 32; ++bit) remainder |= ((~before >> bit) & 1) << (31 - bit);
@@ -130,7 +130,7 @@ class Replay {
     }
   }
 
-  // An entry replaces all from its index on.
+  // An entry replaces every earlier entry at its index or above.
   bool take_last_entry() {
     changes_.erase(changes_.lower_bound(last_.index()), changes_.end());
     if (last_.type() != EtcdFile::Entry::MEMBER_CHANGE)

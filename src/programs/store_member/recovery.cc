@@ -30,7 +30,7 @@ Result<> etcdctl_snapshot(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), {*program, "snapshot"});
   const Fd output(::memfd_create("etcdctl", MFD_CLOEXEC));
   if (Child(arguments, output.get()).succeeds()) return {};
-  // It logs every step, and gives its reason last.
+  // etcdctl logs every step, so only its last line is the reason for a failure.
   std::string said = read_file("/proc/self/fd/" + std::to_string(output.get())).value_or("");
   if (said.ends_with('\n')) said.pop_back();
   const size_t reason = said.rfind("Error: ");

@@ -15,7 +15,8 @@ auto completeness(const MemberStatus& member) {
 size_t majority(const MemberStatus& member) { return member.log().voters_size() / 2 + 1; }
 
 bool may_vote_beside(const MemberStatus& member, const MemberStatus& best) {
-  // A disk from when the store had fewer voters could hold an election without the best.
+  // A disk from when the store had fewer voters needs a smaller majority, so it could win an
+  // election without the most complete log.
   const bool could_go_alone =
       majority(member) < majority(best) && completeness(member) < completeness(best);
   return member.store() == best.store() && !could_go_alone &&

@@ -16,7 +16,7 @@ using namespace cli;
 
 namespace {
 
-// Enough that members which froze in mid-request don't keep the others waiting.
+// Enough threads that a member which freezes in mid-request doesn't keep the others waiting.
 constexpr int kThreads = 5;
 constexpr timeval kSilenceLimit{.tv_sec = 2};
 
@@ -66,7 +66,7 @@ void StatusServer::answer(const Fd& connection) const {
   if (!credentials) return;
   const std::unique_ptr<SSL, decltype(&SSL_free)> tls(SSL_new((*credentials)->context().get()),
                                                       SSL_free);
-  // The store's authority is not a root.
+  // The store's certificate authority is an intermediate one, and is trusted without its root.
   X509_VERIFY_PARAM_set_flags(SSL_get0_param(tls.get()), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_set_fd(tls.get(), connection.get());
   std::string request(1024, '\0');
