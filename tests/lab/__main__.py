@@ -16,8 +16,8 @@ from tests.lab.linux import image
 from tests.lab.plan import Plan
 from tests.lab.plan.scenario import FAULT_KEYS, MODES
 from tests.lab.records import Records
-from tests.lab.run import standing
-from tests.lab.run.front_door import FrontDoor
+from tests.lab.run import interactive
+from tests.lab.run.dashboard_proxy import DashboardProxy
 from tests.lab.run.narrator import Narrator
 from tests.lab.run.runner import Runner
 from tests.lab.share import commands as share_commands
@@ -51,7 +51,7 @@ def _runnable_plan(path, seed=None, mode=None):
         if reason := image.missing_rights():
             raise LabError(reason)
         system.program("ferry-qemu")
-        image.build()  # now, as it downloads, and the sandbox has no network
+        image.build()  # first, because it downloads, and the sandbox has no network
     return plan
 
 
@@ -62,7 +62,7 @@ def _conclude(found, path):
     return 0 if found["ok"] else 1
 
 
-def _clear_the_way(options):
+def _prepare_outputs(options):
     """Returns the folder for the records, if they are to be kept."""
     keep = options.keep and options.keep.resolve()
     if keep:
@@ -70,16 +70,16 @@ def _clear_the_way(options):
         if any(keep.iterdir()):
             raise LabError(f"{keep} is not empty")
     if options.report:
-        options.report.write_text("")  # an older verdict must not outlive a run that breaks off
+        options.report.write_text("")  # so that a run that breaks off leaves no stale report
     return keep
 
 
 def run(options):
     plan = _runnable_plan(options.scenario, options.seed, options.mode)
-    keep, front_door = _clear_the_way(options), FrontDoor()
+    keep, dashboard_proxy = _prepare_outputs(options), DashboardProxy()
 
     def run_and_judge():
-        runner = Runner(plan, keep, Narrator(), front_door)
+        runner = Runner(plan, keep, Narrator(), dashboard_proxy)
         runner.run()
         return report.make(runner.records)
 
@@ -93,10 +93,10 @@ def demonstrate(options):
 
 def chaos(options):
     plan = _runnable_plan(CHAOS_OF_LINUX if options.linux else CHAOS, options.seed)
-    keep, front_door = _clear_the_way(options), FrontDoor()
+    keep, dashboard_proxy = _prepare_outputs(options), DashboardProxy()
 
     def run_and_judge():
-        runner = ChaosRunner(plan, keep, Narrator(), front_door)
+        runner = ChaosRunner(plan, keep, Narrator(), dashboard_proxy)
         runner.run(options.minutes)
         return chaos_report.make(runner.records)
 
@@ -116,18 +116,18 @@ def draw(options):
 
 
 def up(options):
-    print(standing.up(_runnable_plan(options.scenario), options.name))
+    print(interactive.up(_runnable_plan(options.scenario), options.name))
 
 
 def down(options):
-    print(standing.down(options.name))
+    print(interactive.down(options.name))
 
 
 def fault(options):
     given = {key: vars(options)[key] for key in ("do", "target", *_FAULT_OPTIONS)}
     keys = {key: value for key, value in given.items() if value is not None}
     request = {"verb": "heal"} if options.do == "heal" else {"verb": "fault", "keys": keys}
-    print(standing.ask(options.name, request))
+    print(interactive.ask(options.name, request))
 
 
 def _parser():

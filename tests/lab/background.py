@@ -1,4 +1,4 @@
-"""The lab's background threads. One that fails must fail the run, and not vanish."""
+"""The lab's background threads. An exception in one of them fails the whole run."""
 
 import threading
 

@@ -49,7 +49,7 @@ def run(function, *arguments, own_network=True, own_users=True):
 
 
 def _fork(body, answers):
-    """Runs `body` in a child that dies with its parent, and answers for it if it raises."""
+    """Runs `body` in a child that dies with its parent, and sends back any exception."""
     _flush()
     child = os.fork()
     if child != 0:

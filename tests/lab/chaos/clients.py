@@ -1,4 +1,4 @@
-"""The API's clients, all at work at once. Like an operator, each repeats what got no answer."""
+"""The API's clients, which run concurrently. Each retries a request that got no answer."""
 
 import itertools
 import threading
@@ -8,7 +8,7 @@ from tests.lab.chaos.fault_injector import SPARED
 from tests.lab.run.runbook import FINAL_STATES
 
 _POLL_S = 0.1
-# So long after a guest is reported lost it is deleted: one that ran on would show by then.
+# A lost guest is deleted only after this long, so that a false report of loss has time to show.
 _MOURNING_S = 5
 _PAGES = ("status", "hosts", "vms", "jobs", "migrations?active=true", "events?limit=50")
 
@@ -34,7 +34,7 @@ class Clients:
             return
         request = {"kind": "evacuate", "hosts": [host], "fill": draws.random() < 0.5}
         if self._run_job(request | {"max_per_host": draws.randint(1, 4)}, draws):
-            self._look_into(host)
+            self._inspect_host(host)
             self._ask("POST", f"/v1/hosts/{host}/uncordon")
         self._claimed.remove(host)
 
@@ -54,13 +54,15 @@ class Clients:
     def unreplaced(self):
         return sorted(self._observer.lost | self._replacing)
 
-    def replace_the_lost(self, draws):
-        """Otherwise the faults would soon leave nothing to move. The new guest has the old name."""
+    def replace_lost_guests(self, draws):
+        """Creates a new guest under each lost one's name, or the faults would soon leave nothing to
+        move."""
         lost = self.unreplaced()
         if lost:
             self._stopping.wait(_MOURNING_S)
         for vm in lost:
-            # By its id: a request that is held up in a cut may arrive once the name is another's.
+            # Delete by id, because a request that a cut delays may arrive after the name has been
+            # reused.
             uid = self._ask("GET", f"/v1/vms/{vm}")[1].get("uid")
             while uid and self._ask("DELETE", f"/v1/vms/{uid}")[0] not in (404, None):
                 self._stopping.wait(_POLL_S)
@@ -75,7 +77,7 @@ class Clients:
         name, seed = lost.name, draws.getrandbits(48)
         guest = self._guests[name] = lost.successor(name, seed)
         self._records.add("births", vm=name, seed=seed)
-        # A guest whose host is killed under it as it boots is neither alive nor lost.
+        # If its host is killed while a guest boots, the guest is neither running nor lost.
         hosts = sorted(SPARED & self._cell_of(lost.host))
         while not self._stopping.wait(_POLL_S):
             status, said = self._ask("GET", f"/v1/vms/{name}")
@@ -96,7 +98,8 @@ class Clients:
         return {name for name, place in places.items() if place.cell == places[host].cell}
 
     def _is_free(self, host):
-        """Half of each cell stays open, so that there is always somewhere to go."""
+        """Whether a job may take this host. Half of each cell stays in service, to receive
+        guests."""
         cell = self._cell_of(host)
         return host not in self._claimed and len(cell & self._claimed) < len(cell) / 2
 
@@ -112,7 +115,7 @@ class Clients:
         return None
 
     def _run_job(self, request, draws):
-        """Follows a job to its end, now and then meddling with it. False if it was refused."""
+        """Follows a job to its end, and sometimes interferes with it. False if it was refused."""
         request["mode"] = draws.choice(("postcopy", "hybrid"))
         key = f"chaos-{next(self._keys)}"
         status, job = self._ask("POST", "/v1/jobs", request, {"Idempotency-Key": key})
@@ -130,7 +133,7 @@ class Clients:
         self._records.add("jobs", submitted=submitted, meddling=meddling, status=status, job=job)
         return True
 
-    def _look_into(self, name):
+    def _inspect_host(self, name):
         """Records what a host that is called safe to reboot really holds."""
         _, said = self._ask("GET", f"/v1/hosts/{name}")
         host = self._deployment.hosts[name]
@@ -140,7 +143,7 @@ class Clients:
                 self._records.add("emptied", host=name, guests=guests)
 
     def _ask(self, method, path, body=None, headers=None):
-        """Gives (None, {}) only if the run is over first."""
+        """Retries until it is answered. Returns (None, {}) if the run ends first."""
         while not self._stopping.is_set():
             status, answer = self._api.call(method, path, body, headers)
             if status is not None:

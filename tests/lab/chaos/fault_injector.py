@@ -1,4 +1,4 @@
-"""Draws faults from the seed, and lands them without waiting for earlier ones to end."""
+"""Draws faults from the seed, and injects them without waiting for earlier ones to end."""
 
 import collections
 import itertools
@@ -8,7 +8,7 @@ import threading
 from tests.lab.fleet import targets
 from tests.lab.plan.scenario import NETWORK_FAULTS, PHASES, Fault, Share
 
-# These are cut off and frozen like the rest but never killed, so that a leak has time to show.
+# These machines get every fault but a kill, so that a leak in their programs has time to show.
 SPARED = {"c0", "r0h0", "r0h1", "r0h2", "r3h0", "r3h1", "r3h2"}
 
 _AIMED_AT_A_PHASE = 0.4  # of the faults whose target is one migration's
@@ -35,7 +35,7 @@ _MENU = (
     (1, "crash", ("controller",)),
     (1, "power_off", ("controller",)),
 )
-# Faults that leave a way round: smaller segments, or the other network.
+# Faults that Ferry can work around, with smaller segments or over the other network.
 _PARTIAL_MENU = (
     (8, "black_hole", ("migration", "destination", "host", "rack")),
     (8, "cut", ("migration", "source", "destination", "rack")),
@@ -45,7 +45,7 @@ _PARTIAL_MENU = (
     (1, "cut", ("leader",)),
 )
 
-# These are drawn side by side. Name -> (the mean gap in seconds, the menu, the networks to hit)
+# Independent series of faults. Name -> (the mean gap in seconds, the menu, the networks to hit)
 SERIES = {
     "fault": (0.7, _MENU, ("both",)),
     "partial fault": (2, _PARTIAL_MENU, ("main", "main", "main", "fallback", "both")),
@@ -58,7 +58,7 @@ class FaultInjector:
         self._background = background
         self._seed = seed
         self._ambushes = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
-        self._lock = threading.Lock()  # faults land one at a time
+        self._lock = threading.Lock()  # faults are injected one at a time
         self._over = threading.Event()
         self._landed = []
         deployment.holds.on_hold = self._on_hold
@@ -80,14 +80,14 @@ class FaultInjector:
                 self._background.once(self._land, fault, draws)
 
     def stop(self):
-        """Returns once every fault has run its course."""
+        """Returns once every fault has ended."""
         with self._lock:
             self._over.set()
         for landed in self._landed:
             landed.ended.wait()
 
     def age_a_disk(self):
-        """Makes some machine's present disk the old one that a later fault brings back."""
+        """Copies one machine's disk, so that a later fault can restart it with that stale copy."""
         with self._lock:
             machine = random.choice(list(self._deployment.machines.values()))
             if machine.undisturbed and not getattr(machine, "disk_lost", False):
@@ -103,7 +103,7 @@ class FaultInjector:
             "controller": draws.choice(list(topology.controllers)),
             "some migrations": Share(percent_of_migrations=draws.randint(20, 100)),
         }.get(kind, kind)
-        # Most are near the silence limit, where one side notices and the other doesn't.
+        # Most faults last about as long as the silence limit, so that only one side notices them.
         keys = {"for_s": min(20, draws.lognormvariate(0.5, 0.9))}
         if do in ("cut", "black_hole", "flap"):
             keys["one_way"] = draws.choice((None, None, "in", "out"))
@@ -141,6 +141,7 @@ class FaultInjector:
             return True
         hit = {name for place in places for name in self._deployment.topology.machines_of(place)}
         controllers = self._deployment.controllers
-        # A store that loses a majority of its disks may forget jobs, and here none may.
+        # Keep a majority of the store's disks, because the checker demands that no job is
+        # forgotten.
         second_disk = any(controller.disk_lost for controller in controllers.values())
         return hit.isdisjoint(SPARED) and not (second_disk and hit & controllers.keys())

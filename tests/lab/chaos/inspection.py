@@ -1,4 +1,5 @@
-"""Looks at the hosts from outside: replays each guest that arrives, and finds what is left over."""
+"""Checks the hosts from outside: verifies each guest that arrives, and looks for leaked
+resources."""
 
 import collections
 import contextlib
@@ -24,7 +25,8 @@ class Replayer:
         deployment.feed.listeners.append(self._observe)
 
     def step(self):
-        """A guest that is frozen, or has already moved on, is left to its next replay."""
+        """Verifies the guests that have arrived. One that is leaving again is verified after that
+        move."""
         try:
             arrival = self._arrivals.get(timeout=0.2)
         except queue.Empty:
@@ -53,7 +55,7 @@ class Replayer:
 
 
 def leftovers(host):
-    """All that a host at rest has, and that belongs to none of its guests."""
+    """The resources on an idle host that belong to none of its guests."""
     guests = host.guests()
     pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
     found = [f"process {pid}" for pid in set(host.pids()) - pids - {host.process.pid}]

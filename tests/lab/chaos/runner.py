@@ -14,13 +14,13 @@ from tests.lab.run.runner import SETTLE_S, BaseRunner
 
 _EVACUATORS, _MOVERS, _BROWSERS, _REPLAYERS = 8, 3, 2, 4
 _LAST_JOBS_S = 60
-# At their defaults these fill for half an hour, which can't be told from a leak.
+# With their default sizes these histories grow for half an hour, which would look like a leak.
 _SHORT_HISTORY = {"events-kept": 10000, "migrations-kept": 500}
 
 
 class ChaosRunner(BaseRunner):
-    def __init__(self, plan, keep, narrator, front_door):
-        super().__init__(plan, PHASES, keep, narrator, front_door)
+    def __init__(self, plan, keep, narrator, dashboard_proxy):
+        super().__init__(plan, PHASES, keep, narrator, dashboard_proxy)
         fleet, background = self._fleet, self._background
         for controller in fleet.controllers.values():
             controller.flags |= _SHORT_HISTORY
@@ -56,7 +56,7 @@ class ChaosRunner(BaseRunner):
         background.every(3, self._fault_injector.age_a_disk)
         background.every(30, self._tell_progress)
         draws = self._draws("births")
-        background.every(0.2, lambda: clients.replace_the_lost(draws))
+        background.every(0.2, lambda: clients.replace_lost_guests(draws))
         for _ in range(_REPLAYERS):
             background.every(0, self._replayer.step)
         errands = [clients.evacuate_a_host] * _EVACUATORS + [clients.move_a_guest] * _MOVERS

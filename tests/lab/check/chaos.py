@@ -1,4 +1,4 @@
-"""The report on a chaos run: the five promises as ever, and what only a long run shows."""
+"""The report on a chaos run: the five promises, and checks that need a long run, such as leaks."""
 
 import collections
 
@@ -46,7 +46,8 @@ def _tally(kinds):
 
 
 def _count_migrations(history, recoveries):
-    """A wrong page stays wrong, or spoils a digest: a replay vouches for every earlier move too."""
+    """A wrong page stays wrong or spoils a digest, so one good replay verifies all earlier
+    moves."""
     replayed = collections.defaultdict(set)
     for line in history.read("replays") + history.read("copies"):
         if line["replay"] and line["replay"]["ok"]:

@@ -5,7 +5,7 @@ import collections
 from tests.lab.check.figures import spread
 from tests.lab.linux import image
 
-# A client may feel a move just before its first log line, and until its mappings are back.
+# A move may delay a client from just before its first log line until the huge mappings are back.
 _BEFORE_S, _AFTER_S = 0.1, 1
 
 
@@ -43,7 +43,7 @@ def _calm_waits_s(recoveries, requests):
     for recovery in recoveries:
         disturbed[recovery.migration.vm] += recovery.disturbed
     for move in (r.migration for r in recoveries if r.migration.has("finished")):
-        start, end = move.took_off - _BEFORE_S, move.landed + _AFTER_S
+        start, end = move.in_flight_from - _BEFORE_S, move.landed + _AFTER_S
         waits = [(r["sent"], r["answered"]) for r in requests[move.vm]]
         if waits := [
             (sent, answered) for sent, answered in waits if answered >= start and sent <= end

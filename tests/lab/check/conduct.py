@@ -1,4 +1,4 @@
-"""All else that a run must get right: the job, the API's word, and the scenario's expectations."""
+"""Checks beyond the promises: the job's outcome, what the API reported, and `expect`."""
 
 import collections
 import math
@@ -33,7 +33,8 @@ def _job(history):
 
 
 def _keeps_a_lost_guest(history, host):
-    """Such a host must not be rebooted, but the job must have emptied it and must name it."""
+    """A host that keeps a lost guest's memory must not be rebooted. The job must still have moved
+    its other guests, and must name the host."""
     held = {vm for vm, copies in history.copies.items() for c in copies if c["host"] == host}
     named = f"{host} keeps" in history.job[-1]["job"].get("reason", "")
     return held and held <= set(history.reported_lost) and named
@@ -89,7 +90,8 @@ def _api(history):
 
 
 def _placement(history):
-    """From the guests' own records. A guest takes room from its image's creation to its stop."""
+    """Checks room and anti-affinity from the guests' own records. A guest takes up room from its
+    image's creation until it stops."""
     plan = history.plan
     stays = collections.defaultdict(list)
     for vm, lives in history.lives.items():

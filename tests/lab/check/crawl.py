@@ -1,4 +1,5 @@
-"""A transfer that only crawls after a fault has not resumed. This errs in its favour throughout."""
+"""Finds transfers that stay very slow after a fault, which does not count as resuming. Every
+estimate here errs in Ferry's favour."""
 
 import itertools
 import math
@@ -6,12 +7,13 @@ import math
 from tests.lab.check.recovery import RESUME_LIMIT_S, overlap_s
 
 _PAGE_BITS = 8 * 4096
-_SHARE = 0.1  # of what the links would give it, if they were shared equally
+_SHARE = 0.1  # of its equal share of the links
 _FASTEST_MBIT = 1000  # beyond this, a busy machine may be the limit
 
 
 def crawls(history, recovery):
-    """(when, the most Mbit/s that it can have had, the least that were due) in its first crawl."""
+    """For a move's first slow stretch: (when, its highest possible Mbit/s, the Mbit/s that were
+    due)."""
     migration = recovery.migration
     if history.on_many_machines:  # whose links' rates are only hints
         return
@@ -26,7 +28,7 @@ def _calm_windows(history, recovery):
     """Stretches of the limit's length, one after another, from the end of each recovery."""
     landed = history.flight(recovery.migration)[1]
     for _, began in sorted(recovery.disturbed):
-        began = max(began, recovery.migration.took_off, history.bulk_held_until)
+        began = max(began, recovery.migration.in_flight_from, history.bulk_held_until)
         while (ended := began + RESUME_LIMIT_S) < landed:
             if overlap_s(began, ended, recovery.disturbed):
                 break
@@ -54,8 +56,8 @@ def _fair_mbit(history, migration, began, ended):
     racks = {places[host].rack for host in migration.pair}
     crowd = sum(
         any(places[host].rack in racks for host in pair)
-        for took_off, landed, pair in history.spans
-        if took_off < ended and landed > began
+        for in_flight_from, landed, pair in history.spans
+        if in_flight_from < ended and landed > began
     )
     for entry in fleet.cross_traffic:
         crowd += entry.flows * any(places[host].rack in racks for host in (entry.from_, entry.to))

@@ -1,4 +1,4 @@
-"""Checks an agent's word that a migration went on against what the kernel and the guest saw."""
+"""Checks an agent's claim that a migration resumed against what the kernel and the guest saw."""
 
 import bisect
 import collections
@@ -6,7 +6,8 @@ import math
 
 # The agent may log a page just after the kernel showed it.
 _LOGGING_S = 0.05
-# If the kernel was not looked at for longer than this, the rest of the doubt counts against Ferry.
+# The kernel is only sampled. Ferry gets the benefit of the doubt between two samples, up to this
+# long.
 _MOST_DOUBT_S = 2
 
 
@@ -19,7 +20,8 @@ class Evidence:
                     self._seen[kind, host, name].append((line["time"], line["since"]))
 
     def confirm(self, claimed, healed, migration, arrival):
-        """The claimed moment if the evidence fits it, and else that of the next evidence."""
+        """Returns the claimed time if the evidence agrees, or else the time of the next
+        evidence."""
         if claimed == math.inf:
             return claimed
         earliest = max(healed, claimed - _LOGGING_S)
@@ -32,7 +34,7 @@ class Evidence:
             s for s in self._next(earliest, "received", destination, source) if s[1] < started
         ]
         for host in migration.pair:
-            spans += self._next(migration.took_off, "gone", host, vm)
+            spans += self._next(migration.in_flight_from, "gone", host, vm)
         # A page that a vCPU had to wait for until the path healed must have crossed it.
         waits = arrival.waits if arrival else []
         spans += [(end, end) for start, end in waits if start <= healed and end >= earliest]

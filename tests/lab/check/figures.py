@@ -34,12 +34,12 @@ def spread(values):
 
 
 def peak(spans):
-    """The most spans that hold one moment."""
+    """The largest number of spans that overlap at any moment."""
     return peak_weight((span, 1) for span in spans)
 
 
 def peak_weight(weighted_spans):
-    """The most weight that lies on one moment."""
+    """The largest total weight of spans that overlap at any moment."""
     steps = sorted(step for (a, b), w in weighted_spans if a < b for step in ((a, w), (b, -w)))
     level = highest = 0
     for _, change in steps:
@@ -81,7 +81,7 @@ def of_guests(history, recoveries):
 
 
 def _least_huge_mapped(history):
-    """For each guest, the least after any of its moves."""
+    """For each guest, the lowest share of huge mappings that came back after one of its moves."""
     least = {}
     for line in history.read("mappings"):
         least[line["vm"]] = min(line["percent"], least.get(line["vm"], 100))
@@ -89,7 +89,8 @@ def _least_huge_mapped(history):
 
 
 def _stall_s(history, vm, recoveries):
-    """(all of it, the part that no fault overlapped). A stop that was taken back counts too."""
+    """(a guest's stall, the part that no fault overlapped). A stop in an aborted move counts
+    too."""
     disturbed = [span for recovery in recoveries for span in recovery.disturbed]
     lives = history.lives[vm]
     runs = [run for record in lives for run in record.runs]
@@ -123,7 +124,7 @@ def of_migrations(history, recoveries):
         "moves_per_guest": round(moves / max(len(history.moved), 1), 4),
         "peak_in_flight": peak(map(history.flight, history.migrations)),
         "peak_paused": peak(paused),
-        "pauses": sum(began >= migration.took_off for migration, began, _, _ in pauses),
+        "pauses": sum(began >= migration.in_flight_from for migration, began, _, _ in pauses),
         "false_pauses": sum(not explained for *_, explained in pauses),
         "reconcile_bytes": spread(
             [line["bytes"] for m in history.migrations for line in m.of("reconciled")]
@@ -140,8 +141,8 @@ def _handover(recovery):
 
 
 def _paused_in_flight(recovery):
-    """Its pauses as spans that don't overlap, so that it is counted once."""
-    reached = recovery.migration.took_off
+    """A migration's pauses as spans that don't overlap, so that no moment counts it twice."""
+    reached = recovery.migration.in_flight_from
     for began, ended, _ in sorted(recovery.pauses()):
         yield max(began, reached), ended
         reached = max(reached, ended)

@@ -23,7 +23,7 @@ def measure(history):
 
 
 def _figures(samples):
-    """Load comes and goes, so a leak is what lifts the end above anything in the first half."""
+    """Use varies with load, so only an end that is above the whole first half counts as a leak."""
     count = len(samples)
     quarters = [samples[count * index // 4 : count * (index + 1) // 4] for index in range(4)]
 

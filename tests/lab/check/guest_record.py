@@ -12,7 +12,7 @@ _RUN_STARTS, _RUN_STOPS, _WAIT, _LOST_WORK = 1, 2, 3, 5
 
 @dataclass
 class Run:
-    """A stretch in which the vCPUs were released. A stop for a verifier doesn't end one."""
+    """A period in which the vCPUs were allowed to run. A pause for verification doesn't end one."""
 
     start: float
     stop: float | None = None  # None: it still runs, or was killed

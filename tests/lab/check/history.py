@@ -51,7 +51,9 @@ class History:
         lines.sort(key=lambda line: line["time"])
         self.migrations = Migrations(lines).all()
         self.migrations_of = _by_vm(self.migrations, lambda migration: migration.vm)
-        self.spans = [(m.took_off, m.landed, m.pair) for m in self.migrations]  # quick to search
+        self.spans = [
+            (m.in_flight_from, m.landed, m.pair) for m in self.migrations
+        ]  # quick to search
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
 
         self.evidence = Evidence(self.read("kernel_view"))
@@ -102,15 +104,16 @@ class History:
         return max((t for h, t in self._agent_starts if h == host and t <= before), default=0)
 
     def flight(self, migration):
-        """When it was in flight. That is over once either image is gone, even if nobody says so."""
-        took_off, over = migration.took_off, min(migration.landed, self.end)
+        """When a migration was in flight. That ends once either image is gone, even with no log
+        line."""
+        in_flight_from, over = migration.in_flight_from, min(migration.landed, self.end)
         deaths = [
             fault.began
             for fault in self.deadly_faults
-            if fault.landed >= took_off and fault.began < over
+            if fault.landed >= in_flight_from and fault.began < over
             if any(fault.destroys(host, migration.vm) for host in migration.pair)
         ]
-        return took_off, min(deaths, default=over)
+        return in_flight_from, min(deaths, default=over)
 
     def running_copy(self, vm):
         """The entry of `copies` for the process that ran last, if it is alive and not stopped."""

@@ -7,7 +7,8 @@ from tests.lab.plan.topology import FALLBACK, MAIN
 
 
 class LandedFault:
-    """It took hold between `began` and `landed`, and let go between `ending` and `ended`."""
+    """The fault took effect between `began` and `landed`, and stopped between `ending` and
+    `ended`."""
 
     def __init__(self, line, end_line, topology):
         self.do = line["do"]
@@ -44,7 +45,7 @@ class LandedFault:
         return any(self._lies_between(target, migration.pair) for target in self.targets)
 
     def rate_mbit(self, link):
-        """What it leaves of a host's link or a rack's uplink; infinity if it is elsewhere."""
+        """The rate that this fault leaves on that link, or infinity if it hit another link."""
         if MAIN not in self.networks:
             return math.inf
         other_mbit = (self._fallback_mbit[link] or math.inf) if self.leaves_a_network else 0

@@ -1,4 +1,4 @@
-"""Which guests the faults were entitled to destroy."""
+"""Decides which losses of guests the injected faults explain."""
 
 import math
 

@@ -1,4 +1,4 @@
-"""Tells apart the guests that have had one name, one after another."""
+"""Tells apart successive guests that had the same name."""
 
 import bisect
 import collections

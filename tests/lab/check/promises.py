@@ -1,4 +1,4 @@
-"""The five promises of journal/first-design.md. Each check yields a sentence for each breach."""
+"""The five promises of the README. Each check yields a sentence for each breach."""
 
 import collections
 import itertools
@@ -37,7 +37,7 @@ def memory_is_the_last_write(history, _):
 
 
 def old_epochs_deliver_nothing(history, _):
-    """A page that slipped through would also break the replay; this catches it by its epoch."""
+    """Promise 3, by the epochs in the logs. A stale page would usually fail the replay as well."""
     for migration in history.migrations:
         fence, agreed = 0, 1  # faults are served while a full map is still on its way
         for line in migration.of("started", "flowing", "reconciled", "paused"):

@@ -20,8 +20,10 @@ class Outage:
     began: float
     healed: float  # the moment from which the resume is timed
     over: float  # by when the lab knew it to have healed
-    needs_new_epoch: bool  # the old channel is useless, but its last bytes may still be installed
-    thaws: float = math.inf  # a hang's end, which a channel that nobody gave up outlives
+    # The fault broke the old channel, whose last bytes may still be installed.
+    needs_new_epoch: bool
+    # When a hang ended; a channel that neither side closed works again then.
+    thaws: float = math.inf
 
 
 class Recovery:
@@ -59,14 +61,15 @@ class Recovery:
             yield began, max(began, ended), explained
 
     def excuses(self):
-        """(from, to) for each time that its path was broken or slow, in or out of its life."""
+        """(from, to) for each time that this migration's path was broken or slow, even before or
+        after the move."""
         faults = [fault for fault in self._history.faults if fault.on_path_of(self.migration)]
         slow = [(fault.began, fault.ended) for fault in faults if _only_slows(fault)]
         return slow + [(outage.began, outage.over) for outage in self._outages(faults)]
 
     def _outages(self, faults):
         faults = [fault for fault in faults if not _only_slows(fault)]
-        outages = [self._outage(fault) for fault in faults if not self._passed_by(fault)]
+        outages = [self._outage(fault) for fault in faults if not self._missed_channel(fault)]
         on_main, on_fallback = (
             [fault for fault in faults if _breaks_one_network(fault) and network in fault.networks]
             for network in (MAIN, FALLBACK)
@@ -79,8 +82,8 @@ class Recovery:
                 )
         return _merged(outages)
 
-    def _passed_by(self, fault):
-        """Whether it hit one of two networks, and the migration's channel was on the other."""
+    def _missed_channel(self, fault):
+        """Whether the fault hit one of two networks while the migration was using the other."""
         if not fault.leaves_a_network:
             return False
         used = self.migration.of("started", "flowing", "reconciled")
@@ -91,8 +94,9 @@ class Recovery:
             for line in self.migration.of("flowing", "progress", "finished")
         )
 
-    def _must_go_round(self, fault):
-        """A path that still has a network is whole, but an uncommitted move needs the main one."""
+    def _must_switch_network(self, fault):
+        """Whether the move must switch networks. One that has not committed may wait for the main
+        network instead."""
         committed = self.migration.first("committed", "started") < fault.ending
         return fault.leaves_a_network and (committed or MAIN not in fault.networks)
 
@@ -105,7 +109,7 @@ class Recovery:
         return None
 
     def _outage(self, fault):
-        if fault.do in ("hang", "reset") or self._must_go_round(fault):
+        if fault.do in ("hang", "reset") or self._must_switch_network(fault):
             thaws = math.inf if fault.do == "reset" else fault.ending
             return Outage(fault.began, fault.began, fault.landed, True, thaws)
         healed = fault.ending
@@ -121,22 +125,22 @@ class Recovery:
         migration = self.migration
         # A hung channel that is still trusted at the commit interrupts the guest from then on.
         hung_early = outage.needs_new_epoch and migration.first("prepared") < outage.over
-        if migration.took_off > outage.over + (_NOTICE_S if hung_early else 0):
+        if migration.in_flight_from > outage.over + (_NOTICE_S if hung_early else 0):
             self.disturbed.append((outage.began, outage.over))
             return
-        since = max(outage.healed, migration.took_off)
+        since = max(outage.healed, migration.in_flight_from)
         if since >= min(migration.closed, self._history.end):
             self.disturbed.append((outage.began, outage.over))
             return
         resumed = self._claimed(outage, since, breaks_again)
-        if not self._history.on_many_machines:  # where nobody watches the kernel
+        if not self._history.on_many_machines:  # in runs that record no evidence from the kernel
             resumed = self._history.evidence.confirm(resumed, since, migration, self.arrival)
         resumed = min(resumed, self._history.end)
         if breaks_again < min(resumed, since + RESUME_LIMIT_S):
             self.disturbed.append((outage.began, breaks_again))
             return
         self.resume_s.append(resumed - since)
-        # A hang is timed from its start, before the vCPUs have run into it.
+        # A hang is timed from its start, even though no vCPU is blocked yet then.
         blocked_by = resumed if outage.needs_new_epoch else since
         freed = [end for start, end in self._blocked() if start <= blocked_by and end > since]
         if freed and breaks_again >= min(max(freed), since + RESUME_LIMIT_S):
@@ -144,14 +148,15 @@ class Recovery:
         self.disturbed.append((outage.began, max([resumed, *freed])))
 
     def _claimed(self, outage, since, breaks_again):
-        """When the agents' logs say that it resumed."""
+        """When the migration resumed, according to the agents' logs."""
         installs = self.migration.of("flowing", "progress", "finished")
         old_epoch = self._epoch_hit(outage, installs) if outage.needs_new_epoch else -1
         times = [l["time"] for l in installs if l["time"] >= since and l["epoch"] > old_epoch]
         thawed = [l["time"] for l in installs if l["time"] >= max(since, outage.thaws)]
         pauses = [l["time"] for l in self.migration.of("paused") if l["epoch"] >= old_epoch]
         given_up = min(pauses, default=math.inf)
-        # A channel outlived a hang if it delivered long afterwards, or lasted to the next fault.
+        # A channel survived a hang if it delivered pages long afterwards, or lasted until the next
+        # fault.
         delivered = any(outage.thaws + _NOTICE_S < time < given_up for time in thawed)
         if delivered or given_up >= breaks_again:
             times += [time for time in thawed if time < given_up - _NOTICE_S]

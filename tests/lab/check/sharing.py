@@ -7,7 +7,7 @@ from tests.lab.plan.topology import MAIN
 
 
 def figures(history):
-    """Both are None if the two never met."""
+    """Both figures are None if migrations and cross traffic never shared a link."""
     stretches = collections.defaultdict(list)
     for line in history.read("cross_traffic"):
         stretches[line["index"]].append(line)
@@ -23,7 +23,7 @@ def figures(history):
 
 
 def _on_fullest_link(history, entry, stretches):
-    """Of the links that this entry shared, the one that was the fullest meanwhile is judged."""
+    """One entry of `cross_traffic` may share several links. Only the fullest is judged."""
     topology = history.plan.topology
 
     def fullness(link):

@@ -1,4 +1,4 @@
-"""Hand-written records of one small run, for the checker's tests to bend."""
+"""Hand-written records of one small run, which the checker's tests alter."""
 
 import json
 import struct

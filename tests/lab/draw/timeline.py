@@ -93,9 +93,11 @@ class Timeline:
                 pages = line.get("data_pages_arrived", before)
                 arrivals.append((line["time"], (pages - before) / _PAGES_IN_GIB))
                 before = pages
-            took_off, landed = self._history.flight(migration)
-            flights += _steps([(took_off, landed)])
-            pauses += _steps((max(a, took_off), min(b, landed)) for a, b, _ in recovery.pauses())
+            in_flight_from, landed = self._history.flight(migration)
+            flights += _steps([(in_flight_from, landed)])
+            pauses += _steps(
+                (max(a, in_flight_from), min(b, landed)) for a, b, _ in recovery.pauses()
+            )
         self._curve("arrived", "arrived: {:,.1f} GiB", arrivals)
         self._curve("flying", "in flight: at most {}", flights)
         self._curve("held", "paused: at most {}", pauses)
@@ -121,7 +123,7 @@ class Timeline:
         self._heading(f"Migrations ({len(recoveries)})")
         height = min(_ROW, max(2, _ALL_MIGRATIONS / max(len(recoveries), 1)))
         for recovery in sorted(
-            recoveries, key=lambda r: min(r.migration.took_off, r.migration.closed)
+            recoveries, key=lambda r: min(r.migration.in_flight_from, r.migration.closed)
         ):
             self._draw_migration(recovery, height)
             self._y += height
@@ -135,10 +137,10 @@ class Timeline:
         def bar(kind, began, ended, tip):
             self._bar(kind, began, ended, height, f"{name}, {tip}")
 
-        took_off, landed = self._history.flight(migration)
-        bar("preparing", migration.lines[0]["time"], min(took_off, landed), "preparing")
-        if took_off < landed:
-            bar("moving", took_off, landed, "in flight")
+        in_flight_from, landed = self._history.flight(migration)
+        bar("preparing", migration.lines[0]["time"], min(in_flight_from, landed), "preparing")
+        if in_flight_from < landed:
+            bar("moving", in_flight_from, landed, "in flight")
         for began, ended, explained in recovery.pauses():
             bar("paused", began, ended, "paused" if explained else "paused with no fault")
         stale = collections.defaultdict(list)

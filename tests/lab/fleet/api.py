@@ -54,7 +54,7 @@ class Api:
         return answer if status == 200 else None
 
     def items(self, path, query=""):
-        """All that the cells with a leader list, or None."""
+        """Every item that the cells with a leader list, or None if no controller answers."""
         items, after = [], ""
         while page := self.get(f"{path}?limit=10000&partial=true{query}{after}"):
             items += page["items"]
@@ -69,7 +69,7 @@ class Api:
         return self.insist("DELETE", f"/v1/vms/{vm.get('uid', name)}", None)  # 0.1 has no uids
 
     def insist(self, method, path, body, timeout_s=60):
-        """Repeats a request until it is answered, and demands success."""
+        """Retries a request until it is answered, and raises unless it succeeded."""
         deadline = time.monotonic() + timeout_s
         while True:
             status, answer = self.call(method, path, body)

@@ -1,4 +1,4 @@
-"""A machine that runs a controller, and beside it a member of the store, whose disk it has."""
+"""A machine that runs a controller and a member of the store. Faults on its disk hit the store."""
 
 import subprocess
 from pathlib import Path

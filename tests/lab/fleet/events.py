@@ -10,10 +10,10 @@ from tests.lab.records import parse_lines
 
 def stamped(entry, host):
     """A log line, with the host that wrote it and its time in Unix seconds."""
-    # An hour of chaos keeps millions of lines, so they share their words.
+    # An hour of chaos keeps millions of lines, so their strings are interned.
     line = {intern(key): intern(v) if isinstance(v, str) else v for key, v in entry.items()}
     line.update(host=host, time=entry.get("time_ns", 0) / 1e9)
-    if line.get("event") == "warming":  # the benchmarks also run versions that call it so
+    if line.get("event") == "warming":  # the old name, in versions that the benchmarks also run
         line["event"] = "precopy_started"
     return line
 

@@ -57,7 +57,7 @@ class Injector:
         self._slowed = {}  # (link, network) -> the rates that faults have asked for
 
     def inject(self, fault, targets, vms=None):
-        """Returns once the fault has landed. `vms` are the guests that kill_guest aims at."""
+        """Returns once the fault is in effect. `vms` are the guests that kill_guest aims at."""
         if fault.do == "flap":
             return self._flap(fault, targets)
         at_once = fault.do in ("reset", "kill_guest")
@@ -69,7 +69,7 @@ class Injector:
         return landed
 
     def _begin(self, kind, fault, targets, vms=None):
-        """The record brackets each change: it came between `time` and `done`."""
+        """Makes a change, and records that it took effect between `time` and `done`."""
         number = next(self._numbers)
         began = time.time()
         facts = {key: getattr(fault, key) for key in _RECORDED_KEYS}

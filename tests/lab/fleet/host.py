@@ -57,7 +57,7 @@ class Host(Machine):
         self.record_counters()
 
     def record_counters(self):
-        """An agent's counters die with it."""
+        """Saves the agent's counters, which are lost when it ends."""
         asked = time.time()
         if self.process and self.undisturbed and (report := self.ask(timeout_s=1)):
             counters = {name: int(value) for name, value in report["counters"].items()}

@@ -1,4 +1,4 @@
-"""An attacker who has one host's key, and reports on guests in which that host has no part."""
+"""An attacker with one host's key, who sends false reports about other hosts' guests."""
 
 import contextlib
 import itertools

@@ -1,4 +1,5 @@
-"""One machine: its processes, its folders and its power. Faults on it are counted, and add up."""
+"""One machine: its processes, its folders and its power. It recovers only when all of its faults
+have ended."""
 
 import collections
 import contextlib
@@ -103,7 +104,7 @@ class Machine:
                 self.process.send_signal(signal.SIGSTOP)
 
     def restart(self):
-        """As an upgrade does. A program that crashes on its way out has died by itself."""
+        """Restarts the main program, as an upgrade does. A crash while it exits fails the run."""
         with self._lock:
             self.process.terminate()
             if (status := self.process.wait(30)) not in (0, -signal.SIGTERM):
@@ -194,7 +195,7 @@ class Machine:
         return power_on
 
     def _kill_everything(self):
-        # All are stopped first, so that none lives to see, and write down, another's death.
+        # Stop every process before killing any, or one could notice and record another's death.
         doomed = self._stop_all(self.pids)
         self._kill_main()
         for pid in doomed:

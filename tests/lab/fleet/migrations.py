@@ -46,18 +46,18 @@ class Migration:
         return self.first(*events) < math.inf
 
     @property
-    def took_off(self):
-        """The commit, or the beginning of a pre-copy phase."""
+    def in_flight_from(self):
+        """When the move came into flight: at its commit, or when its pre-copy began."""
         return self.first("committed", "started", "precopy_started")
 
     @property
     def landed(self):
-        """The destination has every page, or one side has given the migration up."""
+        """When the destination had every page, or one side gave the migration up."""
         return self.first("finished", "ended", "orphaned")
 
     @property
     def closed(self):
-        """The last side that ever ended it did so."""
+        """When the migration was last ended by either side."""
         return max((line["time"] for line in self.of("ended", "orphaned")), default=math.inf)
 
     @property
@@ -85,7 +85,8 @@ class Migrations:
         return [migration for migration in self.all() if migration.in_flight]
 
     def share_arrived(self, guests):
-        """Of these guests' non-zero bytes. A guest that moves twice counts once."""
+        """The share of these guests' non-zero bytes that has arrived. A guest that moves twice
+        counts once."""
         shares = {}
         for migration in self.all():
             if migration.vm in guests:

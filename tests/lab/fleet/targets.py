@@ -2,7 +2,7 @@
 
 from tests.lab.plan.scenario import MIGRATION_TARGETS, Share
 
-# A migration further on than this may well be over before a fault has landed on it.
+# A migration that is further on than this may end before a fault takes effect.
 _NEARLY_OVER = 0.8
 
 
@@ -33,7 +33,8 @@ def describe(targets):
 
 
 def _share(deployment, percent, random):
-    """From outside, a pair's migrations can't be told apart, so all of them count as hit."""
+    """A network fault hits every migration between two hosts, so all of those count toward the
+    share."""
     wanted = max(1, round(len(deployment.migrations.in_flight()) * percent / 100))
     guests_on = {}
     for migration in _candidates(deployment, random):

@@ -36,7 +36,7 @@ def _fallback_flags(fleet, place):
 
 
 class Testbed:
-    __test__ = False  # for pytest, which goes by the name
+    __test__ = False  # pytest would collect this class because of its name
 
     def __init__(self, fleet, hold_points=(), keep=None, seed=0):
         """Builds the network, and starts nothing. Logs and records go to `keep`, if given."""
@@ -70,7 +70,8 @@ class Testbed:
             system.wait_until(lambda: self._answers(host), f"the agent of {host.name}", 60)
 
     def fault(self, do, target, vm=None, **keys):
-        """Lands one fault now. Without `for_s`, it lasts until `end()` is called on the result."""
+        """Injects one fault now. Without `for_s`, it lasts until `end()` is called on the
+        result."""
         return self.injector.inject(Fault(do=do, **keys), [target], vm and [vm])
 
     def on_hosts(self, function):

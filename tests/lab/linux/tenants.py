@@ -19,7 +19,7 @@ from tests.lab.linux.network import BRIDGE, TenantNetwork
 _KEYS_IN_MIB = 256
 _IMAGE_FD = 4
 _ZEROS = bytes(4096)
-_BOOT_PATIENCE_S = 300  # emulated, on a machine that may be crowded
+_BOOT_PATIENCE_S = 300  # the VM is emulated, and the machine may be busy
 
 
 def console_files(folder):
@@ -38,7 +38,7 @@ def console_of(vm, since=0):
 
 
 def count_data_bytes(pid):
-    """The non-zero pages of a guest's image, which for a real VM only looking can tell."""
+    """Counts the bytes in an image's non-zero pages. For a real VM no formula gives that."""
     with open(f"/proc/{pid}/fd/{_IMAGE_FD}", "rb") as file:
         pages = iter(lambda: file.read(len(_ZEROS)), b"")
         return sum(len(page) for page in pages if page != _ZEROS)
@@ -46,7 +46,7 @@ def count_data_bytes(pid):
 
 class Tenants:
     def __init__(self, hosts, records):
-        """Before the agents start."""
+        """Must be called before the agents start."""
         self._records = records
         self._image = image.build()
         self._network = TenantNetwork(hosts)

@@ -40,7 +40,7 @@ def tell(event, **facts):
         print(json.dumps({"event": event, "time": time.time()} | facts), flush=True)
 
 
-def tell_of_requests(client):
+def report_requests(client):
     """Only the slowest of each tenth of a second is kept, as the figures need no more."""
     errors_told = 0
     while True:
@@ -67,7 +67,7 @@ def main(address, keys, workload):
     client = Client(address, keys, workload["seed"])
     client.fill()
     tell("filled", clock_s=client.clock_error_s())
-    threading.Thread(target=tell_of_requests, args=[client], daemon=True).start()
+    threading.Thread(target=report_requests, args=[client], daemon=True).start()
     pace = workload["accesses_per_s"], workload["write_percent"], key_drawer(keys, workload)
     busy = workload["pattern"] != "idle"
     for number in itertools.count(1):

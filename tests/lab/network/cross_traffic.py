@@ -91,7 +91,7 @@ class _Tenant:
             with system.inside(self._entry.from_):
                 flow = socket.socket()
             flow.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-            # Little may wait unsent, or a burst would go on after its end.
+            # Keep the unsent queue short, or a burst would go on after its end.
             flow.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 4 * len(_BLOCK))
             with flow, contextlib.suppress(OSError):
                 flow.connect(self._address)

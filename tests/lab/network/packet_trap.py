@@ -1,4 +1,4 @@
-"""A side track for packets, where the lab holds or damages them before they go on."""
+"""Diverts packets to the lab, which holds or corrupts them and then sends them on."""
 
 import itertools
 import socket
@@ -13,7 +13,7 @@ _ETH_P_IP = 0x0800
 _SOL_PACKET = 263
 _PACKET_VNET_HDR = 15
 _PACKET_QDISC_BYPASS = 20
-# A packet here starts with the kernel's note on segments and checksums, then Ethernet's header.
+# A packet here starts with a virtio-net header, and then the Ethernet header.
 _IP_OFFSET = 10 + 14
 _numbers = itertools.count()
 
@@ -34,7 +34,8 @@ def payload_offset(packet):
 
 
 def flip_past_checksum(packet, random):
-    """Flips one bit up and the same bit of the next 16-bit word down, which leaves their sum."""
+    """Flips one bit up and the same bit of the next 16-bit word down, so that TCP's checksum stays
+    right."""
     start = payload_offset(packet)
     places = range(start, len(packet) - 3, 4)
     for at in random.sample(places, min(len(places), 8)):

@@ -24,7 +24,7 @@ def shape(device, mbit, fleet, handle):
         return [f"{bucket} {_rate(mbit)}", f"{inner} bfifo limit {limit}"]
 
     # Many kernels lack `prio`, so htb sets the rate here, and tbf only splits oversized batches.
-    # Marked packets have the whole rate as of right; the rest borrow what those leave unused.
+    # Marked packets are guaranteed the whole rate. The rest borrow what those leave unused.
     link, marked, rest = (f"{handle:x}:{number}" for number in (1, 2, 3))
     ceiling = f"ceil {_rate(mbit)} cburst {burst} quantum {_LARGEST_BATCH_BYTES}"
     whole = f"htb rate {_rate(mbit)} burst {burst} {ceiling}"

@@ -12,7 +12,7 @@ MIB = 1 << 20
 _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
 _QEMU_MIB = 160  # with its translated code, and its client
 _DELAY_LINE_MIB = 80
-# Older guests refuse these, so they are left out while they have these, their default values.
+# Older versions refuse these keys, so each is left out while it has this default value.
 NEWER_KEYS = {"accessed_bits": "page", "zeroing_percent": 0}
 
 
@@ -36,7 +36,7 @@ class Guest:
 
     @property
     def request(self):
-        """What creates it through the API, but for a real VM's machine."""
+        """The API request that creates this guest, without a real VM's machine description."""
         group = self.group
         return (
             {
@@ -52,19 +52,19 @@ class Guest:
         )
 
     def successor(self, name, seed):
-        """A new guest of its kind, which may be put on any host."""
+        """A replacement for this guest, which may be put on any host."""
         return Guest(name, self.host, replace(self.group, anti_affinity=None), seed)
 
     @property
     def data_bytes(self):
-        """Its non-zero bytes at boot. Writes only add to them."""
+        """Its non-zero bytes at boot. Writes add to them, unless the workload clears pages."""
         if self.is_linux:
             return self.measured_bytes or self.group.memory_mib * MIB
         return round(self.group.memory_mib * MIB * (1 - self.group.workload.zero_percent / 100))
 
     @property
     def resident_mib(self):
-        """A huge page is whole as soon as any of it is written."""
+        """The memory that it takes. Writing any part of a huge page allocates all of it."""
         if self.is_linux:
             return self.group.memory_mib + _QEMU_MIB
         return self.group.memory_mib if self.group.huge_pages else 1.25 * self.data_bytes / MIB
@@ -110,7 +110,7 @@ def to_move(scenario, topology, guests):
 
 
 def memory_needed_mib(scenario, topology, guests):
-    """A moving guest has two images."""
+    """The memory that the run needs. A guest that is moving has two images."""
     moving = [guest.resident_mib for guest in to_move(scenario, topology, guests).values()]
     return round(
         sum(guest.resident_mib + _GUEST_MIB for guest in guests.values())

@@ -1,1 +1,2 @@
-"""A scenario acted out on a fleet: the operator, the faults' triggers, and what a person sees."""
+"""Runs a scenario on a fleet: the simulated operator, the faults' triggers and the progress
+display."""

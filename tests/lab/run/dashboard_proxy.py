@@ -17,8 +17,8 @@ from tests.lab.plan.topology import API_PORT
 _HANDSHAKE_TIMEOUT_S = 1
 
 
-class FrontDoor:
-    """Made outside the sandbox, where the browser is, and opened inside it."""
+class DashboardProxy:
+    """Its socket is made outside the sandbox, where the browser is. It is served from inside."""
 
     def __init__(self):
         self._listener = socket.create_server(("127.0.0.1", 0))

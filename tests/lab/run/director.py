@@ -26,7 +26,7 @@ class Director:
         self._job_over = threading.Event()
         self._began = None
         self._landed = []
-        self._busy = 0  # threads that may yet land a fault
+        self._busy = 0  # threads that may still inject a fault
         self._reached = collections.defaultdict(set)  # point -> migrations
         self._halfway = []
         self._awaiting_crowd = sum(fault.when.in_flight is not None for fault in self._faults)
@@ -45,7 +45,7 @@ class Director:
         self._job_over.set()
 
     def finished(self):
-        """Whether every fault that will ever fire or end has."""
+        """Whether no fault is still to begin, and none is still to end."""
         timed = [landed for landed, fault in self._landed if fault.for_s is not None]
         return self._busy == 0 and all(landed.ended.is_set() for landed in timed)
 
@@ -92,7 +92,7 @@ class Director:
     def _repeat(self, index):
         when = self._faults[index].when
         gaps, choices = self._draws(index, "gaps"), self._draws(index, "target")
-        # The first gap is folded into the span, so that no seed leaves the fault out.
+        # Wrap the first delay into the time allowed, so that the fault fires with every seed.
         due_s = gaps.expovariate(1 / when.mean_gap_s) % when.until_s
         while due_s <= when.until_s and not self._job_over.wait(due_s - self._elapsed_s()):
             self._land(index, choices)

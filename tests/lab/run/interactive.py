@@ -19,7 +19,7 @@ from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan import scenario, schema
 from tests.lab.plan.topology import API_PORT
 from tests.lab.run import relay
-from tests.lab.run.front_door import FrontDoor
+from tests.lab.run.dashboard_proxy import DashboardProxy
 from tests.lab.run.narrator import Narrator
 from tests.lab.run.runbook import Patcher, StoreKeeper
 
@@ -35,7 +35,8 @@ def _folder(name):
 
 
 def up(plan, name):
-    """Starts the scenario's fleet and guests, but not its job or faults. Returns what to tell."""
+    """Starts the scenario's fleet and guests, but not its job or faults. Returns the text to
+    print."""
     folder = _folder(name)
     with open(f"{folder}.lock", "w") as lock:
         try:
@@ -82,9 +83,13 @@ def _live_detached(plan, folder, control):
         for stream, descriptor in ((nothing, 0), (log, 1), (log, 2)):
             os.dup2(stream.fileno(), descriptor)
     try:
-        doors = {name: socket.create_server(("127.0.0.1", 0)) for name in plan.topology.controllers}
-        front_door = FrontDoor()
-        sandbox.run(lambda: Standing(plan, folder, doors, front_door).serve(control))
+        listeners = {
+            name: socket.create_server(("127.0.0.1", 0)) for name in plan.topology.controllers
+        }
+        dashboard_proxy = DashboardProxy()
+        sandbox.run(
+            lambda: InteractiveFleet(plan, folder, listeners, dashboard_proxy).serve(control)
+        )
     except Exception as error:
         answer = {"error": str(error)}
         control.settimeout(1)
@@ -101,8 +106,8 @@ def _answer_one(control, answer_for):
         connection.sendall(json.dumps(answer).encode() + b"\n")
 
 
-class Standing:
-    def __init__(self, plan, folder, doors, front_door):
+class InteractiveFleet:
+    def __init__(self, plan, folder, listeners, dashboard_proxy):
         self._folder = folder
         self._fleet = fleet = Deployment(plan.scenario.fleet, keep=folder, real_vms=plan.has_linux)
         self._landed = []
@@ -112,8 +117,8 @@ class Standing:
         fleet.create(plan.guests)
         for machine in fleet.machines.values():
             machine.remember_disk()
-        self._open_doors(doors)
-        self._dashboard = front_door.open(fleet.topology, credentials.ADMIN_TOKEN)
+        self._start_relays(listeners)
+        self._dashboard = dashboard_proxy.open(fleet.topology, credentials.ADMIN_TOKEN)
         background, say = BackgroundWork(), Narrator().say
         background.every(0.5, StoreKeeper(fleet, say).step)
         background.every(0.5, Patcher(fleet, plan.scenario.job, background, say).step_if_rolling)
@@ -122,13 +127,13 @@ class Standing:
         while self._open:
             _answer_one(control, self._answer)
 
-    def _open_doors(self, doors):
+    def _start_relays(self, listeners):
         """The CLI's configuration is the fleet's own, with the addresses of the relays."""
         config = credentials.CLI_CONFIG.read_text()
-        for name, door in doors.items():
+        for name, listener in listeners.items():
             address = self._fleet.topology.controllers[name].address
-            relay.serve(door, (address, API_PORT))
-            outside = f"127.0.0.1:{door.getsockname()[1]}"
+            relay.serve(listener, (address, API_PORT))
+            outside = f"127.0.0.1:{listener.getsockname()[1]}"
             config = config.replace(f"{address}:{API_PORT}", outside)
             self._urls.append(f"https://{outside}")
         for path in (credentials.AUTHORITY, credentials.ADMIN_TOKEN, credentials.READ_ONLY_TOKEN):
@@ -151,7 +156,7 @@ class Standing:
 
     def _fault(self, keys):
         fault = schema.record(scenario.Fault)(keys, "fault")
-        # By hand a fault needs no end, since there is `heal`.
+        # A fault that is made by hand needs no duration, because `heal` ends it.
         timed = schema.record(scenario.Fault)({"for_s": 0} | keys, "fault")
         scenario.check_fault(timed, self._fleet.topology, "fault")
         found = targets.resolve(self._fleet, fault.target, random.Random())

@@ -15,7 +15,7 @@ from tests.lab.network.sockets import Sockets
 from tests.lab.plan.topology import LANE_PORT
 
 PERIOD_S = 0.05
-_SHARE_OF_A_CORE = 0.05  # in a large fleet the looks are rarer, so as to stay within this
+_SHARE_OF_A_CORE = 0.05  # a large fleet is sampled less often, to stay within this
 _PAGE_BYTES = 4096
 
 

@@ -67,7 +67,8 @@ class JobKeeper:
             self._submissions += 1
             self._note("forgotten")
         elif status is not None and not (status == 422 and self._submissions):
-            # A new store knows no host until it has reported, so only that refusal may pass.
+            # A new store knows no host until the host has reported, so only that refusal is
+            # retried.
             self._note("failed", job={"reason": f"the API answered {status}: {job.get('error')}"})
 
     def _note(self, state, **facts):
@@ -79,10 +80,11 @@ class JobKeeper:
 
 
 class Patcher:
-    """Powers a host off, on the API's word alone, as soon as it is called safe to reboot."""
+    """Powers a host off as soon as the API calls it safe to reboot, with no check of its own."""
 
     def __init__(self, deployment, job, background, say):
-        # What the patch does to a host: "fails", "never_returns" or "kills_guests". None is well.
+        # What the patch does to a host: "fails", "never_returns" or "kills_guests". None if it
+        # works.
         self.firmware = lambda host: None
         self._killers = set()
         self._deployment = deployment
@@ -108,7 +110,7 @@ class Patcher:
                 self._background.once(self._patch, host)
 
     def step_if_rolling(self):
-        """For a fleet whose jobs a person submits. A host that is merely emptied stays on."""
+        """For a fleet whose jobs a person submits: patches hosts only while a rolling job runs."""
         jobs = self._deployment.api.get("/v1/jobs?state=running") or {"items": []}
         if any(job["kind"] == "rolling" for job in jobs["items"]):
             self.step("&state=patching")

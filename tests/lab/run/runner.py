@@ -17,18 +17,19 @@ from tests.lab.run.narrator import ClientWatch
 from tests.lab.run.observer import Observer
 from tests.lab.run.runbook import Inspector, JobKeeper, Patcher, StoreKeeper
 
-# For the last words of a migration, and for a death to be noticed, once every fault has ended.
+# After the last fault, time for migrations to exchange their last messages, and for a dead host to
+# be noticed.
 SETTLE_S = 30
-CLIENTS_LINGER_S = 2  # so that they see the last move's aftermath too
+CLIENTS_LINGER_S = 2  # so that they also see the time just after the last move
 
 
 class BaseRunner:
     """How any run begins and ends."""
 
-    def __init__(self, plan, hold_points, keep, narrator, front_door):
+    def __init__(self, plan, hold_points, keep, narrator, dashboard_proxy):
         self._plan = plan
         self._narrator = narrator
-        self._front_door = front_door
+        self._dashboard_proxy = dashboard_proxy
         self._fleet = Deployment(
             plan.scenario.fleet, hold_points, keep, plan.scenario.seed, plan.has_linux
         )
@@ -43,7 +44,7 @@ class BaseRunner:
             f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers"
         )
         fleet.start()
-        address = self._front_door.open(fleet.topology, credentials.READ_ONLY_TOKEN)
+        address = self._dashboard_proxy.open(fleet.topology, credentials.READ_ONLY_TOKEN)
         self._narrator.say(f"dashboard: {address}")
         self._narrator.say(f"booting {len(plan.guests)} guests")
         fleet.create(plan.guests)
@@ -77,7 +78,7 @@ class BaseRunner:
         return True
 
     def _settled(self):
-        """Whether the hosts have nothing in hand, and the API says what the hosts have."""
+        """Whether no host has work under way, and the API agrees with the hosts."""
         time.sleep(0.3)
         reports = self._fleet.on_hosts(lambda host: host.ask() if host.powered else {})
         if any(report is None or report.get("migrations") for report in reports.values()):
@@ -113,9 +114,9 @@ class BaseRunner:
 
 
 class Runner(BaseRunner):
-    def __init__(self, plan, keep, narrator, front_door):
+    def __init__(self, plan, keep, narrator, dashboard_proxy):
         hold_points = director.hold_points(plan.scenario.faults)
-        super().__init__(plan, hold_points, keep, narrator, front_door)
+        super().__init__(plan, hold_points, keep, narrator, dashboard_proxy)
         self._director = director.Director(plan, self._fleet, self._background, narrator.say)
         self._job = JobKeeper(self._fleet, plan.scenario.job)
 

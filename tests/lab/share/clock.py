@@ -58,7 +58,7 @@ class Correction:
         return moment + self._behind_at(moment)
 
     def nanoseconds(self, moment_ns):
-        """0 stands for never, and stays."""
+        """Corrects a time in nanoseconds. 0 means never, and is left as it is."""
         return moment_ns and moment_ns + round(self._behind_at(moment_ns / 1e9) * 1e9)
 
     def _behind_at(self, moment):

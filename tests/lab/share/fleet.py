@@ -10,7 +10,7 @@ from tests.lab.fleet.deployment import Deployment
 from tests.lab.fleet.host import GUEST_RECORD_DIR, HUGE_DIR
 from tests.lab.fleet.testbed import agent_flags
 from tests.lab.plan.topology import CONTROL_PORT, Place
-from tests.lab.share.tenants import DISKS, TenantController, TenantHost
+from tests.lab.share.machines import DISKS, SharedMachineController, SharedMachineHost
 
 # Machines are started by hand, and not at one moment.
 START_PATIENCE_S = 600
@@ -18,7 +18,7 @@ START_PATIENCE_S = 600
 
 @dataclass(frozen=True)
 class _Endpoint:
-    """A controller as the API's client knows it from afar: always worth a try."""
+    """A controller on another machine. The client can't see whether it runs, so it always tries."""
 
     name: str
     place: Place
@@ -44,10 +44,12 @@ class FleetShare(Deployment):
         for name in layout.on([index]):
             place = topology.places[name]
             if name in topology.controllers:
-                self.controllers[name] = TenantController(place, records, topology)
+                self.controllers[name] = SharedMachineController(place, records, topology)
             else:
                 own_flags = flags | {"tls-dir": credentials.tls_dir("hosts", name)}
-                self.hosts[name] = TenantHost(place, records, own_flags, layout.lane_ports[name])
+                self.hosts[name] = SharedMachineHost(
+                    place, records, own_flags, layout.lane_ports[name]
+                )
         self.machines = self.hosts | self.controllers
         first = index % len(places)
         self.api = Api([_Endpoint(p.name, p, p.name) for p in places[first:] + places], records)

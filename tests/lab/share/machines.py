@@ -13,7 +13,7 @@ from tests.lab.fleet.machine import Machine
 DISKS = sandbox.ROOT / "disks"
 
 
-class _Tenant(Machine):
+class _OnSharedMachine(Machine):
     def __init__(self, place, filters, records):
         super().__init__(place, filters, records)
         self.data_dir = DISKS / self.name
@@ -23,7 +23,7 @@ class _Tenant(Machine):
         return contextlib.nullcontext()
 
 
-class TenantHost(Host, _Tenant):
+class SharedMachineHost(Host, _OnSharedMachine):
     def __init__(self, place, records, flags, lane_port):
         super().__init__(place, None, records, flags)
         self.lane_address = f"{place.address}:{lane_port}"
@@ -39,7 +39,8 @@ class TenantHost(Host, _Tenant):
         }
 
     def power_off(self):
-        """For a patch. The host has no port of its own to darken, so its peers see a close."""
+        """Powers off for a patch. The host has no switch port of its own, so its peers see
+        connections close."""
         with self._lock:
             self.before_kill()
             self._faults["off"] += 1
@@ -57,6 +58,6 @@ class TenantHost(Host, _Tenant):
         return power_on
 
 
-class TenantController(Controller, _Tenant):
+class SharedMachineController(Controller, _OnSharedMachine):
     def __init__(self, place, records, topology):
         super().__init__(place, None, records, topology, power_probe=False)

@@ -17,7 +17,8 @@ from tests.lab.run.runbook import FINAL_STATES, JobKeeper, Patcher
 from tests.lab.share import clock
 from tests.lab.share.fleet import START_PATIENCE_S, FleetShare
 
-# For the last words of a migration, and for a machine that was cut off to catch up.
+# Time for migrations to exchange their last messages, and for a machine that was cut off to catch
+# up.
 _SETTLE_S = 60
 
 
