@@ -1,7 +1,7 @@
 ferry_library(ferry_migration
-  budget.cc destination_paths.cc loss_window.cc path_finder.cc pinger.cc ration.cc rounds.cc
-  destination.cc destination_channel.cc destination_transfer.cc fetch_order.cc gate.cc orders.cc
-  pacer.cc page_range.cc page_server.cc page_set.cc precopy.cc puller.cc record.cc side.cc source.cc
+  budget.cc destination.cc destination_channel.cc destination_paths.cc destination_transfer.cc
+  fetch_order.cc gate.cc loss_window.cc orders.cc pacer.cc page_range.cc page_server.cc page_set.cc
+  path_finder.cc pinger.cc precopy.cc puller.cc ration.cc record.cc rounds.cc side.cc source.cc
   source_channel.cc window.cc
   LINKS ferry_wire)
 
@@ -10,6 +10,6 @@ ferry_library(ferry_migration_testing testing/pair.cc LINKS ferry_migration)
 ferry_test(migration_test
   destination_channel_test.cc fetch_order_test.cc gate_test.cc pacer_test.cc page_range_test.cc
   pacer_rate_test.cc page_set_test.cc path_finder_test.cc precopy_test.cc
-  puller_test.cc window_test.cc
+  puller_test.cc ration_test.cc window_test.cc
   transcripts/channel_test.cc transcripts/end_test.cc transcripts/handover_test.cc
   LINKS ferry_migration_testing rapidcheck)

@@ -13,16 +13,16 @@ namespace ferry::migration {
 // Whether the switches send the urgent lane's packets, which are marked DSCP EF, ahead of bulk.
 enum class Priorities { kDetect, kHonoured, kIgnored };
 
-// What the pacers of one host share, after the Congestion Manager (RFC 3124): how many of them are
-// sending, so that together they are as bold as one flow; what is known of the path to each
-// other host, so that no migration learns it again; and the ration. Losing it costs only time.
-// Thread-safe.
+// What the pacers of one host share, as in the Congestion Manager (RFC 3124). It counts the
+// migrations that are sending, so that together they take one flow's share. It keeps what is known
+// of the path to each other host, so that a new migration need not measure it again. And it holds
+// the host's ration. None of this needs to survive a crash. Thread-safe.
 class Budget {
  public:
   struct Knowledge {
     Duration least_round_trip = Duration::max();
     double capacity = 0;   // bytes a second, for all of this host's migrations on the path
-    Time suspected_until;  // the later, the more evidence of other traffic in the path's queue
+    Time suspected_until;  // the later this is, the more signs of other traffic there have been
     bool has_priorities = false;
   };
 

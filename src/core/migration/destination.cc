@@ -1,4 +1,4 @@
-// The guest's fate on the destination: every change of phase is in this file.
+// The destination's phases. Every change of phase is in this file.
 #include "core/migration/destination.h"
 
 #include "wire/guest_state.h"
@@ -12,7 +12,8 @@ using Message = wire::LaneMessage;
 constexpr size_t kMaxRangesListed = 1024;
 constexpr uint64_t kPageMapParts = 128;
 
-// A coarse picture, from a few words of each part, so that its cost is the same at any size.
+// A coarse map of the held pages, for the dashboard. It samples each part, so its cost is the same
+// for any size of guest.
 std::string sketch(const PageSet& held) {
   constexpr uint64_t kSamples = 8;
   const uint64_t pages = held.all().size();
@@ -89,7 +90,7 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
   }
   if (!admit_frame(lane, frame, now)) return std::nullopt;
   if (!frame.message.has_source_gone()) on_source_answered(now);
-  // A heartbeat answers nothing: it comes even if all that we send is lost.
+  // A heartbeat does not count as an answer, because it arrives even if all that we send is lost.
   if (!frame.message.has_heartbeat()) {
     finder_.on_heard(lane.index, now);
     if (!frame.message.has_pong()) pinger_.on_answer(lane.index);
@@ -165,7 +166,8 @@ void Destination::on_load_answer(const GuestAnswer& answer) {
     return note("started");
   }
   if (answer.kind == GuestAnswer::Kind::kOverdue) {
-    // Waiting for pages is not the guest's fault, and with no source nobody could take it back.
+    // Don't refuse an overdue load while it is waiting for pages, or while no source could take the
+    // guest back.
     const bool faulted = std::exchange(std::get<Loading>(state_).faulted, false);
     if (faulted || puller_.blocked_vcpus() > 0 || source_gone_) return;
   }
@@ -190,8 +192,9 @@ void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
   }
 }
 
-// A controller may be wrong, so its word ends the migration only if the source, were it alive,
-// would need nothing that is here: neither the guest's writes nor the refusal that gives it back.
+// A controller may be wrong that the source is dead. So its verdict ends the migration only if a
+// live source would need nothing from here: neither the guest's writes, nor the refusal that gives
+// the guest back.
 void Destination::heed_source_dead(Time now) {
   refuse(*source_called_dead_);
   if (phase() == Phase::kFinished) record_.phase = Phase::kCompleted;
@@ -238,7 +241,8 @@ void Destination::on_guest_died() {
 
 void Destination::advance(Time now) {
   advanced_at_ = now;
-  // A guest that won't take its state is better kept on the source, if there still is one.
+  // Don't finish before the guest has started. If it can't load its state, the source should keep
+  // it.
   if (phase() == Phase::kStarted && gate_.held().missing() == 0 &&
       (guest_started_ || source_gone_)) {
     record_.phase = Phase::kFinished;
@@ -293,15 +297,15 @@ wire::Outcome Destination::missing_pages() const {
 }
 
 wire::Status Destination::status() const {
-  wire::Status word;
-  if (phase() == Phase::kStarted) word.set_phase(wire::PHASE_STARTED);
+  wire::Status status;
+  if (phase() == Phase::kStarted) status.set_phase(wire::PHASE_STARTED);
   if (phase() == Phase::kFinished) {
-    word.set_phase(wire::PHASE_FINISHED);
-    word.set_proof(std::string(record_.secret.view()));
+    status.set_phase(wire::PHASE_FINISHED);
+    status.set_proof(std::string(record_.secret.view()));
   }
-  if (phase() == Phase::kRefused) word.set_phase(wire::PHASE_REFUSED);
-  word.set_reason(printable(record_.reason.view()));
-  return word;
+  if (phase() == Phase::kRefused) status.set_phase(wire::PHASE_REFUSED);
+  status.set_reason(printable(record_.reason.view()));
+  return status;
 }
 
 wire::MigrationReport Destination::report(Time now) const {

@@ -10,8 +10,9 @@
 
 namespace ferry::migration {
 
-// The end that dials, pulls, and runs the guest. Built alike for a new migration and for one found
-// after a crash: the record and the two sets are all that it needs.
+// The destination of one migration: it dials the source, fetches pages and runs the guest. The same
+// constructor serves a new migration and one found after an agent crash, because the record and the
+// two page sets hold all of its lasting state.
 class Destination final : public Side {
  public:
   Destination(DestinationRecord& record, PageSet held, PageSet provisional, uint32_t bulk_lanes,
@@ -23,9 +24,10 @@ class Destination final : public Side {
 
   // The empty guest is up. A pre-copy may begin, though its memory is still being reserved.
   void on_reserving();
-  // Its memory is reserved. Until then, the source is given no cause to hand the guest over.
+  // The guest's memory is reserved. Only now may the source be told to hand the guest over.
   void on_prepared();
-  // TCP has connected. Giving up during the handshake would waste it, so the wait starts afresh.
+  // TCP has connected. The time limit starts again, because giving up during the TLS handshake
+  // would waste it.
   void on_lane_connected(LaneId lane, Time now);
   // Whether this lane or probe is still worth dialling.
   bool wants(LaneId lane) const;
@@ -57,7 +59,7 @@ class Destination final : public Side {
   struct Dialing {
     Time give_up_at;
     bool connected = false;
-    uint64_t bytes = 0;  // spent on agreeing
+    uint64_t bytes = 0;  // sent and received so far to reconcile
   };
   struct SendingMap {
     uint64_t bytes;
@@ -70,7 +72,7 @@ class Destination final : public Side {
     bool said_ready = false;
   };
 
-  // The guest's state, which is not recorded: a new agent is sent it again.
+  // The guest's vCPU and device state. It is not recorded: after a crash the source sends it again.
   struct Arriving {
     std::string bytes;
   };
@@ -89,7 +91,7 @@ class Destination final : public Side {
   // The source is known to have committed, so its pages are final.
   bool pulls_final_pages() const { return phase() == DestinationPhase::kStarted || loading(); }
 
-  // destination.cc: the guest's fate.
+  // destination.cc: changes of phase.
   Result<> on_message(const wire::LaneMessage& message, Time now);
   Result<> on_start(const wire::LaneMessage::Start& start);
   void on_load_answer(const GuestAnswer& answer);
@@ -102,7 +104,7 @@ class Destination final : public Side {
 
   // destination_channel.cc: dialling and reconciling.
   void keep_channel(Time now);
-  // `origin` has what only the caller knows: how the connection came about.
+  // `origin` is a hello with only the fields that say why this connection was made.
   void say_hello(uint32_t lane, wire::Hello origin, Time now);
   Result<> on_welcome(const wire::LaneMessage& message, Time now);
   Result<> send_map_part(Time now);
@@ -140,10 +142,11 @@ class Destination final : public Side {
   bool prepared_ = false;
   bool may_dial_early_ = false;
   bool resuming_;
-  std::optional<std::string> source_gone_;         // it said so itself, for this reason
-  std::optional<std::string> source_called_dead_;  // by a controller, since it last spoke
+  std::optional<std::string> source_gone_;  // the reason in the source's own SourceGone
+  std::optional<std::string>
+      source_called_dead_;  // a controller's reason, until the source next speaks
   Time called_dead_at_;
-  bool guest_started_ = false;  // until then the source is not told that it may free its image
+  bool guest_started_ = false;  // the source may not free its image before this
   bool guest_died_ = false;
   std::minstd_rand jitter_;
   Time advanced_at_;

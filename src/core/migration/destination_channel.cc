@@ -15,8 +15,8 @@ uint64_t wire_bytes(const wire::LaneMessage& message) {
 }  // namespace
 
 void Destination::on_channel_closed(Time now) {
-  // A channel that worked is tried again at once; a failed attempt, after a moment. Never longer:
-  // promise 4 leaves no room for a growing back-off.
+  // Redial at once after a working channel breaks, and after a short wait if an attempt failed. The
+  // wait never grows, because promise 4 leaves no time for a back-off.
   const bool failed_attempt = std::holds_alternative<Dialing>(channel_);
   const Duration wait =
       kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
@@ -34,7 +34,8 @@ void Destination::keep_channel(Time now) {
     close_channel("no answer", now);
     channel_ = Down{now};
   }
-  // Giving up comes before dialling: nothing would bring another poll once the channel is down.
+  // Give up first, so that the redial below happens in this same poll. A closed channel brings no
+  // further poll.
   if (const auto* agreed = std::get_if<Agreed>(&channel_);
       agreed && now >= agreed->lanes_due_at && !is_congested(now)) {
     for (uint32_t lane = 1; lane < lanes_; ++lane) {
@@ -42,7 +43,8 @@ void Destination::keep_channel(Time now) {
     }
   }
   if (const auto* down = std::get_if<Down>(&channel_)) {
-    // The fence waits for installs in progress, so nothing checked before it lands after it.
+    // The next epoch waits for installs in progress, so that no page admitted under the old epoch
+    // is written under the new one.
     if (now < down->dial_at || !gate_.idle()) return;
     if (phase() == DestinationPhase::kPrepared && !may_dial_early_ &&
         !(prepared_ && passes(HoldPoint::kPrepare))) {
@@ -130,7 +132,8 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   return send_map_part(now);
 }
 
-// One part a round trip, so that faults, which share the lane, are served all the while.
+// The map goes one part for each round trip, so that faults, which share the lane, are still
+// served.
 Result<> Destination::send_map_part(Time now) {
   auto* map = std::get_if<SendingMap>(&channel_);
   if (map == nullptr) return fail("an answer to no map");
@@ -157,7 +160,8 @@ void Destination::agree(uint64_t bytes, bool full_map, Time now) {
   if (phase() == DestinationPhase::kPrepared) pinger_.demand_proof();
 }
 
-// A time already passed is waiting on something else, whose arrival brings a poll.
+// A deadline in the past is left out: that step is waiting for some input, which will bring its own
+// poll.
 Time Destination::deadline() const {
   Time first = Side::deadline();
   const auto consider = [&](Time time) {

@@ -18,7 +18,7 @@ Result<> Destination::on_proceed(const wire::LaneMessage::Proceed& proceed) {
   agreed->proceeding = true;
   if (phase() != DestinationPhase::kPrepared) return {};
   record_.may_be_committed = true;
-  pinger_.demand_proof();  // again, for we may have waited long for our turn
+  pinger_.demand_proof();  // the last proof may be old, if the move waited for its turn
   if (spec().mode() == wire::HYBRID && record_.data_pages == 0) note("precopy_started");
   record_.data_pages = std::clamp<uint64_t>(proceed.data_pages(), 1, image_pages());
   puller_.on_busy_pages(*busy);
@@ -135,8 +135,8 @@ void Destination::on_installed(const Install& install, Time now) {
   auto [to_map, waited] = puller_.settle(install.fetch, now);
   record_.stall_ns += waited.count();
   if (!install.provisional) {
-    // Mapping now saves the guest a fault. Reviewed copies and a sparse image's zeros are too many
-    // to be worth it: they are mapped if touched.
+    // Mapping a page now saves the guest a fault. Pre-copied pages and a sparse image's zeros are
+    // too many to be worth it, so they are mapped when the guest touches them.
     for (const Install::Copy& copy : install.copies) to_map.push_back(copy.pages);
     if (spec().vm().huge_pages()) {
       to_map.insert(to_map.end(), install.zeros.begin(), install.zeros.end());
@@ -145,7 +145,8 @@ void Destination::on_installed(const Install& install, Time now) {
   if (!to_map.empty()) emit(MapPages{std::move(to_map)});
 }
 
-// Out of memory. Before the start that ends the migration; after it, all we can do is ask again.
+// The host is out of memory. Before the start this ends the migration. After it, we can only fetch
+// the pages again.
 void Destination::on_install_failed(const Install& install, std::string_view reason, Time now) {
   gate_.abandon(install);
   puller_.settle(install.fetch, now);
@@ -156,7 +157,8 @@ void Destination::on_install_failed(const Install& install, std::string_view rea
 
 void Destination::note_progress(uint64_t arrived, Time now) {
   const bool after_gap = !installed_at_ || now - *installed_at_ >= kNoticeableGap;
-  // Pages that come for the second time are no step of progress, and must not go unsaid.
+  // Pages that arrive a second time don't advance the progress count, so the log must show them
+  // some other way.
   if (after_gap || now - told_at_ >= kLongestUntold) {
     note("flowing");
     told_at_ = now;

@@ -1,5 +1,5 @@
-// What the protocol asks of the world. Whatever a step records is in the control block before its
-// effects are handed out, and an agent may die after any number of them.
+// The effects that the protocol asks its agent to carry out. Whatever a step records is in the
+// control block before its effects are returned, and the agent may die after any number of them.
 #pragma once
 
 #include <array>
@@ -39,7 +39,7 @@ constexpr std::array<std::string_view, 7> kHoldPointNames = {
 
 struct Pace {
   uint64_t bytes_per_s;
-  bool through_losses;  // they are not congestion, so TCP should not slow down for them
+  bool through_losses;  // losses are not congestion, so TCP should not slow down for them
 };
 struct Send {
   LaneId lane;
@@ -71,8 +71,8 @@ struct Fence {
   Epoch epoch;
   bool hang_up = true;  // if not, the peer ends the streams once it has the next epoch's hello
 };
-// What a side wants of its guest. The agent keeps at it through broken sockets, and reports back
-// with Side::on_guest_answer().
+// What a side wants of its guest. The agent repeats the request if the socket breaks, and reports
+// the result with Side::on_guest_answer().
 enum class GuestRequest {
   kTrack,   // source: keep the dirty bits until the migration ends
   kStop,    // source: stop and give the state, and stay stopped until kResume
@@ -114,8 +114,8 @@ struct Orphan {
   wire::Outcome outcome;
 };
 // The last effect, after which no input may be given. The source leaves its lanes for the
-// destination to close, lest a lane's end overtake the farewell. The guest's process on this side
-// is to be killed if the source completed, or the destination did not.
+// destination to close, so that the end of a stream cannot arrive before SourceGone. The agent must
+// kill the guest's process on a source that completed, and on a destination that did not.
 struct End {
   wire::Outcome outcome;
 };

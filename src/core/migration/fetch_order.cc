@@ -50,7 +50,7 @@ void FetchOrder::take_from(PageRange& range, uint64_t& most, const PageSet& have
 
 PageRanges FetchOrder::take(uint64_t most, const PageSet& have) {
   PageRanges taken;
-  // Scans take turns, so that one's long read-ahead doesn't keep another waiting.
+  // Scans take turns, so that one scan's long read-ahead doesn't delay another.
   while (most > 0 && !ahead_.empty()) {
     PageRange range = ahead_.front();
     ahead_.pop_front();

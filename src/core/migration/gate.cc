@@ -47,8 +47,8 @@ Install Gate::claim(bool provisional, const PageRanges& data, const PageRanges& 
   for (const Install::Copy& copy : install.copies) {
     install.first_arrivals += copy.pages.size() - provisional_.count(copy.pages);
   }
-  // A provisional copy that is being overwritten is one no longer, lest a review pass it after a
-  // crash.
+  // A page stops being provisional before it is overwritten. Otherwise, after a crash, a
+  // half-written copy could be accepted as clean.
   for_each_range(install, [this](PageRange range) { provisional_.erase(range); });
   for (const PageRange& range : good) {
     for (const PageRange& run : claim_runs(range, copied)) install.good.push_back(run);

@@ -6,7 +6,8 @@
 
 namespace ferry::migration {
 
-// The pages of one answer that may be written, and by nobody else until it is committed.
+// The pages of one answer that the caller may write. Nobody else may write them until the install
+// is committed.
 struct Install {
   struct Copy {
     PageRange pages;

@@ -8,13 +8,14 @@
 namespace ferry::migration {
 namespace {
 
-// Slower still, the gaps in an answer would look like silence. The ration spaces whole answers.
+// At a lower pace, the gaps within one answer would look like silence. A ration goes lower by
+// spacing whole answers.
 constexpr double kLeastRate = 100e3;
 constexpr double kMostRate = 16e9;
 constexpr double kFirstRate = 100e6;
 constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
 
-// The delay target.
+// The delay target: how long a queue the pacer accepts.
 constexpr Duration kLeastTarget = 80us;
 constexpr double kQueuedBytes = 12 * kKiB;  // for each host
 constexpr Duration kMostAllowance = 2ms;
@@ -26,31 +27,33 @@ constexpr double kRecoveryStep = 0.05;
 constexpr double kMostStep = 0.25;
 constexpr double kAcceleration = 1.1;
 constexpr double kGainPerSecond = 100e6;  // for each host
-constexpr double kMostAhead = 1.4;        // of what is delivered
+constexpr double kMostAhead = 1.4;        // the most that the rate may be, over what is delivered
 
-constexpr Duration kWindowAhead = 3ms;  // of the rate, for threads that are late
+constexpr Duration kWindowAhead = 3ms;  // the window covers this long, in case a thread is late
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
-constexpr Duration kMemory = 3s;  // of a queue or a loss
+constexpr Duration kMemory = 3s;  // how long a loss, or a measured capacity, is believed
 
-// How long a hint of other traffic is remembered. Over four at once, and the path is contested.
+// Each sign of other traffic adds this much suspicion, which fades in real time. A path with more
+// than four times as much is contested.
 constexpr Duration kSuspicion = 200ms;
 constexpr Duration kMostSuspicion = 5s;
-constexpr double kFloor = 0.55;  // of the capacity, which a competing pacer keeps
+constexpr double kFloor = 0.55;  // a competing pacer keeps this share of the capacity
 constexpr double kBackOff = 0.7;
 constexpr double kHeavyLoss = 0.2;
 
 uint32_t lanes_for(double rate) { return static_cast<uint32_t>(rate / kRateOfOneLane) + 1; }
 
-// Over about four rounds, or fewer if they are long.
+// A moving average over about four rounds, or fewer if the rounds are long.
 void smooth(double& average, double sample, const Round& round) {
   average += (sample - average) * std::clamp(to_seconds(round.length) / 0.1, 0.25, 0.75);
 }
 
 }  // namespace
 
-// Where one host has many migrations, so will its neighbours on the uplink. After a pause they all
-// come back at once, to a link that may have lost most of its speed.
+// A host with many migrations starts each much more slowly, because its neighbours on the uplink
+// probably have many too. After a pause the old capacity is forgotten, since the link may have lost
+// most of its speed.
 void Pacer::start(Time now) {
   crowd_ = share_.crowd(now);
   path_ = share_.recall(now);
@@ -94,7 +97,8 @@ void Pacer::end_round(const Round& round, Time now) {
   capacity_ = std::max(capacity_, std::min(delivered_, rate_));
 
   if (const std::optional<uint64_t> ration = share_.ration(now)) {
-    // The ration does the work meanwhile, and hands over at a rate that it has proved.
+    // While the host has a ration, the ration sets the rate. Startup continues from there when it
+    // ends.
     pace_ = rate_ = static_cast<double>(*ration);
     capacity_ = loss_ = 0;
     window_.reset();
@@ -105,15 +109,16 @@ void Pacer::end_round(const Round& round, Time now) {
   }
   rate_ = std::clamp(rate_, kLeastRate, kMostRate);
   pace_ = std::clamp(pace_, kLeastRate, rate_);
-  // Changing the number of lanes upsets the rate for a moment, so it lags each way.
+  // Changing the number of lanes upsets the rate for a moment, so the number changes with
+  // hysteresis.
   lanes_ = std::clamp(lanes_, lanes_for(rate_ / 1.15), lanes_for(rate_ * 1.05));
 
   path_.capacity = capacity_ * crowd_.on_path;
   share_.record(path_, now);
 }
 
-// A latecomer has never seen the path empty, and takes a full queue for its length. So heavy loss
-// counts as overload with or without a queue, and in every state.
+// A migration that starts behind a full queue mistakes that queue for the length of the path. So
+// heavy loss always lowers the rate, whether or not a queue is seen.
 void Pacer::judge_losses(const Round& round, Time now) {
   const auto lost = static_cast<double>(round.lost_bytes);
   const double share = lost / (lost + static_cast<double>(round.delivered_bytes));
@@ -134,8 +139,8 @@ void Pacer::judge_losses(const Round& round, Time now) {
   }
 }
 
-// A long path jitters even when it is empty, and its faults are slow anyway. A slow flow can't help
-// a queue of a few of its own pages, and by tolerating more than a fast one it wins its share back.
+// The target is the path's own jitter, plus the time to send a few pages. That makes it larger for
+// a slow flow, which then yields later than a fast one and wins back its share.
 Duration Pacer::target() const {
   const double own_bytes = std::max(kQueuedBytes, kFirstRate / 2 * to_seconds(jitter()));
   const Duration own = from_seconds(own_bytes / (rate_ * crowd_.sending));
@@ -151,7 +156,8 @@ Duration Pacer::queue(const Round& round) const {
 // A busy host raises the average round trip. Only a real queue delays the quickest packet too.
 bool Pacer::has_queue(const Round& round) const { return queue(round) > target() + kNoise; }
 
-// A long path's jitter brings queues that come and go by themselves.
+// On a long path, jitter alone makes queues come and go, so the weak signs of other traffic mean
+// nothing there.
 bool Pacer::is_short_path() const { return path_.least_round_trip < kNoise; }
 
 bool Pacer::has_priorities() const {
@@ -159,10 +165,12 @@ bool Pacer::has_priorities() const {
   return setting == Priorities::kDetect ? path_.has_priorities : setting == Priorities::kHonoured;
 }
 
-// A rate that is not being used proves nothing about the link. What is short may be the window.
+// The rate grows only while it is being used, since an unused rate proves nothing about the link.
+// If it is not, late threads may be the cause, so the window grows instead.
 void Pacer::grow(double step, const Round& round) {
   const double most = kMostAhead * std::max(delivered_, round.delivered());
-  rate_ = std::max(rate_, std::min(delivered_, round.delivered()) / 2);  // a backlog may show more
+  rate_ = std::max(rate_,
+                   std::min(delivered_, round.delivered()) / 2);  // a backlog can outrun the pace
   if (rate_ * (1 + step) > most) slack_ = std::min<Duration>(slack_ + 500us, 20ms);
   pace_ = rate_ = std::clamp(most, rate_, rate_ * (1 + step));
 }
@@ -177,8 +185,8 @@ Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
   if (has_queue(round)) return meet_queue(round, now);
   if (now >= path_.suspected_until) window_.reset();
 
-  // The average shows the least hint of a queue, but may be noise, or still fading after a stall.
-  // So it can only keep the rate just under a capacity that a real queue has lately confirmed.
+  // The average round trip shows even a short queue, but a busy host or an old stall raises it too.
+  // So it may only hold the rate just under a capacity that a real queue has recently confirmed.
   const bool is_fading = round.is_fading || round.average > round.quickest + target() + kNoise;
   const Duration hint = is_fading ? queue(round) : round.average - path_.least_round_trip;
   if (hint > target() && delivered_ > 0.95 * capacity_ && now < capacity_met_at_ + kMemory / 2) {
@@ -188,14 +196,15 @@ Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
     return Steady{kLeastStep};
   }
 
-  // Every host gains the same in a second, which evens out their shares. A slow flow hears late:
-  // if a crowd of them overshoots by a step for a whole round, the queue must still be short.
+  // Every host gains the same rate each second, which evens out their shares. The step is limited
+  // when rounds are long: if many slow flows overshoot by a step for a whole round, the queue must
+  // still be short.
   const double seconds = to_seconds(round.length);
   const double equal_gain = kGainPerSecond * seconds / (rate_ * crowd_.sending);
   const double recovery = delivered_ < 0.75 * capacity_ ? 1 : equal_gain;
   double step = std::max(steady.step, std::min(recovery, kRecoveryStep));
   step = std::min(step, to_seconds(kMostAllowance) / seconds);
-  // But it has few rounds, so on an idle path its steps are not tiny.
+  // A slow flow has few rounds, so it is also given a least step, which is larger on an idle path.
   grow(std::max(step, std::min(seconds / (hint < target() / 3 ? 2 : 16), kMostStep)), round);
   return Steady{std::min(steady.step * kAcceleration, kMostStep)};
 }
@@ -221,8 +230,9 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   drain.delivered_bytes += static_cast<double>(round.delivered_bytes);
   // While our own queue stands the link is full, so what is delivered is our true share of it.
   const double link = drain.delivered_bytes / to_seconds(now - drain.began_at);
-  // A link that delivers the backlog faster than we had been sending only had a hiccup. One answer
-  // more than usual in a round shows nothing.
+  // If the link delivers the backlog faster than we had been sending, it only stalled for a moment,
+  // and our rate was not the cause. The excess must be over a few pages, since answers arrive in
+  // lumps.
   const double excess = (round.delivered() - 1.1 * rate_) * to_seconds(round.length);
   drain.was_hiccup |= round.delivered() > 1.3 * rate_ && excess > 3 * kQueuedBytes;
   if (!has_queue(round)) return end_drain(drain, link, now);
@@ -242,8 +252,8 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
     if (delivered_ < pace_ / 2) capacity_ = delivered_;
     pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
   } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds == 2) {
-    // On a long path slower migrations tolerate a longer queue than we do, and are no strangers for
-    // that.
+    // On a long path, slower migrations accept a longer queue than we do. Such a queue is not other
+    // traffic.
     if (queue(round) < 4 * jitter()) return end_drain(drain, link, now);
     suspect(window_ ? kMostSuspicion : 6 * kSuspicion, now);
     return begin_competing(round, now);
@@ -252,9 +262,9 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
 }
 
 Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
-  // A short burst ends before a drain can fail, but it leaves two signs: a queue that grew while we
-  // yielded, or a link that carried nearly our whole rate meanwhile. A large step of ours leaves
-  // them too, so they don't count after one.
+  // A short burst of other traffic ends before a drain can fail, but it leaves one of two signs:
+  // the queue grew while we yielded, or the link carried nearly our whole rate. A large step in our
+  // own rate leaves the same signs, so they don't count after one.
   const bool carried_our_rate = drain.lasted && link > 0.9 * rate_ && is_short_path();
   if (is_contested(now)) {
     suspect(-4 * kSuspicion, now);
@@ -266,7 +276,7 @@ Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
     capacity_met_at_ = {};
     return {drain.step_before};
   }
-  // Two rounds are too few to measure the link by.
+  // A drain of one round is too short to measure the link, so the smoothed rate counts too.
   if (!drain.lasted) link = 1.01 * std::max(link, delivered_);
   rate_ = std::clamp(link, pace_, std::max(rate_, pace_));
   capacity_ = std::max(rate_, 0.9 * capacity_);
@@ -283,12 +293,13 @@ void Pacer::suspect(Duration more, Time now) {
 
 bool Pacer::is_contested(Time now) const { return path_.suspected_until > now + 4 * kSuspicion; }
 
-// The window outlasts the gaps between bursts, as TCP's does. Were each host to test the queue in
-// its own time, each would take the others for other traffic.
+// The window is kept across the gaps between bursts, as TCP's is. All hosts drain at the same
+// moments of the wall clock, because a host that drained alone would mistake the others for other
+// traffic.
 Pacer::Compete Pacer::begin_competing(const Round& round, Time now) {
   if (!window_) window_.emplace(std::min(rate_, 2 * delivered_) / 2 * to_seconds(round.quickest));
   follow_window(round);
-  // Draining costs us our share, so it is done more seldom once it has failed again.
+  // Each drain gives up our share for a while, so drains are rarer once one has failed twice.
   const bool is_sure =
       path_.suspected_until > now + kMostSuspicion / 2 || round.length > kDrainInterval / 8;
   return {.since = now,
@@ -301,7 +312,7 @@ Pacer::State Pacer::next(Compete compete, const Round& round, Time now) {
   compete.delivered_bytes += static_cast<double>(round.delivered_bytes);
   if (!has_priorities()) {
     if (queue(round) <= target()) {
-      // A queue that went although we had hardly yielded was a burst.
+      // If the queue went although we had hardly yielded, it was a burst of other traffic.
       const double sent = compete.delivered_bytes / to_seconds(now - compete.since);
       if (sent > kBackOff * compete.delivered_before && is_short_path()) suspect(kSuspicion, now);
       return Steady{kRecoveryStep};
@@ -319,17 +330,20 @@ void Pacer::follow_window(const Round& round) {
       std::min(window_->rate(round), kMostAhead * std::max(delivered_, round.delivered()));
 }
 
-// TCP's average takes a while to show a queue, so only one that has stood for long can tell.
+// Priorities are honoured if the urgent lane's round trip stays short behind a long queue. TCP's
+// average is slow to rise, so only a queue that has stood for a while is used.
 void Pacer::judge_priorities(const Round& round, const Compete& compete, Time now) {
   constexpr int kVotesNeeded = 16;
-  if (!round.urgent_average || !has_queue(round) || now - compete.since < kDrainInterval / 2)
+  if (!round.urgent_average || !has_queue(round) || now - compete.since < kDrainInterval / 2) {
     return;
+  }
   const bool overtook = *round.urgent_average - path_.least_round_trip < queue(round) / 4;
   priority_votes_ = std::clamp(priority_votes_ + (overtook ? 1 : -1), -kVotesNeeded, kVotesNeeded);
   if (std::abs(priority_votes_) == kVotesNeeded) path_.has_priorities = overtook;
 }
 
-// One lane's own TCP may have less than a fair share for seconds after a loss. Two seldom both do.
+// A lone migration competes on two lanes. One lane's own TCP can stay under a fair share for
+// seconds after a loss.
 uint32_t Pacer::lanes(uint32_t lanes_up) const {
   return std::min(std::max(lanes_, window_ && crowd_.sending == 1 ? 2U : 1U), lanes_up);
 }
@@ -338,17 +352,13 @@ uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
   return static_cast<uint64_t>(pace_) / lanes(lanes_up);
 }
 
-// Until the rate is borne out, it is the window that keeps a crowd from flooding the link.
+// The window follows what has been delivered, so that migrations with an untested rate cannot flood
+// the link.
 uint64_t Pacer::window_pages() const {
   const bool competes = window_.has_value();
   const Duration empty = delivered_ > 0 ? path_.least_round_trip : 0ns;
   const Duration ahead = kWindowAhead + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
   return static_cast<uint64_t>(std::min(rate_, 2 * delivered_) * to_seconds(ahead)) / kPageBytes;
-}
-
-std::string_view Pacer::state_name() const {
-  constexpr std::array<std::string_view, 4> kNames = {"startup", "steady", "drain", "compete"};
-  return kNames.at(state_.index());
 }
 
 }  // namespace ferry::migration

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <array>
 #include <optional>
-#include <string_view>
 #include <variant>
 
 #include "core/migration/budget.h"
@@ -17,7 +15,7 @@ namespace ferry::migration {
 //
 //                      a queue              it outlasts our yielding
 //     Startup, Steady ─────────▶ Drain ────────────────────────────▶ Compete
-//             ▲                   │ ▲       four times a second        │
+//             ▲                   │ ▲       1 to 4 times a second      │
 //             │     it is gone    │ └──────────────────────────────────┤
 //             └───────────────────┴────────────────────────────────────┘
 //
@@ -26,7 +24,7 @@ namespace ferry::migration {
 // 2018), and going back to Drain is LEDBAT++'s periodic slowdown. Increases are coupled across a
 // host's migrations, as in RFC 6356. docs/internals/congestion.md explains it all.
 //
-// The kernel's TCP runs underneath, so a lane never sends faster than plain TCP would.
+// The kernel's TCP runs underneath, and may send a lane's bytes more slowly than the pace.
 // Rates are in bytes a second.
 class Pacer {
  public:
@@ -44,11 +42,10 @@ class Pacer {
   uint64_t lane_rate(uint32_t lanes_up) const;
   // What the destination should keep asked for, so that a late thread doesn't idle the link.
   uint64_t window_pages() const;
-  // See ration.h.
+  // This migration's part of the host's ration, if there is one (ration.h).
   std::optional<uint64_t> ration(Time now) const { return share_.ration(now); }
   // Packets are lost with no queue to explain it, so TCP should not slow down for them.
   bool is_lossy(Time now) const { return now < lossy_until_; }
-  std::string_view state_name() const;
 
  private:
   struct Startup {};
@@ -57,15 +54,15 @@ class Pacer {
   };
   struct Drain {
     Time began_at;
-    Time cut_at;
-    Time yielding_since;  // we have sent less than the link delivers
-    Duration queue;       // in the last round
+    Time cut_at;          // when the pace was first lowered
+    Time yielding_since;  // since when our pace has been under what the link delivers
+    Duration queue;       // as of the last round
     double delivered_bytes;
-    double step_before;
-    bool grew = false;
+    double step_before;  // Steady's
+    bool grew = false;   // the queue did, after the pace was lowered
     bool was_hiccup = false;
-    bool lasted = false;  // for more than one round
-    uint32_t futile_rounds = 0;
+    bool lasted = false;         // for more than one round
+    uint32_t futile_rounds = 0;  // in a row, in which yielding did not shrink the queue
   };
   struct Compete {
     Time since;
@@ -116,7 +113,7 @@ class Pacer {
   double loss_ = 0;  // the share of bytes sent again, smoothed
   Time lossy_until_;
   int priority_votes_ = 0;
-  std::optional<LossWindow> window_;  // from the first competing until the path is uncontested
+  std::optional<LossWindow> window_;  // kept from the first Compete until all suspicion has faded
 };
 
 }  // namespace ferry::migration

@@ -86,7 +86,7 @@ void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRan
   }
 }
 
-// False also for an id too old to be remembered, which only costs its pages another copy.
+// Also false for an id that is too old to be remembered. That only costs its pages another copy.
 bool PageServer::is_first_of_its_id(uint64_t fetch) {
   if (fetched_again_.size() == kMaxUnsettled && fetch < *fetched_again_.begin()) return false;
   if (!fetched_again_.insert(fetch).second) return false;

@@ -5,7 +5,8 @@
 namespace ferry::migration {
 namespace {
 
-// SplitMix64's finalizer. The digest catches our own mistakes; TLS deals with enemies.
+// SplitMix64's finalizer. The digest only has to catch our own mistakes, since TLS keeps attackers
+// out.
 uint64_t mix(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
   value = (value ^ (value >> 27)) * 0x94d049bb133111eb;

@@ -7,10 +7,11 @@
 
 namespace ferry::migration {
 
-// One way from the destination to the source. Of two paths that work, the lesser is the better.
+// One way from the destination to the source. Of two paths that work, the one that compares lower
+// is better.
 struct Path {
   bool fallback = false;        // over the management network
-  bool small_segments = false;  // for a link that drops large packets without a word
+  bool small_segments = false;  // for a link that silently drops large packets
 
   auto operator<=>(const Path&) const = default;
 };

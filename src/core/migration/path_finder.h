@@ -16,10 +16,10 @@ namespace ferry::migration {
 // padded pong have crossed it. Until then nothing is fenced, and the source has changed nothing, so
 // a needless probe costs one handshake. There is at most one for each of the four paths:
 //
-//   path                       is probed                        replaces the channel when
-//   the present one            once a ping is overdue           it is proved, and the ping is still
-//   a worse one                somewhat later                   unanswered
-//   a better one               all the time                     that, or it has been steady
+// - The present path is probed once a ping is overdue, and a worse path somewhat later. Either
+//   probe replaces the channel if it is proved while the ping is still unanswered.
+// - A better path is probed all the time. Its probe replaces the channel in the same case, and also
+//   once it has answered promptly for a while.
 //
 // Small segments are tried only on a network where a full-sized connection opened and then stalled.
 class PathFinder {

@@ -11,7 +11,7 @@ constexpr double kMostShareRecopied = 0.5;  // of the guest's data, over all lat
 constexpr Duration kLeastSyncInterval = 50ms;
 constexpr Duration kMostSyncInterval = 10s;
 constexpr int kSyncIntervalOverCost = 16;
-constexpr uint32_t kMostLosingSamples = 3;
+constexpr uint32_t kMostSamplesBehind = 3;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ Precopy::Step Precopy::next(Pass pass, Time now) {
   // A new channel may have come since, with its own pass.
   synced_after_pass_ = synced_after_pass_ && pass == Pass::kDone;
   if (synced_after_pass_) return end_pass();
-  if (pass == Pass::kMayEndEarly && losing_samples_ >= kMostLosingSamples) return Step::kHandOver;
+  if (pass == Pass::kMayEndEarly && samples_behind_ >= kMostSamplesBehind) return Step::kHandOver;
   if (pass != Pass::kDone && is_tracking() && now < *synced_at_ + sync_interval_) {
     return Step::kWait;
   }
@@ -35,18 +35,19 @@ Precopy::Step Precopy::next(Pass pass, Time now) {
   return Step::kSync;
 }
 
-// A sample is losing if the guest undid more than half of what the first pass copied meanwhile.
+// Counts the clean copies after a dirty sync. Pre-copy is falling behind if, since the last sync,
+// the guest has dirtied more than half as many pages as were copied.
 void Precopy::take_sample(Time now) {
   const Duration took = now - *std::exchange(syncing_since_, std::nullopt);
   const PageServer::Copies copies = server_.count_copies();
   const uint64_t copied = copies.copied - last_.copied;
-  // One that spans a gap in the transfer says nothing about the link. And the busy pages come
-  // last, so the end of a pass always looks bad.
-  const bool tells = is_tracking() && now - *synced_at_ < 2 * (sync_interval_ + took) &&
-                     copied > 0 && copies.copied < server_.image_pages() / 4 * 3;
-  losing_samples_ = tells && copies.clean < last_.clean + copied / 2 ? losing_samples_ + 1 : 0;
+  // Ignore a sample that spans a gap in the transfer, since it says nothing about the link. Ignore
+  // the last quarter of the pass too: the busy pages come last, so it always looks bad.
+  const bool is_valid = is_tracking() && now - *synced_at_ < 2 * (sync_interval_ + took) &&
+                        copied > 0 && copies.copied < server_.image_pages() / 4 * 3;
+  samples_behind_ = is_valid && copies.clean < last_.clean + copied / 2 ? samples_behind_ + 1 : 0;
   last_ = copies;
-  // The first also write-protects the memory, so it is no guide to the cost of the others.
+  // The first sync also write-protects the memory, so its cost is no guide to the later ones.
   const int factor = is_tracking() ? kSyncIntervalOverCost : 1;
   sync_interval_ = std::clamp(factor * took, kLeastSyncInterval, kMostSyncInterval);
   synced_at_ = now;

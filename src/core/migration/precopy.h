@@ -9,21 +9,22 @@ namespace ferry::migration {
 
 constexpr uint64_t kFewDirtyPages = 8;  // post-copy brings these in one round trip
 
-// Whether another pass pays, in any one unit: the last had to copy `before`, and left `dirty`.
-// `recopied` is the sum of the passes after the first, and `data` the size of the first.
+// Whether another pre-copy pass is worth making. The last pass had to copy `before`, and left
+// `dirty`. `recopied` is the sum of the passes after the first, and `data` is the size of the
+// first. All are in the same unit.
 bool another_pass_pays(double dirty, double before, double recopied, double data);
 
 // The source's decisions in hybrid mode: when to have the guest bring its dirty bits up to date (a
 // dirty sync), whether to make another pass, and when to hand over. The guest is never slowed
-// down, so pre-copy ends when it stops paying, and post-copy brings what is left. Nothing here
-// bears on safety, and none of it needs to survive a crash.
+// down, so pre-copy ends when it no longer gains on the guest, and post-copy brings what is left.
+// Nothing here bears on safety, and none of it needs to survive a crash.
 class Precopy {
  public:
   enum class Step { kWait, kSync, kAnotherPass, kHandOver };
   enum class Pass {
     kUnderWay,
     kMayEndEarly,  // the destination has room for the guest
-    kDone,         // and a copy of every page
+    kDone,         // the destination has room, and a copy of every page
   };
 
   Precopy(const PageServer& server, const SourceMemory& memory)
@@ -38,7 +39,7 @@ class Precopy {
   Step next(Pass pass, Time now);
   void on_synced() { answered_ = true; }
 
-  // Those that have ended, and the pages that the last of them left.
+  // How many passes have ended, and how many pages the last one left dirty.
   uint32_t passes() const { return passes_; }
   uint64_t dirty_pages() const { return last_.copied - last_.clean; }
 
@@ -55,7 +56,7 @@ class Precopy {
   Duration sync_interval_{};
 
   PageServer::Copies last_;
-  uint32_t losing_samples_ = 0;  // in a row
+  uint32_t samples_behind_ = 0;  // in a row
   uint32_t passes_ = 0;
   uint64_t pass_pages_ = 0;  // that a later pass has to copy
   uint64_t recopied_pages_ = 0;

@@ -51,7 +51,8 @@ void Puller::begin_another_pass() {
 void Puller::on_fault(PageIndex page, Time now) {
   auto wait = waits_.find(page);
   if (wait == waits_.end()) {
-    // Only a guest that misbehaves has more. Bulk transfer will get to its pages.
+    // Only a misbehaving guest has more faults than this at once. Bulk transfer will bring its
+    // pages.
     if (waits_.size() >= 2 * kMaxVcpus) return;
     const PageRange ask_for = final_order_.on_fault(page, gate_.held().pages());
     wait = waits_.emplace(page, Wait{.since = now, .ask_for = ask_for}).first;
@@ -204,7 +205,8 @@ void Puller::abandon_fetches() {
   for (const auto& [id, question] : questions_) {
     FERRY_CHECK(!question.answered);
     forget(question);
-    // Beyond this the digests will differ, and the full map puts it right.
+    // If the list is cut short, the digests will differ, and the two sides then reconcile by the
+    // full map.
     if (unanswered_.size() < 2 * kMaxFetchesInFlight) unanswered_.push_back(id);
   }
   questions_.clear();

@@ -12,8 +12,8 @@ namespace ferry::migration {
 
 constexpr size_t kMaxFetchesInFlight = 128;
 
-// The destination's questions: what it has asked for, what it asks next, and the ledger by which
-// the source learns which answers arrived. None of it needs to survive a crash.
+// The destination's fetches: those in flight, the next to send, and the ledger that tells the
+// source which answers arrived. None of it needs to survive a crash.
 class Puller {
  public:
   Puller(const wire::MigrationSpec& spec, const Gate& gate);
@@ -33,12 +33,12 @@ class Puller {
   std::optional<wire::Fetch> next_precopy(uint32_t on_lane, Time now);
   std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
 
-  // The kind of a fetch that awaits this answer, which it then no longer does.
+  // Marks the fetch as answered, and gives its kind. Fails if the answer is not what was asked for.
   Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data);
 
-  // The pages that an accepted review calls good.
+  // The provisional copies that the source found still clean after the handover.
   void on_review(const PageRanges& good);
-  // The pages of an accepted answer that are no provisional copies.
+  // The final pages in an accepted answer.
   void on_final(const PageRanges& pages);
 
   struct Unblocked {
@@ -99,9 +99,9 @@ class Puller {
   uint64_t next_fetch_ = 0;
   std::vector<uint64_t> settled_;
   std::vector<uint64_t> unanswered_;
-  // Called good by a review, though their copies never came; or dropped at the gate, where a hybrid
-  // copy was being written. The source's mirror has them, so the ledger counts them too; they are
-  // fetched like any other.
+  // Pages that the source believes we hold, though we don't: it found them clean but their copies
+  // never came, or the gate dropped them while a provisional copy was being written. The ledger
+  // counts them, to agree with the source, and they are fetched again.
   PageRanges credited_;
 };
 

@@ -9,7 +9,8 @@ namespace {
 constexpr uint32_t kLeastCrowd = 4;
 constexpr double kFirstRate = 128 * kKiB;
 constexpr double kLeastRate = 3 * kPageBytes;
-// For each migration. Above this it hears often enough for its own pacer to do the work.
+// The ration ends at this rate for each migration, where its own pacer gets enough round trips to
+// take over.
 constexpr double kAmpleRate = 1e6;
 constexpr Duration kLifetime = 4s;  // without a loss
 
@@ -53,7 +54,7 @@ void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) 
   end_period(*std::exchange(period_, Period{now}), migrations, now);
 }
 
-// Light loss with no queue is a bad cable, which sending less would not mend.
+// Light loss with no queue is not congestion, so it does not lower the rate.
 void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
   const double sent = period.delivered_bytes + period.lost_bytes;
   const double seconds = to_seconds(now - period.began_at);

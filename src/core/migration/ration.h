@@ -6,11 +6,12 @@
 
 namespace ferry::migration {
 
-// All that one host may send while its network is overloaded, as when a rebooted switch comes back
-// with a fraction of its uplink. Even one fault at a time from each guest is then too much, and a
-// single migration hears too seldom to find its share. So the host finds one rate from all of its
-// lanes' losses, and each destination spaces its fetches, faults included, to an equal part of it.
-// This is Swift's pacing below one packet a round trip, done for the whole host.
+// A limit on all that one host sends while its network is overloaded, as when a rebooted switch
+// comes back with a fraction of its uplink. Even one fault at a time from each guest is then too
+// much, and each migration gets too few round trips to find its own share. So the host finds one
+// rate from the losses on all of its lanes, and each destination spaces its fetches, faults
+// included, to an equal part of that rate. This is Swift's pacing below one packet a round trip,
+// done for a whole host.
 class Ration {
  public:
   // This many migrations are resuming together, on a link that may have lost most of its speed.

@@ -58,10 +58,12 @@ struct Record {
   void begin(const wire::Orders::Migrate& order);
   wire::MigrationSpec spec() const;
 
-  // A migration begins only on certificates that are in date. Those that it would have accepted
-  // then stay good for it, so that neither their expiry nor a step of the clock strands the guest.
+  // A migration begins only with certificates that are in date. Any certificate that was in date
+  // then stays acceptable for this migration, so that neither its expiry nor a step of the clock
+  // strands the guest.
   Result<> check_peer_dates(const Validity& validity, Duration today) const;
-  // Only once the peer has passed every other check, or a third host could move the date.
+  // Call this only once the peer has passed every other check. Otherwise a third host could move
+  // the trusted date.
   void trust_peer(const Validity& validity, Duration today);
 };
 
@@ -98,9 +100,9 @@ struct DestinationRecord : Record {
   StoredBytes<wire::kProofBytes> secret;
   // The source commits only after we have acted on its Proceed.
   uint32_t may_be_committed;
-  uint32_t bandwidth_mbit;  // the spec's at first
-  // Started or refused, and a controller says that the source is dead. That may be wrong, so
-  // everything is kept for the source's return.
+  uint32_t bandwidth_mbit;  // the operator's cap, which starts as the spec's
+  // Set when a controller says that the source is dead, after the guest was started or refused. The
+  // controller may be wrong, so everything is kept in case the source returns.
   std::atomic<uint32_t> orphaned;
 
   // The earlier proofs, and this migration's own once it has finished, end to end.

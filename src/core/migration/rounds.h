@@ -28,8 +28,9 @@ struct Round {
   Duration average = Duration::max();  // at its lowest
   Duration quickest_ever = Duration::max();
   std::optional<Duration> urgent_average;
-  // A slow lane reports TCP's average as its quickest, and that remembers a queue long after it has
-  // gone. A real queue would not still be shrinking after so long a round.
+  // A slow lane is not timed, and reports TCP's average as its quickest round trip. That average
+  // stays high long after a queue has gone. This is set if it is still falling after a round in
+  // which any real queue would have drained.
   bool is_fading = false;
 
   double delivered() const { return static_cast<double>(delivered_bytes) / to_seconds(length); }

@@ -6,7 +6,7 @@ namespace ferry::migration {
 namespace {
 
 constexpr Duration kCongestionRemembered = 5s;
-// It leaves 4 s of promise 4 for the redial.
+// This leaves 4 s of promise 4's 10 s for the redial.
 constexpr Duration kCongestedSilenceLimit = 6s;
 
 }  // namespace
@@ -24,7 +24,7 @@ Side::Side(Record& record, wire::Role role, const Settings& settings, Time now)
       settings_(settings),
       paused_since_(now),
       polled_at_(now) {
-  // The last agent took its channel with it.
+  // If the last agent had a channel, its crash was a pause.
   count_pause();
 }
 
@@ -66,7 +66,8 @@ Effects Side::poll(Time now) {
 
 void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
 
-// A crowd's heartbeats alone can fill a thin link.
+// Heartbeats are rarer under congestion, since those of hundreds of migrations can fill a thin
+// link.
 Duration Side::heartbeat_interval() const {
   return settings_.silence_limit / (is_congested(polled_at_) ? 2 : 6);
 }
@@ -77,8 +78,8 @@ Duration Side::silence_limit(Time since) const {
   return std::max(settings_.silence_limit, is_congested(since) ? kCongestedSilenceLimit : 0ns);
 }
 
-// A bulk lane is the likelier to lose packets on a full link, and while the urgent one works,
-// waiting for it stalls nobody.
+// A bulk lane gets twice as long. It loses more packets on a full link, and no vCPU waits for it
+// while the urgent lane works.
 Time Side::give_up_at(uint32_t lane) const {
   const Time heard_at = lanes_[lane]->heard_at;
   const Duration least = settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);

@@ -34,7 +34,8 @@ class Side {
   // Part of a frame has arrived, so the lane is slow and not silent.
   virtual void on_bytes(LaneId lane, Time now);
   virtual void on_lane_failed(LaneId lane, std::string_view reason, Time now);
-  // The peer broke the protocol. It costs this channel and nothing else.
+  // The peer broke the protocol. This channel is closed, and the migration carries on with the
+  // next.
   void on_bad_frame(LaneId lane, std::string_view reason, Time now);
   // A frame came on a lane that was fenced.
   void count_stale_frame(Epoch frame_epoch);
@@ -74,22 +75,24 @@ class Side {
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
   void expect_congestion(Time now);
-  // For a wait that began at this time.
+  // How long a wait that began at `since` may last. It is longer on a congested path.
   Duration silence_limit(Time since) const;
   // From here on, losing the channel counts as a pause.
   void mark_established();
   void close_channel(std::string_view reason, Time now);
-  // Fences a channel that works, for one on a better path. It is a pause only if that one fails.
+  // Fences a working channel in order to move to a better path. This counts as a pause only if the
+  // new channel fails.
   void retire_channel(Time now);
   // Why the last channel closed, unless pages have arrived since.
   const std::string& last_failure() const { return last_failure_; }
   void forget_failure() { last_failure_.clear(); }
   void set_path(Path path);
-  // A guest is handed over only on the best path, since it is safe where it is.
+  // A guest is handed over only on the best path, because it is safe on the source meanwhile.
   bool may_hand_over() const;
   bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
 
-  // The message is filled in through the result, which is valid until the next effect.
+  // Queues a Send effect. The caller fills in its message through the reference, which is valid
+  // until the next effect.
   Send& send(uint32_t lane, Time now);
   void emit(Effect effect) { effects_.push_back(std::move(effect)); }
   void note(std::string_view event, LogFields fields = {}) {

@@ -1,4 +1,4 @@
-// The guest's fate on the source: every change of phase is in this file.
+// The source's phases. Every change of phase is in this file.
 #include "core/migration/source.h"
 
 #include "wire/guest_state.h"
@@ -62,19 +62,19 @@ Result<> Source::complete(std::string_view proof) {
 
 // Promise 1: the refusal below is the only way back from kCommitted. It comes from the very control
 // block that we committed to, which check_hello has seen to.
-Result<> Source::on_status(const wire::Status& word) {
-  if (word.phase() == wire::PHASE_PREPARED) return {};
-  if (word.phase() == wire::PHASE_REFUSED) {
+Result<> Source::on_status(const wire::Status& status) {
+  if (status.phase() == wire::PHASE_PREPARED) return {};
+  if (status.phase() == wire::PHASE_REFUSED) {
     if (heard_started_) return fail("a refusal after the start");
     if (phase() == Phase::kOffered || phase() == Phase::kCommitted) {
-      reason_ = "the destination refused: " + printable(word.reason());
+      reason_ = "the destination refused: " + printable(status.reason());
       record_.phase = Phase::kAborted;
     }
     return {};
   }
   if (!committed()) return fail("a start before the commit");
   heard_started_ = true;
-  return word.phase() == wire::PHASE_FINISHED ? complete(word.proof()) : Result<>();
+  return status.phase() == wire::PHASE_FINISHED ? complete(status.proof()) : Result<>();
 }
 
 void Source::on_verdict(const wire::Orders::Verdict& verdict) {
@@ -160,7 +160,8 @@ void Source::hand_over(Time now) {
   }
 }
 
-// Only what the destination lacks, so that a large state gets across a path that keeps breaking.
+// Sends only the part that the destination lacks, so that a large state gets across a path that
+// keeps breaking.
 void Source::send_state(Time now) {
   const std::string_view state = memory_.saved_state();
   if (!state.empty() && state_bytes_held_ >= state.size()) return;
@@ -189,7 +190,7 @@ void Source::advance(Time now) {
     emit(AskGuest{GuestRequest::kResume});
     return leave(wire::Outcome::ABORTED, reason_);
   }
-  // No farewell: should that destination be alive after all, it must destroy nothing.
+  // Don't send SourceGone. If the destination is alive after all, it must not destroy the guest.
   if (phase() == Phase::kKept) return end({}, wire::Outcome::LOST, reason_, now);
   hand_over(now);
 }

@@ -8,8 +8,8 @@
 
 namespace ferry::migration {
 
-// The end that listens, hands the guest over, and serves its pages. Built alike for a new migration
-// and for one found after a crash.
+// The source of one migration: it accepts lanes, hands the guest over and serves its pages. The
+// same constructor serves a new migration and one found after an agent crash.
 class Source final : public Side {
  public:
   // `budget` is shared by the migrations that leave one host. Without it, this is the only one.
@@ -19,16 +19,17 @@ class Source final : public Side {
   // Makes a new record. The set of copied pages must be empty by now.
   static void offer(SourceRecord& record, const wire::Orders::Migrate& order,
                     std::string_view earlier_proofs = {});
-  // The control block that a kept image was committed to has spoken, so it was not dead after all.
+  // The destination was declared dead, and has now dialled after all. The migration carries on from
+  // the image that was kept.
   static void reopen(SourceRecord& record);
   // What an agent answers to a hello for a migration that it is sure not to have.
   static wire::LaneMessage source_gone(std::string_view reason);
 
-  // Is this hello from a control block other than the one we know? It is refused like any bad
-  // hello, but is owed a farewell: nothing else would end that side.
+  // Is this hello from a second control block, made by a late order? The hello is refused, but the
+  // agent must answer with SourceGone, since nothing else would end that destination.
   bool is_second_block(const wire::Hello& hello) const;
-  // A new connection's first frame. On success it is that lane of the migration: a stale one if its
-  // epoch is old, to be drained like any other.
+  // A new connection's first frame. On success the connection is that lane of the migration. If its
+  // epoch is old, the caller only reads it to count stale frames.
   Result<LaneId> on_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello, Time now);
   // `sample` is what TCP has learned of that lane since the last one.
   void on_frame(LaneId lane, const wire::Frame& frame, Time now,
@@ -50,7 +51,7 @@ class Source final : public Side {
   struct TakingMap {};
   struct Agreed {
     bool proceeding = false;
-    bool ready = false;  // the destination has answered that, so it was alive just now
+    bool ready = false;  // the destination has answered Proceed, so it was alive just now
   };
 
   void advance(Time now) override;
@@ -58,8 +59,8 @@ class Source final : public Side {
   bool committed() const override;
   SourcePhase phase() const { return record_.phase; }
 
-  // source.cc: the guest's fate.
-  Result<> on_status(const wire::Status& word);
+  // source.cc: changes of phase.
+  Result<> on_status(const wire::Status& status);
   Result<> complete(std::string_view proof);
   void abort(std::string_view reason);
   void commit(const std::string& state);

@@ -47,7 +47,8 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
     return fail(reason);
   }
   if (hello.lock().size() != wire::kLockBytes) return fail("a hello with no lock");
-  // A smaller image would be whole, and give its proof, with pages of this one still unsent.
+  // A destination with a smaller image would finish, and give its proof, while pages of ours were
+  // still unsent.
   if (hello.pages() != image_pages()) {
     abort("the destination was told another size of guest");
     return fail("an image of another size");
@@ -100,7 +101,8 @@ Result<> Source::welcome(Time now) {
     channel_ = TakingMap{};
   }
   mark_established();
-  // After an outage the link may be much slower. After a hung stream it is the link that it was.
+  // After an outage the link may be much slower, so the pacer starts again. After a hung stream it
+  // has not changed.
   if (record_.data_pages > 0 && !hello.rerouted()) pacer_.expect_resume(now);
   auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
   answer.set_agreed(agreed);

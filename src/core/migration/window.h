@@ -21,7 +21,8 @@ class Window {
 
   void set_cap(uint32_t mbit, Time now);
 
-  // A new channel starts small. The cap's debt stays.
+  // A new channel starts with the smallest window. Time still owed under the operator's cap is
+  // kept.
   void restart();
 
   // The size of the next fetch, or 0 if it must wait for an answer or for ready_at().

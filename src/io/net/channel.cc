@@ -19,7 +19,8 @@ namespace {
 using Socket = boost::asio::posix::stream_descriptor;
 
 constexpr Duration kBeatInterval = 500ms;
-// Silence is counted in our own beats, so a process that was frozen doesn't blame its peers.
+// Silence is counted in our own timer's ticks, so that a process that was frozen doesn't blame its
+// peers.
 constexpr int kSilentBeatsLimit = 4;
 // A handshake may queue behind thousands of others. Giving up then would only lengthen the queue.
 constexpr int kHandshakeBeatsLimit = 6;
@@ -105,15 +106,16 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     timer_.every(kBeatInterval, [this] { beat(); });
   }
 
-  // Or a flood of handshakes would silence the open channels, and so feed itself. One that we have
-  // already answered goes first: left to time out, it would waste what both ends have done.
+  // Handshakes are background work. Otherwise a flood of them would silence the open channels,
+  // whose redials would add to the flood. A handshake that we have already answered goes first,
+  // since letting it time out would waste the work of both ends.
   void shake_hands_later() {
     const auto step = [self = shared_from_this()] { self->shake_hands(); };
     const bool begun = ssl_ && BIO_number_written(SSL_get_wbio(ssl_.get())) > 0;
-    begun ? loop_.post_sequel(step) : loop_.post_background(step);
+    begun ? loop_.post_continuation(step) : loop_.post_background(step);
   }
 
-  // Not before it is needed: in a flood, most attempts never get this far.
+  // TLS is set up as late as possible, because in a flood most attempts never get this far.
   void set_up_tls() {
     ssl_.reset(SSL_new(credentials_.context().get()));
     is_client_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());

@@ -45,7 +45,7 @@ class Channel {
 
   virtual ~Channel() = default;
 
-  // Whether the peer's machine took the call, whatever came of it. Only on the loop's thread.
+  // Whether TCP connected, even if the channel then failed. Only on the loop's thread.
   virtual bool was_connected() const = 0;
 
   // Once it is open, and only on the loop's thread.

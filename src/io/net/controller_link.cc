@@ -20,9 +20,10 @@ const std::string kUnwanted = "no longer wanted";
 
 }  // namespace
 
-// Any controller can be the guide: it stays connected and says who leads whenever that changes, so
-// an election costs each host two handshakes however long it takes. A guide that leads is the
-// leader. Meanwhile one attempt at a time goes to the guide's leader, or in search of a guide.
+// The guide is whichever controller the host is connected to. It stays connected and says who leads
+// whenever that changes, so an election costs each host two handshakes however long it takes. A
+// guide that leads is the leader. Meanwhile one attempt at a time goes to the guide's leader, or in
+// search of a guide.
 //
 // A controller that doesn't answer on the main network is tried on the fallback network. While the
 // guide is reached that way, its main address is tried now and then, and takes over if it answers.

@@ -18,8 +18,8 @@ constexpr uint32_t kLinkVersion = 2;
 // of links may share one loop.
 class ControllerLink {
  public:
-  // Runs on the loop's thread, and never after the destructor has returned. Judging the term,
-  // the sequence and the incarnation is the caller's business.
+  // Runs on the loop's thread, and never after the destructor has returned. The caller must check
+  // the orders' term, sequence and incarnation.
   using OnOrders = std::function<void(wire::Orders)>;
   // Likewise: something that is not one of our controllers answered.
   using OnImpostor = std::function<void(const std::string& reason)>;

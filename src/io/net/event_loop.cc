@@ -19,8 +19,8 @@ namespace ferry::net {
 
 namespace asio = boost::asio;
 
-// Chores get as long as other work has just had, within these bounds. A fixed turn is either too
-// long for those who wait behind it, or on a busy loop too rare to get through a flood.
+// Background work gets as much time as other work has just had, within these bounds. A fixed turn
+// would either delay other work too long, or be too rare to get through a flood on a busy loop.
 constexpr Duration kShortestTurn = 5ms;
 constexpr Duration kLongestTurn = 200ms;
 
@@ -28,11 +28,11 @@ struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::vector<Task> background;
-  std::vector<Task> sequels;
+  std::vector<Task> continuations;
   bool background_posted = false;
   std::thread thread;
 
-  bool has_background() const { return !background.empty() || !sequels.empty(); }
+  bool has_background() const { return !background.empty() || !continuations.empty(); }
 
   void post_background() {
     if (!has_background() || std::exchange(background_posted, true)) return;
@@ -44,7 +44,7 @@ struct EventLoop::State {
   void do_background(Duration turn) {
     const Time end = now() + turn;
     while (has_background() && now() < end) {
-      std::vector<Task>& pile = sequels.empty() ? background : sequels;
+      std::vector<Task>& pile = continuations.empty() ? background : continuations;
       const Task task = std::move(pile.back());
       pile.pop_back();
       task();
@@ -87,8 +87,8 @@ void EventLoop::post_background(Task task) {
   state_->post_background();
 }
 
-void EventLoop::post_sequel(Task task) {
-  state_->sequels.push_back(std::move(task));
+void EventLoop::post_continuation(Task task) {
+  state_->continuations.push_back(std::move(task));
   state_->post_background();
 }
 

@@ -25,11 +25,13 @@ class EventLoop {
   void dispatch(Task task);
   void run_and_wait(const Task& task);
 
-  // For work that is dear and can wait, from the loop's own thread. It takes turns with
-  // everything else. The newest goes first: in a flood, the oldest have been given up.
+  // Queues costly work that can wait. Call it on the loop's own thread. Such work takes turns with
+  // everything else, and the newest goes first, because in a flood the oldest callers have given
+  // up.
   void post_background(Task task);
-  // A later step of such work. It goes before any new chore, so that what was begun gets finished.
-  void post_sequel(Task task);
+  // Queues a later step of background work. It goes before any new work, so that what was begun
+  // gets finished.
+  void post_continuation(Task task);
 
   boost::asio::io_context& context();
 

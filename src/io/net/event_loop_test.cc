@@ -15,7 +15,7 @@ TEST(EventLoop, WhatWasBegunGoesFirstAndThenTheNewest) {
   loop.post([&] {
     loop.post_background([&] { done.set_value(); });
     loop.post_background([&] { order += "old "; });
-    loop.post_sequel([&] { order += "begun "; });
+    loop.post_continuation([&] { order += "begun "; });
     loop.post_background([&] { order += "new "; });
   });
   done.get_future().wait();

@@ -35,7 +35,8 @@ void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
 }
 
-// Turning it on also sends any that is due. A delayed one would look like a queue to the sender.
+// Turning this on also sends any acknowledgement that is due. A delayed one would look like a queue
+// to the sender.
 void set_quick_acknowledgement(int socket, bool on) {
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, on ? 1 : 0);
 }
@@ -62,7 +63,8 @@ Lane::Lane(Fd socket, const Credentials& credentials, TlsStream::End end) {
   choose_congestion_control(socket.get());
   set_option(socket.get(), IPPROTO_TCP, kLeastRetransmitTimeoutOption, 20'000);
   set_option(socket.get(), IPPROTO_TCP, kMostRetransmitTimeoutOption, 1000);
-  // Or TCP would count its quick retries, and give up while a fenced lane is still being read.
+  // With the short timeout above, TCP would run out of retries within seconds, and close a fenced
+  // lane that is still being read.
   set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
   stream_.emplace(std::move(socket), credentials, end);
 }
@@ -80,7 +82,8 @@ void Lane::attach(Reactor& reactor, Handlers handlers) {
   });
 }
 
-// By way of this reactor's queue, so that everything here has let go of the lane first.
+// The move goes through this reactor's queue, so that every handler here has finished with the lane
+// first.
 void Lane::move_to(Reactor& reactor, Reactor::Task then) {
   reactor_->post([&reactor, then = std::move(then)] { reactor.post(then); });
   detach();
@@ -126,8 +129,9 @@ Duration Lane::usual_round_trip() const {
 }
 
 // Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.
-// So that makes do with the average, except after a stall, which it would take seconds to forget,
-// and on a long path, whose jitter would make it yield to faster lanes for good.
+// So a slow lane uses TCP's average round trip instead, with two exceptions. After a stall, the
+// average takes seconds to fall. On a long path, its jitter would make the lane yield to faster
+// lanes for good.
 Stopwatch::Samples Lane::take_samples(Duration usual, Duration least) {
   const bool is_timed =
       pace_ >= kLeastTimedRate || (pace_ != 0 && (usual > kStalledRoundTrip || least >= kLongPath));
@@ -147,8 +151,8 @@ void Lane::pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes) 
   if (std::exchange(through_losses_, through_losses) != through_losses) {
     choose_congestion_control(stream_->fd(), through_losses);
   }
-  // The pace changes only with the next answer, which may be waiting for those before it. So a
-  // backlog from a faster time must not be left to trickle out.
+  // Whatever is already queued must leave within a moment. The pace is next changed by a later
+  // answer, which waits for this backlog, so a low pace would otherwise stay for seconds.
   if (bytes_per_s < kPaceForAnyBacklog) {
     int in_kernel = 0;
     ::ioctl(stream_->fd(), SIOCOUTQNSD, &in_kernel);
@@ -213,7 +217,8 @@ void Lane::read_frames(bool unreported_bytes) {
     const size_t missing = expected_ - std::min(expected_, filled_ + stream_->undecrypted_bytes());
     wake_at(missing >= kPageBytes ? missing : 1);
   }
-  // Here an acknowledgement must not go ahead of the work, and should ride on the answer, if any.
+  // On the urgent lane the acknowledgement waits until the frames are handled, so that it can share
+  // a packet with the answer.
   if (urgent_) {
     set_quick_acknowledgement(stream_->fd(), true);
     set_quick_acknowledgement(stream_->fd(), false);
@@ -221,10 +226,10 @@ void Lane::read_frames(bool unreported_bytes) {
   if (unreported_bytes) std::shared_ptr(handlers_)->on_bytes();
 }
 
-// A paced frame comes in many packets, and a wake-up for each would cost more than decrypting it.
-// The lane still looks now and then, so that a frame that trickles in is not taken for silence.
-// Small frames are a slow lane's. Left unread, their packets would be acknowledged late, which
-// looks like a queue to the sender.
+// Sleeps until this many bytes have arrived. A paced frame comes in many packets, and a wake-up for
+// each would cost more than decrypting it. The lane still looks now and then, so that a slow frame
+// is not taken for silence. Small frames are read at once: they mean a slow lane, whose unread
+// packets would be acknowledged late and look like a queue to the sender.
 void Lane::wake_at(size_t bytes) {
   if (expected_ < kLeastFrameToWaitFor) bytes = 1;
   if (std::exchange(wake_bytes_, bytes) != bytes) {

@@ -15,12 +15,12 @@ class Lane : public std::enable_shared_from_this<Lane> {
  public:
   struct Fault {
     std::string reason;
-    bool bad_bytes;  // the peer's doing, and not the network's
+    bool bad_bytes;  // the peer broke the protocol; otherwise the network failed
   };
   // Each may close, move or reattach the lane. After on_fault it is closed.
   struct Handlers {
     std::function<void()> on_handshake = [] {};
-    std::function<void()> on_bytes = [] {};  // that finish no frame
+    std::function<void()> on_bytes = [] {};  // for bytes that complete no frame
     std::function<void(const wire::Frame&)> on_frame = [](const wire::Frame&) {};
     std::function<void(const Fault&)> on_fault = [](const Fault&) {};
   };
@@ -29,7 +29,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
     std::string head;
     std::vector<std::span<const std::byte>> payload;
     std::shared_ptr<const void> owner;
-    const std::atomic<bool>* spoilt = nullptr;  // if set after a read, the lane breaks instead
+    const std::atomic<bool>* spoilt = nullptr;  // if set while the payload is read, the lane breaks
   };
 
   Lane(Fd socket, const Credentials& credentials, TlsStream::End end);
@@ -41,13 +41,13 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void close();
   bool closed() const { return !stream_; }
 
-  // Known once the handshake is done. The dates are for the lane's migration to judge.
+  // Known once the handshake is done. The lane's migration must check the certificate's dates.
   const Identity& peer() const { return peer_; }
   const Validity& peer_validity() const { return peer_validity_; }
   const std::string& peer_key() const { return peer_key_; }
-  // For switches that have priorities; and acknowledgements wait until the frames are handled.
+  // Marks the packets DSCP EF, and delays acknowledgements until the frames have been handled.
   void mark_urgent();
-  // Fewer wake-ups, for a little delay. The lane must not move to another reactor after this.
+  // Trades a little delay for fewer wake-ups. The lane must not move to another reactor after this.
   void mark_bulk() { bulk_ = true; }
   struct Statistics {
     Duration usual_round_trip;

@@ -17,9 +17,9 @@ struct DialRequest {
   bool is_urgent = true;  // it goes ahead of those that are not
 };
 
-// Connects and shakes hands, on `reactor`. TCP would resend a lost SYN only after a second, so
-// until one is answered a fresh one goes out several times a second. Only a few of a
-// reactor's dials shake hands at once, so that a crowd comes back at the pace of its network.
+// Connects and makes the TLS handshake, on `reactor`. TCP would resend a lost SYN only after a
+// second, so a fresh one goes out several times a second until one is answered. Only a few of a
+// reactor's dials make handshakes at once (dial_queue.h).
 void dial_lane(Reactor& reactor, const Credentials& credentials, DialRequest request);
 
 }  // namespace ferry::net

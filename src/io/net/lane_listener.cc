@@ -6,7 +6,7 @@
 namespace ferry::net {
 namespace {
 
-constexpr size_t kMostStrangers = 256;
+constexpr size_t kMostPending = 256;
 constexpr Duration kTimeToIntroduce = 5s;
 
 // Only compared, never shown.
@@ -31,16 +31,16 @@ Result<> LaneListener::listen(EventLoop& accept_loop, const std::string& address
 }
 
 void LaneListener::admit(Fd socket) {
-  if (stranger_count_ >= kMostStrangers) {
+  if (pending_count_ >= kMostPending) {
     const auto most = std::ranges::max_element(
-        strangers_, {}, [](const auto& entry) { return entry.second.size(); });
+        pending_, {}, [](const auto& entry) { return entry.second.size(); });
     expel(std::string(most->first), std::shared_ptr(most->second.front()), "too many connections");
   }
   const std::string ip = peer_ip(socket.get());
   const auto lane =
       std::make_shared<Lane>(std::move(socket), credentials_, TlsStream::End::kServer);
-  strangers_[ip].push_back(lane);
-  ++stranger_count_;
+  pending_[ip].push_back(lane);
+  ++pending_count_;
 
   const std::weak_ptr<Lane> weak = lane;
   const auto on_frame = [this, ip, weak](const wire::Frame& frame) {
@@ -49,7 +49,8 @@ void LaneListener::admit(Fd socket) {
     handlers_.on_first_frame(known, frame);
   };
   const auto on_fault = [this, ip, weak](const Lane::Fault& fault) {
-    // A dialler that merely hangs up has lost a race of its own sockets.
+    // A dialler opens several sockets at once and closes the spares, so a plain hang-up is no
+    // refusal.
     if (remove(ip, weak.lock().get()) && fault.bad_bytes) handlers_.on_refused(fault.reason);
   };
   lane->attach(reactor_, {.on_frame = on_frame, .on_fault = on_fault});
@@ -59,12 +60,12 @@ void LaneListener::admit(Fd socket) {
 }
 
 bool LaneListener::remove(const std::string& ip, const Lane* lane) {
-  const auto entry = strangers_.find(ip);
-  if (entry == strangers_.end()) return false;
+  const auto entry = pending_.find(ip);
+  if (entry == pending_.end()) return false;
   const size_t removed =
       entry->second.remove_if([&](const auto& one) { return one.get() == lane; });
-  if (entry->second.empty()) strangers_.erase(entry);
-  stranger_count_ -= removed;
+  if (entry->second.empty()) pending_.erase(entry);
+  pending_count_ -= removed;
   return removed > 0;
 }
 

@@ -7,8 +7,9 @@
 
 namespace ferry::net {
 
-// Accepts lanes and sees each through its handshake and first frame. Strangers are few and
-// short-lived, and when there are too many, whoever has the most loses its oldest.
+// Accepts lanes, and takes each through its TLS handshake and first frame. Until then a connection
+// is pending. Pending connections are limited in number and in time, and when there are too many,
+// the address that has the most loses its oldest.
 class LaneListener {
  public:
   struct Handlers {
@@ -24,10 +25,10 @@ class LaneListener {
   Result<> listen(EventLoop& accept_loop, const std::string& address);
 
  private:
-  using Strangers = std::list<std::shared_ptr<Lane>>;
+  using Pending = std::list<std::shared_ptr<Lane>>;
 
   void admit(Fd socket);
-  // False if it is no longer a stranger.
+  // False if the lane is no longer pending.
   bool remove(const std::string& ip, const Lane* lane);
   void expel(const std::string& ip, const std::shared_ptr<Lane>& lane, const std::string& reason);
 
@@ -35,8 +36,8 @@ class LaneListener {
   const Credentials& credentials_;
   const Handlers handlers_;
   std::vector<std::unique_ptr<Listener>> listeners_;
-  std::map<std::string, Strangers> strangers_;  // by address
-  size_t stranger_count_ = 0;
+  std::map<std::string, Pending> pending_;  // by address
+  size_t pending_count_ = 0;
 };
 
 }  // namespace ferry::net

@@ -39,7 +39,8 @@ class Reactor {
   // These two are for the reactor's thread only, and say how it waits once nothing is ready.
   // Polls, which costs a whole core.
   void poll_until(Time time) { poll_until_ = time; }
-  // Lets events gather for that long, to be handled in one wake-up. The shortest wish counts.
+  // Lets events gather for that long, to be handled in one wake-up. Of several calls, the shortest
+  // counts.
   void batch_for(Duration duration) { batch_until_ = std::min(batch_until_, now() + duration); }
 
   // On the reactor's thread only. The handler runs while the descriptor is ready, and is kept alive

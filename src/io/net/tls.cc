@@ -25,7 +25,8 @@ std::optional<Identity> identity_of(const X509* certificate) {
   return Identity{common_name.substr(0, colon), common_name.substr(colon + 1)};
 }
 
-// So low that every sizeable move changes keys, and the code for it is never cold.
+// The limit is low enough that every sizeable move changes keys, so this code is always being
+// exercised.
 constexpr uint64_t kRecordsPerKey = uint64_t{1} << 12;  // at most 64 MiB
 
 int pass_date_errors(int passed, X509_STORE_CTX* check) {
@@ -66,8 +67,8 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const std::filesystem::path& folde
 
   SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
-  // Some machines put P-384 first. That makes a handshake four times dearer, and no stronger than
-  // our P-256 certificates. A machine that lacks one of these keeps its own list.
+  // Some machines put P-384 first. That makes a handshake four times as costly, and no stronger
+  // than our P-256 certificates. A machine that lacks one of these groups keeps its own list.
   if (SSL_CTX_set1_groups_list(raw, "X25519:P-256:P-384") != 1) ERR_clear_error();
   SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Every connection proves itself afresh, and the peer already has the authority's certificate.

@@ -12,9 +12,9 @@ namespace ferry::store {
 
 // One leader's access to its cell's records.
 //
-// The cell's fence key names the reign and counts its transactions, and each transaction swaps
-// the count that it expects for the next. So none lands after an election, twice, out of order, or
-// on a store that has lost an earlier one.
+// The cell's fence key names the leader's term and counts its transactions. Each transaction
+// compares that count and raises it. So no transaction can land after an election, twice, out of
+// order, or on a store that has lost an earlier one.
 class CellRecords {
  public:
   struct Change {
@@ -28,8 +28,8 @@ class CellRecords {
   // What the transaction that elects the leader must write to the fence.
   static std::string opening_fence(const std::string& term_name);
 
-  // One at a time. Both keep trying while the store is out of reach, and fail only if the reign is
-  // over or abandoned.
+  // Call one at a time. Both keep trying while the store is out of reach, and fail only if the term
+  // has ended or been abandoned.
   Result<std::vector<Entry>> load();
   Result<> apply(const std::vector<Change>& changes);
 

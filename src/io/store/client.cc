@@ -140,9 +140,9 @@ class GrpcClient final : public Client {
 
   void move_on_from(size_t member, const Connection& connection) {
     const std::lock_guard lock(mutex_);
-    if (connections_[member] != connection) return;  // another call has seen to it
-    // A fresh one each time. After a cut, TCP's own retries would keep the old one silent long past
-    // the heal; and gRPC drives a redial only every 5 s while no call is waiting on it.
+    if (connections_[member] != connection) return;  // another call has replaced it already
+    // Always make a new connection. After a cut, TCP's own retries would keep the old one silent
+    // long past the heal, and gRPC redials only every 5 s while no call is waiting.
     connections_[member] = nullptr;
     if (preferred_ == member) preferred_ = (member + 1) % members_.size();
   }

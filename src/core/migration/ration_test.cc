@@ -1,0 +1,81 @@
+#include "core/migration/ration.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "core/migration/window.h"
+
+namespace ferry::migration {
+namespace {
+
+constexpr uint32_t kMigrations = 10;  // on each host
+
+// Hosts that would each send 10 MB/s, on one uplink that drops whatever it can't carry.
+class RationTest : public ::testing::Test {
+ protected:
+  // Gives the share of the bytes that were lost.
+  double run(Duration duration, double link_rate, double random_loss = 0) {
+    constexpr Duration kStep = 10ms;
+    double sent = 0;
+    double lost = 0;
+    for (const Time end = now + duration; now < end; now += kStep) {
+      double offered = 0;
+      for (const Ration& host : hosts) offered += rate(host);
+      const double loss = std::max(1 - link_rate / offered, random_loss);
+      for (Ration& host : hosts) {
+        const double bytes = rate(host) * to_seconds(kStep);
+        host.on_sample({.delivered_bytes = static_cast<uint64_t>(bytes * (1 - loss)),
+                        .lost_bytes = static_cast<uint64_t>(bytes * loss),
+                        .average = offered > link_rate ? 5ms : 100us,
+                        .quickest_ever = 100us},
+                       kMigrations, now);
+      }
+      sent += offered;
+      lost += offered * loss;
+    }
+    return lost / sent;
+  }
+
+  double rate(const Ration& host) const { return host.rate(now).value_or(10e6); }
+
+  Time now{1000s};
+  std::vector<Ration> hosts{30};
+};
+
+TEST_F(RationTest, ACrowdSettlesOnAThinLinkAndIsFreedWhenItRecovers) {
+  constexpr double kThin = 6e6;
+  for (Ration& host : hosts) host.expect_crowd(kMigrations, now);
+  run(3s, kThin);
+  EXPECT_LT(run(10s, kThin), 0.15);
+  for (const Ration& host : hosts) EXPECT_GT(rate(host), kThin / 30 / 2);
+
+  run(3s, 1e9);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
+TEST_F(RationTest, ALinkThatSlowsWithoutAPauseIsRationedToo) {
+  run(2s, 6e6);
+  EXPECT_LT(run(5s, 6e6), 0.15);
+}
+
+TEST_F(RationTest, LightLossWithNoQueueIsNotOverload) {
+  run(5s, 1e9, 0.1);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
+TEST(RationedWindow, FaultsGoBeforeBulkAndNeverWaitLong) {
+  constexpr Time kNow{1000s};
+  Window window(0);
+  window.on_ration(1, kNow);
+  for (int fault = 0; fault < 100; ++fault) window.on_asked_urgently(1, kNow);
+  EXPECT_LT(window.urgent_ready_at(), window.ready_at());
+  EXPECT_LE(window.ready_at(), kNow + 4s);
+
+  window.on_ration(0, kNow);
+  EXPECT_LE(window.urgent_ready_at(), kNow);
+  EXPECT_GT(window.allowance(kNow), 0);
+}
+
+}  // namespace
+}  // namespace ferry::migration
