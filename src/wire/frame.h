@@ -26,7 +26,7 @@ struct Frame {
   std::span<const std::byte> payload;  // points into the bytes that were decoded
 };
 
-// All of a frame but its payload.
+// Encodes the header and the message. The caller sends the payload after them.
 std::string encode_frame_head(Epoch epoch, const LaneMessage& message, uint64_t payload_pages);
 
 // The whole length of the frame that starts with this header.

@@ -1,6 +1,6 @@
 #pragma once
 
-// A guest's state on its socket. One that is too large for a packet travels in a file in memory.
+// Passes a guest's device state over its socket. A state too large for one packet goes in a memfd.
 
 #include <string>
 #include <string_view>

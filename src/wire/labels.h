@@ -18,7 +18,7 @@ using Labels = google::protobuf::RepeatedPtrField<std::string>;
 // guest a name.
 Result<> check_labels(const Labels& labels);
 
-// All that a selector sees of a host or a guest.
+// The full set of labels that a selector is matched against, including the built-in ones.
 struct Labelled {
   const Labels& labels;
   std::string_view name;
@@ -27,8 +27,8 @@ struct Labelled {
   std::optional<std::string_view> value_of(std::string_view key) const;
 };
 
-// A selector is terms with commas between, which must all hold: KEY=VALUE, KEY!=VALUE, KEY (it has
-// that label) or !KEY. The empty selector picks everything.
+// A selector is a comma-separated list of terms, which must all hold: KEY=VALUE, KEY!=VALUE, KEY
+// (the label exists) or !KEY. The empty selector matches everything.
 Result<> check_selector(std::string_view selector);
 bool selects(std::string_view selector, const Labelled& subject);
 

@@ -25,7 +25,8 @@ enum class Transfer {
   kClosed,      // the peer is gone
 };
 
-// The message must not be empty once encoded, for that can't be told from the end of the stream.
+// The message must not encode to zero bytes, because an empty packet reads as the end of the
+// stream.
 Result<Transfer> send_packet(int socket, const google::protobuf::MessageLite& message,
                              std::span<const int> fds = {});
 

@@ -215,8 +215,8 @@ BUGS = [
         [
             host(
                 "supervisor.cc",
-                "ours ? Duty::kRun : Duty::kWait",
-                "ours || can_run(status_) ? Duty::kRun : Duty::kWait",
+                "ours ? Desired::kRun : Desired::kWait",
+                "ours || can_run(status_) ? Desired::kRun : Desired::kWait",
             )
         ],
     ),

@@ -32,7 +32,7 @@ void Guest::enter(Stage next) {
   FERRY_CHECK(next != Stage::kVerifying || is_at_rest());
   FERRY_CHECK(next != Stage::kKept || !outbound_);
   if (stage_ == Stage::kFound && next == Stage::kAttached) {
-    // The record tells of the last arrival even once its phase has been cleared.
+    // The record keeps the last arrival's id even after its phase has been cleared.
     const std::string id = inbound_record().spec().id();
     if (is_valid_name(id)) arrived_by_ = id;
   }
@@ -124,7 +124,8 @@ bool Guest::end_migration(const MigrationPtr& migration) {
   return true;
 }
 
-// None is better than the last, which could say that a guest died here that has since moved away.
+// If the save fails, erase the old tombstone. It could make a later agent report that the guest
+// died here, when in fact it has moved away.
 void Guest::replace_tombstone(wire::Outcome tombstone) {
   tombstone_ = std::move(tombstone);
   if (!save_tombstone(tombstone_)) erase_tombstone();

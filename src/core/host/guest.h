@@ -10,10 +10,11 @@
 
 namespace ferry::host {
 
-// One copy of a VM on this host: its memory, its control block and its process, which all outlive
-// an agent. The machine supplies what can be done to it; the Host decides what is.
+// One copy of a VM on this host: its memory, its control block and its process, which all survive
+// an agent's restart. The Host decides what happens to it; a subclass carries that out.
 //
-// Its control block says who owns the VM. Its stage says how far this agent has got with it:
+// The control block records who owns the VM. The stage records how far this agent has got in taking
+// charge of the guest:
 //
 //     kNew ──▶ kFound ────┬──▶ kAttached ◀──▶ kVerifying
 //       └────▶ kLaunched ─┘        ▲
@@ -24,12 +25,12 @@ class Guest {
   using OnVerified = std::function<void(wire::Outcome::Result, std::string reason)>;
 
   enum class Stage {
-    kNew,       // the Host has yet to take it in
-    kFound,     // an earlier agent left it, and it has yet to hand back its control block
-    kLaunched,  // this agent started its process, which has yet to answer
+    kNew,       // not yet registered with the Host
+    kFound,     // left by an earlier agent; has not handed back its control block yet
+    kLaunched,  // started by this agent; has not answered yet
     kAttached,
     kVerifying,
-    kKept,  // committed to a destination that is said to be dead
+    kKept,  // committed to a destination that was declared dead; the image is kept in case it isn't
     kGone,
   };
 
@@ -40,55 +41,59 @@ class Guest {
   Key key() const { return {VmId(spec_.vm()), generation_}; }
   Stage stage() const { return stage_; }
   bool is_ours() const { return stage_ != Stage::kNew && stage_ != Stage::kGone; }
-  // It has all of its pages, and is neither leaving nor being verified.
+  // True if the guest has all of its pages, and is neither migrating away nor being verified.
   bool is_at_rest() const;
   wire::GuestReport::State state() const;
   wire::GuestReport report() const;
 
-  // Only along the arrows above.
+  // Moves to the next stage. The move must follow an arrow in the diagram above.
   void enter(Stage next);
 
-  // The migrations at work on it. One may bring it here while the next takes it away.
+  // The guest's active migrations. Both can be set: the next move may begin before the last one's
+  // outcome has been taken.
   const MigrationPtr& inbound() const { return inbound_; }
   const MigrationPtr& outbound() const { return outbound_; }
-  // Each takes up the migration that the control block tells of, in whatever phase.
+  // Each starts or resumes the migration that the control block records, in whatever phase it is.
   const MigrationPtr& begin_inbound();
   const MigrationPtr& begin_outbound();
-  // False if that migration was not one of its own.
+  // Returns false if the migration does not belong to this guest.
   bool end_migration(const MigrationPtr& migration);
 
-  // The outcome that an agent is to report if it finds the process gone.
+  // The tombstone is the outcome that an agent reports if it finds the guest's process gone.
   const wire::Outcome& tombstone() const { return tombstone_; }
   void inherit_tombstone(wire::Outcome tombstone) { tombstone_ = std::move(tombstone); }
   void replace_tombstone(wire::Outcome tombstone);
 
-  // As its Supervisor says; or unresponsive, if it was found and has not answered since.
+  // The Supervisor's view of the guest. An adopted guest has no Supervisor until it answers, and is
+  // reported as unresponsive if that takes too long.
   wire::GuestCondition condition() const;
   void tick();
-  // Gives the condition that was current at the last call, if there was one.
-  std::optional<wire::GuestCondition> remember(const wire::GuestCondition& condition) {
+  // Stores the condition and returns the previous one, so that the Host can log changes.
+  std::optional<wire::GuestCondition> exchange_condition(const wire::GuestCondition& condition) {
     return std::exchange(last_condition_, condition);
   }
 
-  // The rest is the machine's to supply.
+  // The subclass implements the rest.
 
-  // Its control block. That of a guest that was found can't be had until it has answered.
+  // The two records in the control block. Don't call these in kFound: the guest holds the block,
+  // and has not handed it back yet.
   virtual migration::DestinationRecord& inbound_record() const = 0;
   virtual migration::SourceRecord& outbound_record() const = 0;
   // Forgets which pages an earlier destination was given provisional copies of.
   virtual void clear_copied() = 0;
 
-  // Starts its process, whose end brings Host::on_exit(). An empty workload makes it incoming.
+  // Starts the guest's process; its exit leads to Host::on_exit(). With an empty workload, the
+  // process waits for an incoming migration.
   virtual Result<> launch(const std::string& workload) = 0;
-  // Brings Host::on_attached() or Host::on_unreachable(). From the former on, a Supervisor keeps
-  // the process doing what the control block says.
+  // Connects to the process, which leads to Host::on_attached() or Host::on_unreachable(). Once
+  // attached, a Supervisor keeps the process doing what the control block says.
   virtual void attach() = 0;
-  // Checks its memory, and answers later.
+  // Starts a check of the guest's memory. `on_verified` is called later with the result.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
-  // No later agent is to find it.
+  // Removes the guest's files, so that no later agent adopts it.
   virtual void erase() = 0;
-  // Once it has answered. The destination asks nothing of its guest before this.
+  // Tells the inbound migration that the guest has attached, and can now be sent requests.
   virtual void introduce_to(Migration& inbound) = 0;
 
  protected:
@@ -97,7 +102,7 @@ class Guest {
 
   [[nodiscard]] virtual bool save_tombstone(const wire::Outcome& tombstone) = 0;
   virtual void erase_tombstone() = 0;
-  // Its Supervisor's tick and verdict, once it has attached.
+  // These forward to the Supervisor's tick() and condition(). Called only after attaching.
   virtual void supervise() = 0;
   virtual wire::GuestCondition supervised_condition() const = 0;
   virtual MigrationPtr make_outbound() = 0;
@@ -107,7 +112,7 @@ class Guest {
   const wire::VmSpec spec_;
   const Generation generation_;
   Stage stage_ = Stage::kNew;
-  uint32_t ticks_unheard_ = 0;  // in kFound
+  uint32_t ticks_unheard_ = 0;  // ticks spent in kFound
   std::string arrived_by_;      // the migration that made this copy, if one did
   wire::Outcome tombstone_;
   std::optional<wire::GuestCondition> last_condition_;

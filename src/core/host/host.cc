@@ -1,14 +1,15 @@
-// Orders in, reports out.
+// The Host's handling of orders and reports.
 #include "core/host/host.h"
 
 namespace ferry::host {
 namespace {
 
-// A host with migrations reports at every tick.
+// The interval between an idle host's reports. A host with migrations reports at every tick.
 constexpr Duration kIdleReportInterval = 800ms;
-// Changes within this time share a report, and none is built in the middle of a handover.
+// A short delay lets several changes share one report, and keeps the work of building it out of the
+// handover's blackout.
 constexpr Duration kReportDelay = 3ms;
-// Reports cross the same uplink as pages do, and on an overloaded one they would crowd them out.
+// Report less often under congestion, because reports share the uplink with pages.
 constexpr Duration kCongestedReportDelay = kIdleReportInterval - kTickInterval;
 
 }  // namespace
@@ -36,7 +37,7 @@ void Host::obey(const wire::Orders& orders) {
     const auto found = migrations_.find(MigrationId(route.migration()));
     if (found != migrations_.end()) found->second->on_route(route);
   }
-  for (const auto& verdict : orders.verdicts()) judge(verdict);
+  for (const auto& verdict : orders.verdicts()) apply_verdict(verdict);
   for (const auto& order : orders.bandwidths()) {
     const auto found = migrations_.find(MigrationId(order.migration()));
     if (found != migrations_.end()) found->second->set_bandwidth(order.mbit());
@@ -58,7 +59,7 @@ void Host::recall(const wire::Outcome& outcome) {
 
 wire::Report Host::report() {
   state_.record_service();
-  // A refusal that the source has yet to hear is needed too: it gives the guest back.
+  // Wait for migrations as well as guests: a source needs to hear our refusal to resume its guest.
   if (guests_.empty() && migrations_.empty()) state_.note_empty();
   wire::Report report = state_.report();
   for (const auto& [key, guest] : guests_) *report.add_guests() = guest->report();
@@ -82,9 +83,10 @@ void Host::report_soon() {
 }
 
 void Host::tick() {
-  // Supervising a guest may end it.
-  for (auto entry = guests_.begin(); entry != guests_.end();)
+  // Advance the iterator first, because supervising a guest may remove it.
+  for (auto entry = guests_.begin(); entry != guests_.end();) {
     supervise(GuestPtr((entry++)->second));
+  }
   if (has_migrations() || machine_.now() - reported_at_ >= kIdleReportInterval - kTickInterval) {
     report_soon();
   }

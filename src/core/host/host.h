@@ -10,27 +10,30 @@ namespace ferry::host {
 
 constexpr Duration kTickInterval = 200ms;
 
-// An agent's mind: takes orders, gives reports, and decides what becomes of each guest. Its agent
-// may die between any two calls to the Machine. On one thread only, except where it says otherwise.
+// The state machine of one host's agent. It takes the leader's orders, builds reports, and decides
+// what happens to each guest. The agent may crash between any two calls to the Machine, so the
+// order of those calls matters. Not thread-safe, except where noted.
 class Host {
  public:
   Host(Machine& machine, State state, const std::vector<wire::Outcome>& saved_outcomes);
 
-  // The guests that an earlier agent left, alive or dead. These come before any tick, order or
-  // lane.
+  // Takes over what an earlier agent left: adopt() for a live guest, bury() for a dead one. Call
+  // these before the first tick, order or lane.
   void adopt(const GuestPtr& guest, wire::Outcome tombstone);
   void bury(const wire::Outcome& tombstone);
-  // A saved outcome that a slow disk gave up only after the start.
+  // Adds a saved outcome that was read late, because the disk was slow when the agent started.
   void recall(const wire::Outcome& outcome);
 
-  // At the start, and then every kTickInterval.
+  // Call once at the start, and then every kTickInterval.
   void tick();
   void on_leaders_orders(const wire::Orders& orders);
-  // For orders that need no term: those of the machine's own administrator.
+  // Carries out orders without checking their term. The host's own administrator uses this
+  // directly.
   void obey(const wire::Orders& orders);
   wire::Report report();
 
-  // What the host offers to real VMs, whenever the agent has looked.
+  // Records which real VMs this host can run. The agent calls it after each probe of the
+  // hypervisor.
   void set_hypervisor(const wire::Hypervisor& hypervisor);
 
   void on_attached(const GuestPtr& guest);
@@ -61,12 +64,13 @@ class Host {
   void remove(const wire::Orders::Delete& order);
   void verify(const wire::Orders::Verify& order);
   void supervise(const GuestPtr& guest);
-  void clear_away(const GuestPtr& guest, const std::string& reason);
-  void take_in(const GuestPtr& guest, Stage stage);
-  wire::Outcome death_of(const std::string& vm, Generation generation, std::string reason);
+  void remove_shut_down(const GuestPtr& guest, const std::string& reason);
+  void add_guest(const GuestPtr& guest, Stage stage);
+  wire::Outcome make_death_outcome(const std::string& vm, Generation generation,
+                                   std::string reason);
   void set_tombstone(Guest& guest, const MigrationPtr& migration);
   void destroy(const GuestPtr& guest, const wire::Outcome& tombstone);
-  void let_go(const GuestPtr& guest);
+  void forget(const GuestPtr& guest);
 
   // host_migrations.cc
   void migrate(const wire::Orders::Migrate& order);
@@ -75,7 +79,7 @@ class Host {
   void prepare(const wire::Orders::Migrate& order);
   void begin_outbound(Guest& guest);
   void begin_inbound(Guest& guest);
-  void judge(const wire::Orders::Verdict& verdict);
+  void apply_verdict(const wire::Orders::Verdict& verdict);
   void keep(const GuestPtr& guest);
   void reopen(Guest& guest);
 
@@ -85,9 +89,9 @@ class Host {
   Switchboard switchboard_;
   std::map<Guest::Key, GuestPtr> guests_;
   std::map<MigrationId, MigrationPtr> migrations_;
-  std::set<std::string> verifications_;  // under way
+  std::set<std::string> verifications_;  // the ids of those in progress
   std::atomic<bool> report_due_ = false;
-  std::atomic<bool> congested_ = false;  // in the last report
+  std::atomic<bool> congested_ = false;  // a migration in the last report was congested
   Time reported_at_;
 };
 

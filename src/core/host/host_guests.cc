@@ -1,4 +1,4 @@
-// The lives of guests: found, created, verified, ended.
+// The Host's handling of guests: adopting, creating, supervising, verifying and removing them.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,7 +11,7 @@ namespace ferry::host {
 namespace {
 
 constexpr Generation kFirstGeneration{1};
-// Long enough for a death to be seen for what it is.
+// If attaching failed because the process died, this delay lets on_exit() report the death first.
 constexpr Duration kReattachDelay = 1s;
 
 }  // namespace
@@ -19,7 +19,7 @@ constexpr Duration kReattachDelay = 1s;
 void Host::adopt(const GuestPtr& guest, wire::Outcome tombstone) {
   guest->inherit_tombstone(std::move(tombstone));
   switchboard_.withhold_source_gone(guest->key().first);
-  take_in(guest, Stage::kFound);
+  add_guest(guest, Stage::kFound);
 }
 
 void Host::bury(const wire::Outcome& tombstone) {
@@ -45,8 +45,9 @@ Result<GuestPtr> Host::reserve(const wire::VmSpec& spec, Generation generation) 
     return fail(fits.error());
   }
   uint64_t free_pages = state_.memory_pages();
-  for (const auto& [key, guest] : guests_)
+  for (const auto& [key, guest] : guests_) {
     free_pages -= std::min(free_pages, guest->spec().pages());
+  }
   if (spec.pages() <= free_pages) return machine_.reserve(spec, generation);
   return fail(fmt::format("no room: {} MiB needed, {} free", spec.pages() * kPageBytes / kMiB,
                           free_pages * kPageBytes / kMiB));
@@ -68,12 +69,12 @@ void Host::create(const wire::Orders::Create& order) {
   const Result<GuestPtr> guest = spec ? reserve(*spec, kFirstGeneration) : fail(spec.error());
   const std::string workload = order.workload().empty() ? "{}" : order.workload();
   const Result<> launched = guest ? (*guest)->launch(workload) : fail(guest.error());
-  if (!launched) return add_outcome(death_of(vm, kFirstGeneration, launched.error()));
+  if (!launched) return add_outcome(make_death_outcome(vm, kFirstGeneration, launched.error()));
   set_tombstone(**guest, nullptr);
-  take_in(*guest, Stage::kLaunched);
+  add_guest(*guest, Stage::kLaunched);
 }
 
-void Host::take_in(const GuestPtr& guest, Stage stage) {
+void Host::add_guest(const GuestPtr& guest, Stage stage) {
   FERRY_CHECK(guests_.emplace(guest->key(), guest).second);
   guest->enter(stage);
   report_soon();
@@ -95,8 +96,8 @@ void Host::on_attached(const GuestPtr& guest) {
   report_soon();
 }
 
-// A guest that won't attach can't be moved or stopped; but its memory is its owner's, so it is left
-// running.
+// A guest that won't attach can't be moved or stopped. Leave it running and retry, because killing
+// it would destroy its owner's memory.
 void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
   machine_.after(kReattachDelay, [this, weak = std::move(weak), reason = std::move(reason)] {
     const GuestPtr guest = weak.lock();
@@ -104,7 +105,7 @@ void Host::on_unreachable(std::weak_ptr<Guest> weak, std::string reason) {
     machine_.note(Level::kError, "guest_unreachable",
                   {{"vm", wire::name_of(guest->spec())}, {"reason", reason}});
     if (guest->inbound()) return guest->inbound()->refuse(reason);
-    guest->attach();  // we may only have been short of descriptors
+    guest->attach();  // the failure may be temporary, such as a lack of descriptors
   });
 }
 
@@ -113,12 +114,12 @@ void Host::supervise(const GuestPtr& guest) {
   guest->tick();
   const Condition now = guest->condition();
   if (guest->stage() == Stage::kFound && now.trouble() == Condition::NONE) return;
-  const std::optional<Condition> before = guest->remember(now);
+  const std::optional<Condition> before = guest->exchange_condition(now);
   const auto note = [&](Level level, std::string_view event) {
     machine_.note(level, event, {{"vm", wire::name_of(guest->spec())}, {"reason", now.reason()}});
     report_soon();
   };
-  // A guest that is found, or arrives, brings its count with it.
+  // Don't log the reboots that a guest had before it was adopted or migrated here.
   const bool counted = before && before->trouble() == Condition::NONE && !guest->inbound();
   if (counted && now.reboots() > before->reboots()) note(Level::kInfo, "guest_rebooted");
   if (now.trouble() != before.value_or(Condition()).trouble()) {
@@ -130,12 +131,13 @@ void Host::supervise(const GuestPtr& guest) {
       note(Level::kError, "guest_trouble");
     }
   }
-  if (now.trouble() == Condition::SHUT_DOWN) clear_away(guest, now.reason());
+  if (now.trouble() == Condition::SHUT_DOWN) remove_shut_down(guest, now.reason());
 }
 
-// A guest that has shut down is ended only at rest, and once the leader has heard how its last
-// move ended. So a move that has committed simply finishes, and no shutdown looks like a loss.
-void Host::clear_away(const GuestPtr& guest, const std::string& reason) {
+// Removes a guest that has shut down, but only once no migration involves it and the leader has
+// acknowledged its last outcome. A committed move thus finishes normally, and the leader never
+// mistakes the shutdown for a loss.
+void Host::remove_shut_down(const GuestPtr& guest, const std::string& reason) {
   if (guest->outbound()) {
     wire::Orders::Verdict abort;
     abort.set_kind(wire::Orders::Verdict::ABORT);
@@ -149,15 +151,16 @@ void Host::clear_away(const GuestPtr& guest, const std::string& reason) {
       std::ranges::any_of(outcomes_.unacknowledged(), concerns_it)) {
     return;
   }
-  wire::Outcome outcome = death_of(guest->spec().vm(), guest->generation(), reason);
+  wire::Outcome outcome = make_death_outcome(guest->spec().vm(), guest->generation(), reason);
   outcome.set_shut_down(true);
   guest->replace_tombstone(outcome);
   guest->kill();
   add_outcome(outcome);
-  let_go(guest);
+  forget(guest);
 }
 
-wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::string reason) {
+wire::Outcome Host::make_death_outcome(const std::string& vm, Generation generation,
+                                       std::string reason) {
   wire::Outcome outcome;
   outcome.set_id(fmt::format("died-{:x}", machine_.random_name()));
   outcome.set_result(wire::Outcome::DIED);
@@ -167,10 +170,11 @@ wire::Outcome Host::death_of(const std::string& vm, Generation generation, std::
   return outcome;
 }
 
-// From now on its death is that migration's business; or nobody's, if there is none.
+// Sets the outcome to report if the guest's process dies. With a migration, the death is reported
+// as that migration's outcome; without one, as a plain death.
 void Host::set_tombstone(Guest& guest, const MigrationPtr& migration) {
   wire::Outcome tombstone =
-      death_of(guest.spec().vm(), guest.generation(), "the guest's process ended");
+      make_death_outcome(guest.spec().vm(), guest.generation(), "the guest's process ended");
   if (migration) {
     tombstone.set_id(migration->spec().id());
     *tombstone.mutable_migration() = migration->spec();
@@ -184,34 +188,38 @@ void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
   machine_.note(Level::kWarning, "guest_died",
                 {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
 
-  // A migration that has ended, but whose outcome we have yet to take, gets no say.
+  // If the guest had all of its pages, report its death here. Its migration may have ended already,
+  // with an outcome that says nothing of the death.
   const wire::GuestReport::State state = guest->state();
-  const bool had_all = state == wire::GuestReport::RUNNING || state == wire::GuestReport::BOOTING;
+  const bool had_all_pages =
+      state == wire::GuestReport::RUNNING || state == wire::GuestReport::BOOTING;
   if (guest->inbound()) guest->inbound()->refuse(cause);
   if (guest->inbound()) guest->inbound()->on_guest_died();
   if (guest->outbound()) guest->outbound()->on_guest_died();
-  if (had_all || (!guest->inbound() && !guest->outbound())) {
+  if (had_all_pages || (!guest->inbound() && !guest->outbound())) {
     if (guest->stage() != Stage::kFound) set_tombstone(*guest, nullptr);
     wire::Outcome tombstone = guest->tombstone();
     tombstone.set_reason(cause);
     bury(tombstone);
   }
-  let_go(guest);
+  forget(guest);
 }
 
-// If we die between these steps, the next agent reports the same outcome.
+// Saves the tombstone first, so that if this agent crashes midway the next reports the same
+// outcome.
 void Host::destroy(const GuestPtr& guest, const wire::Outcome& tombstone) {
   guest->replace_tombstone(tombstone);
   guest->kill();
   if (guest->inbound()) guest->inbound()->on_guest_died();
   if (guest->outbound()) guest->outbound()->on_guest_died();
-  let_go(guest);
+  forget(guest);
 }
 
-void Host::let_go(const GuestPtr& guest) {
+void Host::forget(const GuestPtr& guest) {
   if (guest->stage() == Stage::kFound) switchboard_.allow_source_gone(guest->key().first);
-  if (guest->stage() == Stage::kKept)
+  if (guest->stage() == Stage::kKept) {
     switchboard_.drop_image_for(guest->outbound_record().receiver);
+  }
   guest->erase();
   guest->enter(Stage::kGone);
   guests_.erase(guest->key());

@@ -28,7 +28,7 @@ TEST_F(HostGuests, ADeathIsSavedBeforeTheGuestIsErased) {
   EXPECT_EQ(host->report().outcomes(0).reason(), "it fell over");
 }
 
-TEST_F(HostGuests, ADeletionIsNoDeath) {
+TEST_F(HostGuests, ADeletionIsNotReportedAsADeath) {
   const auto guest = create("vm");
   remove_vm();
   host->on_exit(guest, "it was killed");

@@ -1,4 +1,4 @@
-// The beginnings and ends of this host's migrations. All between is the two agents' own business.
+// How the Host starts and ends migrations. Everything in between is in core/migration.
 #include "core/host/host.h"
 #include "core/migration/destination.h"
 #include "core/migration/orders.h"
@@ -10,8 +10,8 @@ namespace {
 std::string draw_secret(Machine& machine) {
   std::string secret;
   while (secret.size() < wire::kProofBytes) {
-    const uint64_t word = machine.random_name();
-    for (int shift = 0; shift < 64; shift += 8) secret.push_back(static_cast<char>(word >> shift));
+    const uint64_t bits = machine.random_name();
+    for (int shift = 0; shift < 64; shift += 8) secret.push_back(static_cast<char>(bits >> shift));
   }
   return secret;
 }
@@ -24,7 +24,7 @@ void Host::migrate(const wire::Orders::Migrate& order) {
   if (!is_source && spec.destination() != state_.name()) {
     return refuse_order("a migration between other hosts");
   }
-  // An order without a ticket only speaks of a migration that has begun.
+  // An order without a ticket can only update a migration that has begun; it can't start one.
   const bool known = migrations_.contains(MigrationId(spec.id())) || outcomes_.knows(spec.id());
   if (!known && !order.ticket().empty()) {
     const Result<> valid = migration::check_order(order);
@@ -44,8 +44,8 @@ Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& s
   if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
     return fail("the guest can't be moved: " + obstacle);
   }
-  // Its destination may have provisional copies from before, of which the new record would know
-  // nothing.
+  // Never run a migration id twice. The destination may still hold provisional copies from the
+  // first run, and a fresh record would not know to invalidate them.
   if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
   if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {
     return fail("the order describes another guest");
@@ -56,7 +56,8 @@ Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& s
 void Host::offer(const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
   const GuestPtr guest = find_guest(spec.vm().vm(), spec.generation());
-  // It may have this very migration in its control block; the order will be repeated.
+  // An adopted guest's control block may already hold this migration. Wait until the guest answers;
+  // the leader repeats the order.
   if (guest && guest->stage() == Stage::kFound) return;
 
   if (const Result<> movable = check_movable(guest, spec); !movable) {
@@ -85,7 +86,7 @@ void Host::begin_outbound(Guest& guest) {
   report_soon();
 }
 
-void Host::judge(const wire::Orders::Verdict& verdict) {
+void Host::apply_verdict(const wire::Orders::Verdict& verdict) {
   for (const auto& [key, guest] : guests_) {
     if (guest->stage() == Stage::kKept &&
         wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {
@@ -106,7 +107,8 @@ void Host::keep(const GuestPtr& guest) {
                               });
 }
 
-// Its destination has dialled or has given its proof, so the move can go on to its true end.
+// Resumes the migration of a kept image. The destination has connected, or its proof of completion
+// has arrived, so the migration can now reach its real outcome.
 void Host::reopen(Guest& guest) {
   if (guest.stage() != Stage::kKept) return;
   guest.enter(Stage::kAttached);
@@ -120,7 +122,8 @@ void Host::reopen(Guest& guest) {
 void Host::prepare(const wire::Orders::Migrate& order) {
   const wire::VmSpec& spec = order.spec().vm();
   const Generation generation(order.spec().generation() + 1);
-  // An earlier attempt is still ending here, or this one was found and has yet to answer.
+  // This generation is already here: an earlier attempt is still ending, or this attempt's guest
+  // was adopted and has not answered yet.
   if (find_guest(spec.vm(), generation.value)) return;
 
   const Result<GuestPtr> reserved = reserve(spec, generation);
@@ -133,7 +136,7 @@ void Host::prepare(const wire::Orders::Migrate& order) {
   const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
   if (!launched) return guest->inbound()->refuse(launched.error());
   set_tombstone(*guest, guest->inbound());
-  take_in(guest, Stage::kLaunched);
+  add_guest(guest, Stage::kLaunched);
 }
 
 void Host::begin_inbound(Guest& guest) {
@@ -142,7 +145,7 @@ void Host::begin_inbound(Guest& guest) {
   report_soon();
 }
 
-// A new agent is told again, in case the last one died before it had saved the outcome.
+// Each new agent gets this call again, in case the last one crashed before saving the outcome.
 void Host::on_orphaned(const wire::Outcome& outcome) {
   if (!outcomes_.unacknowledged().contains(outcome.id())) add_outcome(outcome);
 }
@@ -155,12 +158,14 @@ void Host::on_end(const wire::Outcome& outcome) {
 
   const GuestPtr guest = find_guest(outcome.vm(), outcome.generation());
   if (guest && guest->end_migration(migration)) {
-    if (is_source == completed) {
+    const bool copy_is_obsolete = is_source == completed;
+    if (copy_is_obsolete) {
       destroy(guest, outcome);
     } else if (outcome.result() == wire::Outcome::LOST) {
       keep(guest);
     } else {
-      // The guest runs here. With the outcome saved, the block need not tell of it again.
+      // The guest runs here. The outcome is saved, so clear the phase: a later agent need not
+      // report it again.
       if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
       if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
       set_tombstone(*guest, guest->outbound());

@@ -10,7 +10,7 @@ class HostMigrations : public Rig {
  protected:
   static constexpr uint64_t kReceiver = 7;
 
-  std::shared_ptr<NotedGuest> commit() {
+  std::shared_ptr<FakeGuest> commit() {
     const auto guest = create("vm");
     host->obey(move("m", wire::SOURCE));
     guest->outbound_block.receiver = kReceiver;
@@ -66,7 +66,7 @@ TEST_F(HostMigrations, ACompletionIsSavedBeforeTheImageGoes) {
   EXPECT_EQ(answer_to_a_lane(), "source_gone");
 }
 
-TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
+TEST_F(HostMigrations, AFullDiskLeavesNoStaleTombstoneForAGuestThatMovedAway) {
   const auto guest = create("vm");
   guest->disk_is_full = true;
   host->obey(move("m", wire::SOURCE));
@@ -75,7 +75,7 @@ TEST_F(HostMigrations, AFullDiskLeavesNoWordThatAGuestWhichMovedAwayDiedHere) {
   EXPECT_EQ(host->report().outcomes_size(), 0);
 }
 
-TEST_F(HostMigrations, NoSourceGoneIsSaidAboutAGuestThatHasYetToAnswer) {
+TEST_F(HostMigrations, SourceGoneIsWithheldUntilAnAdoptedGuestAnswers) {
   const auto left = commit();
   start_agent();
   const auto guest = find(*left);
@@ -114,7 +114,7 @@ TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
   EXPECT_FALSE(newest->saved_tombstone.has_migration());
 }
 
-TEST_F(HostMigrations, TheDeathOfASplitGuestIsItsMigrationsToTell) {
+TEST_F(HostMigrations, ASplitGuestsDeathIsReportedByItsMigration) {
   host->obey(move("m", wire::DESTINATION));
   newest->inbound_block.phase = migration::DestinationPhase::kStarted;
   actions.clear();

@@ -7,9 +7,9 @@
 
 namespace ferry::host {
 
-// All that a Host has done for it. ferry-agent has a real machine; the simulator and the light
-// hosts have models. No call here, or to a Guest or a Migration, re-enters the Host, except for
-// Host::report_soon().
+// The interface through which a Host acts on the outside world. ferry-agent implements it for a
+// real host; the simulator and the hollow hosts implement models. No call to a Machine, a Guest or
+// a Migration may re-enter the Host, except for Host::report_soon().
 class Machine {
  public:
   enum class Level { kInfo, kWarning, kError };
@@ -19,21 +19,22 @@ class Machine {
   virtual Time now() const = 0;
   // Runs the task on the Host's thread, unless the Host is gone by then. Thread-safe.
   virtual void after(Duration delay, std::function<void()> task) = 0;
-  // Never zero, and not to be guessed: secrets are made of these.
+  // Never zero, and unpredictable, because secrets are built from these.
   virtual uint64_t random_name() = 0;
-  // To the leader, if there is one.
+  // Sends the report to the leader, if there is one.
   virtual void publish(wire::Report report) = 0;
   virtual void note(Level level, std::string_view event, const LogFields& fields) = 0;
 
-  // Outlasts the agent, but not the boot. False if it could not be saved.
+  // The saved state survives an agent's restart, but not a reboot. Returns false on failure.
   virtual bool save_state(const wire::Report& state) = 0;
-  // These outlast a boot, on a disk that may come back old or empty.
+  // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;
 
-  // Memory and a blank control block, with no process yet.
+  // Allocates a guest's memory and a blank control block, without starting a process.
   virtual Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) = 0;
-  // Only a control block, through which a source can be told that there is no room.
+  // Allocates only a control block. A host that can't take a guest needs one to record its refusal
+  // until the source has heard it.
   virtual Result<GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) = 0;
 };
 

@@ -8,15 +8,15 @@
 
 namespace ferry::host {
 
-// One side of a migration at work, as far as its host has a say in it. It ends by itself, once,
-// with Host::on_end(); calls after that do nothing.
+// The Host's handle on one side of a running migration. The migration ends by itself, and then
+// calls Host::on_end() exactly once. Later calls to it do nothing.
 class Migration {
  public:
   virtual ~Migration() = default;
 
   const wire::MigrationSpec& spec() const { return spec_; }
   wire::Role role() const { return role_; }
-  // What every line about it carries, less the epoch.
+  // The fields that every log line about this migration carries, except for the epoch.
   LogFields log_fields() const {
     return {{"migration", spec_.id()},
             {"vm", wire::name_of(spec_.vm())},
@@ -30,15 +30,15 @@ class Migration {
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
   virtual void on_guest_died() = 0;
 
-  // For a source.
+  // Only a source implements these.
   virtual void begin() {}
   virtual void allow_handover() {}
 
-  // For a destination. A refusal has no effect once the guest has started.
+  // Only a destination implements these. refuse() has no effect once the guest has started.
   virtual void refuse(const std::string& /*reason*/) {}
   virtual void on_route(const wire::Orders::Route& /*route*/) {}
   virtual void set_bandwidth(uint32_t /*mbit*/) {}
-  // Its outcome has been taken.
+  // Called once the Host has taken the outcome.
   virtual void retire() {}
 
  protected:

@@ -7,8 +7,8 @@
 
 namespace ferry::host {
 
-// What has ended and no controller has acknowledged yet. No promise rests on these being saved, so
-// a full disk changes nothing.
+// The outcomes of migrations, verifications and guests that have ended, kept until the leader
+// acknowledges them. Safety does not depend on saving them, so a failed save is ignored.
 class Outcomes {
  public:
   Outcomes(Machine& machine, const std::vector<wire::Outcome>& saved);
@@ -16,7 +16,8 @@ class Outcomes {
   void add(const wire::Outcome& outcome);
   void acknowledge(const std::string& id);
 
-  // Whether that id has ended lately, acknowledged or not. An order for it is a late repeat.
+  // True if this id ended recently, acknowledged or not. An order with such an id is a late
+  // duplicate.
   bool knows(const std::string& id) const;
   const std::map<std::string, wire::Outcome>& unacknowledged() const { return unacknowledged_; }
 

@@ -20,20 +20,20 @@ Result<State> State::open(Machine& machine, const wire::Report& description,
   state.set_link_mbit(description.link_mbit());
   state.set_rack_uplink_mbit(description.rack_uplink_mbit());
   state.set_patch_level(description.patch_level());
-  // What the last agent found serves until this one has looked for itself.
+  // Keep the last agent's description of the hypervisor until this agent has probed it.
   if (!description.has_hypervisor()) {
     state.clear_hypervisor();
   } else if (!state.has_hypervisor()) {
     *state.mutable_hypervisor() = description.hypervisor();
   }
-  // After a mere restart nothing needs recording, so a full disk strands no guest.
+  // Save only after a reboot. Then a full disk can't stop a restarted agent from adopting guests.
   if (rebooted && !machine.save_state(state)) return fail("can't record the host's incarnation");
   return State(machine, std::move(state));
 }
 
 State::State(Machine& machine, wire::Report state) : machine_(machine), state_(std::move(state)) {}
 
-// Nothing is believed, or said, until it is recorded.
+// Saves a change before applying it, so that no report says anything that a crash could undo.
 bool State::change(const std::function<void(wire::Report&)>& edit) {
   wire::Report next = state_;
   edit(next);
@@ -54,14 +54,15 @@ Result<> State::admit(const wire::Orders& orders) {
   }
   if (orders.sequence() < state_.orders_sequence()) return fail("overtaken by later orders");
   state_.set_orders_sequence(orders.sequence());
-  // A leader can't see a cordon that met a full disk, so it lapses unless these orders repeat it.
+  // Drop a cordon that could not be saved, unless these orders repeat it. The leader never saw it
+  // take effect, so it would never order it lifted.
   if (!state_.cordoned()) service_ = wire::Orders::UNCHANGED;
   return {};
 }
 
 wire::Report State::report() const {
   wire::Report report = state_;
-  // Unsaid at once, as a cordon that is yet to be lifted may be at any moment.
+  // Withdraw "safe to reboot" now: the pending uncordon may let a guest in at any moment.
   if (service_ == wire::Orders::IN_SERVICE) report.set_safe_to_reboot(false);
   return report;
 }

@@ -6,29 +6,32 @@
 
 namespace ferry::host {
 
-// What lasts for one boot of the host: its incarnation, the highest term seen and its service.
+// The host's state for one boot: its incarnation (a random id for this boot), the highest leader
+// term that it has seen, and whether it is in service, cordoned or draining.
 class State {
  public:
-  // `saved` is what an earlier agent of this boot left. `description` gives the host's name, place,
-  // size, links and patch level, which are taken afresh.
+  // `saved` is the state that an earlier agent left during this boot, if any. `description` gives
+  // the host's name, place, size, links and patch level, which override the saved ones.
   static Result<State> open(Machine& machine, const wire::Report& description,
                             std::optional<wire::Report> saved);
 
-  // Whether a leader's orders are to be obeyed. If so, its term has been recorded.
+  // Succeeds if the orders are current and must be obeyed. Their term has then been saved.
   Result<> admit(const wire::Orders& orders);
   void set_service(wire::Orders::Service service);
-  // Tries again, if a full disk got in the way: an order that has been echoed is not repeated.
+  // Retries saving the ordered service state if a full disk prevented it. The retry is needed
+  // because the leader does not repeat an order that a report has acknowledged.
   void record_service();
-  // Nothing here is needed. If the host is draining, it is safe to reboot from now on.
+  // Call when the host has no guests and no migrations. A draining host then becomes safe to
+  // reboot.
   void note_empty();
-  // Says whether that is news.
+  // Returns true if the description changed.
   bool set_hypervisor(const wire::Hypervisor& hypervisor);
 
   const std::string& name() const { return state_.host(); }
   bool cordoned() const { return state_.cordoned(); }
   const wire::Hypervisor& hypervisor() const { return state_.hypervisor(); }
   uint64_t memory_pages() const { return state_.memory_pages(); }
-  // The part of a report that this knows.
+  // A report with only the host's own fields filled in.
   wire::Report report() const;
 
  private:

@@ -31,17 +31,18 @@ Supervisor::Supervisor(const migration::DestinationRecord& inbound,
                        const migration::SourceRecord& outbound, Status status)
     : inbound_(inbound), outbound_(outbound), status_(std::move(status)) {}
 
-// Promise 1: Run is sent only while this says kRun. A source commits only while its Stop stands.
-Supervisor::Duty Supervisor::duty() const {
+// This upholds promise 1 (one running copy). Run is sent only while this returns kRun, and a source
+// commits only while its Stop request is in force.
+Supervisor::Desired Supervisor::desired() const {
   const SourcePhase out = outbound_.phase;
   if (stop_wanted_ || out == SourcePhase::kCommitted || out == SourcePhase::kCompleted ||
       out == SourcePhase::kKept || inbound_.orphaned) {
-    return Duty::kStop;
+    return Desired::kStop;
   }
   const DestinationPhase in = inbound_.phase;
   const bool ours = in == DestinationPhase::kNone || in == DestinationPhase::kStarted ||
                     in == DestinationPhase::kFinished || in == DestinationPhase::kCompleted;
-  return ours ? Duty::kRun : Duty::kWait;
+  return ours ? Desired::kRun : Desired::kWait;
 }
 
 void Supervisor::ask(migration::AskGuest asked, Reply reply) {
@@ -87,12 +88,12 @@ Result<> Supervisor::on_status(Status status) {
   if (unanswered_ == Command::kQuery) may_correct_ = true;
   status_ = std::move(status);
   if (unanswered_ == Command::kRun || !can_run(status_)) run_refusal_ = status_.refusal();
-  judge_answer(std::move(state));
+  resolve_request(std::move(state));
   return {};
 }
 
-// A request is done only if the status says so, whether or not the guest owns up to a refusal.
-void Supervisor::judge_answer(std::string state) {
+// A request succeeds only if the status shows its effect. A guest may fail without saying so.
+void Supervisor::resolve_request(std::string state) {
   const auto judge = [&](Request request, bool done, std::string text) {
     if (!pending(request) || !pending(request)->sent) return;
     done ? answer(request, Kind::kDone, std::move(text))
@@ -109,7 +110,7 @@ void Supervisor::judge_answer(std::string state) {
   } else if (unanswered_ == Command::kTrack) {
     judge(Request::kTrack, !refused && status_.tracking(), "");
   } else if (unanswered_ == Command::kLoad) {
-    // One that runs without being told to has to be recorded as started all the same.
+    // A guest that runs without being told to must still be recorded as started.
     judge(Request::kLoad, status_.run() == Status::LOADED || has_run_here(status_), "");
     state_to_load_ = std::string();
   }
@@ -133,8 +134,9 @@ uint32_t Supervisor::extra_ticks_to_track() const {
 void Supervisor::tick() {
   may_connect_ = may_correct_ = true;
   ++silent_ticks_;
-  const bool wrong = (duty() == Duty::kRun && status_.run() != Status::RUNNING) ||
-                     (duty() == Duty::kStop && !stop_wanted_ && status_.run() == Status::RUNNING);
+  const bool wrong =
+      (desired() == Desired::kRun && status_.run() != Status::RUNNING) ||
+      (desired() == Desired::kStop && !stop_wanted_ && status_.run() == Status::RUNNING);
   wrong_ticks_ = wrong ? wrong_ticks_ + 1 : 0;
   for (const Request request : {Request::kTrack, Request::kStop, Request::kLoad}) {
     std::optional<Pending>& asked = pending(request);
@@ -178,19 +180,19 @@ std::optional<wire::GuestCommand> Supervisor::next_command() {
     return correction && std::exchange(may_correct_, false);
   };
   // While a move is offered, the last agent may have asked for tracking that pre-copy relies on.
-  const bool tracks_in_vain =
+  const bool tracks_needlessly =
       status_.tracking() && (tracking_withdrawn_ || outbound_.phase != SourcePhase::kOffered);
 
   if (is_due(Request::kStop) ||
-      needs(duty() == Duty::kStop && !stop_wanted_ && status_.run() == Status::RUNNING)) {
+      needs(desired() == Desired::kStop && !stop_wanted_ && status_.run() == Status::RUNNING)) {
     command.mutable_stop();
   } else if (is_due(Request::kLoad)) {
     command.mutable_load()->set_state(state_to_load_);
-  } else if (needs(duty() == Duty::kRun && can_run(status_))) {
+  } else if (needs(desired() == Desired::kRun && can_run(status_))) {
     command.mutable_run();
   } else if (is_due(Request::kTrack)) {
     command.mutable_track()->set_on(true);
-  } else if (needs(duty() == Duty::kRun && tracks_in_vain)) {
+  } else if (needs(desired() == Desired::kRun && tracks_needlessly)) {
     command.mutable_track()->set_on(false);
   } else if (status_.samples_on_request() && outbound_.phase == SourcePhase::kOffered &&
              !std::exchange(sample_considered_, true) &&
@@ -213,7 +215,7 @@ wire::GuestCondition Supervisor::condition() const {
     condition.set_trouble(trouble);
     condition.set_reason(migration::printable(reason));
   };
-  // A gap that lasts for less than a tick is a command on its way.
+  // Ignore a mismatch for one tick, because the command that corrects it may be in flight.
   const bool lasting = wrong_ticks_ > 1;
   const uint32_t extra = unanswered_ == Command::kTrack ? extra_ticks_to_track() : 0;
   if (status_.run() == Status::SHUT_DOWN) {
@@ -225,10 +227,10 @@ wire::GuestCondition Supervisor::condition() const {
   } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks + extra) {
     set(Condition::UNRESPONSIVE,
         link_error_.empty() ? "the guest does not answer its agent" : link_error_);
-  } else if (lasting && duty() == Duty::kRun && status_.run() != Status::RUNNING) {
+  } else if (lasting && desired() == Desired::kRun && status_.run() != Status::RUNNING) {
     set(Condition::STOPPED, run_refusal_.empty() ? "the guest has yet to run again"
                                                  : "the guest won't run: " + run_refusal_);
-  } else if (lasting && duty() == Duty::kStop && status_.run() == Status::RUNNING) {
+  } else if (lasting && desired() == Desired::kStop && status_.run() == Status::RUNNING) {
     set(Condition::NOT_STOPPED, "the guest runs, though it has been handed over");
   }
   return condition;

@@ -12,13 +12,13 @@
 
 namespace ferry::host {
 
-// Keeps one guest's process doing what it should. It is level-triggered: it works out what should
-// be from the control block and the requests that stand, compares that with the guest's latest
-// status, and sends the one command that narrows the gap. So a lost command, a broken socket or an
-// agent's restart needs no code of its own.
+// Keeps one guest's process doing what it should. It is level-triggered, like a Kubernetes
+// controller: it derives the desired state from the control block and the pending requests,
+// compares that with the guest's latest status, and sends one command to close the gap. So a lost
+// command, a broken socket or an agent's restart needs no special handling.
 //
-// It counts ticks and reads no clock, so time in which the agent did not run is not held against
-// the guest. Every input is followed by poll(). Not thread-safe.
+// It counts ticks instead of reading a clock, so a pause of the agent can't make the guest look
+// unresponsive. Call poll() after every input. Not thread-safe.
 class Supervisor {
  public:
   using Reply = std::function<void(const migration::GuestAnswer&)>;
@@ -43,20 +43,21 @@ class Supervisor {
   void stop_tracking();
   void on_connected();
   void on_disconnected(std::string reason);
-  // With its state inline, whatever the size. Fails if no command was unanswered.
+  // The caller puts any device state inline in `status`, even if it came by descriptor. Fails if no
+  // command was awaiting an answer.
   Result<> on_status(wire::GuestStatus status);
   void tick();
   Work poll();
 
   wire::GuestCondition condition() const;
-  // If so, it is sent Sample whenever a post-copy move is offered.
+  // If true, the guest is sent Sample whenever a post-copy move is offered.
   bool samples_on_request() const { return status_.samples_on_request(); }
 
  private:
   using Command = wire::GuestCommand::CommandCase;
   using Request = migration::GuestRequest;
 
-  enum class Duty { kWait, kRun, kStop };
+  enum class Desired { kWait, kRun, kStop };
   enum class Link { kDown, kConnecting, kIdle, kAwaitingAnswer };
 
   // A request that has yet to be answered.
@@ -67,10 +68,10 @@ class Supervisor {
     uint32_t ticks = 0;
   };
 
-  Duty duty() const;
+  Desired desired() const;
   uint32_t extra_ticks_to_track() const;
   std::optional<wire::GuestCommand> next_command();
-  void judge_answer(std::string state);
+  void resolve_request(std::string state);
   void answer(Request request, migration::GuestAnswer::Kind kind, std::string text);
   std::optional<Pending>& pending(Request request) {
     return pending_.at(static_cast<size_t>(request));
@@ -91,8 +92,8 @@ class Supervisor {
   Command unanswered_ = Command::COMMAND_NOT_SET;
   std::string link_error_;
   uint32_t silent_ticks_ = 0;  // since its last status
-  uint32_t wrong_ticks_ = 0;   // for which it has not been doing its duty
-  // A guest that hangs up or refuses is tried again only at the next tick.
+  uint32_t wrong_ticks_ = 0;   // for which its run state has differed from the desired one
+  // After a hang-up or a refusal, wait for the next tick before retrying, to avoid a busy loop.
   bool may_connect_ = true;
   bool may_correct_ = true;
   std::string run_refusal_;

@@ -138,7 +138,7 @@ TEST_F(SupervisorTest, DoesNotBlameAnOrphanForBeingUnableToStop) {
   EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
 }
 
-TEST_F(SupervisorTest, GivesAGiantLongerToBeginTracking) {
+TEST_F(SupervisorTest, GivesALargeGuestLongerToBeginTracking) {
   wire::Orders::Migrate order;
   order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);
   outbound.begin(order);

@@ -10,11 +10,11 @@
 
 namespace ferry::host {
 
-// Says what becomes of each lane that dials this host. Thread-safe, so that no lane waits while the
-// Host's thread is at a slow disk.
+// Routes each lane (a connection that a destination opens to this host) to its migration. It is
+// thread-safe, so that a lane never waits while the Host's thread is blocked on a slow disk.
 class Switchboard {
  public:
-  // With neither, the lane is closed unanswered, and its destination will dial again.
+  // If neither field is set, the lane is closed without an answer, and the destination retries.
   struct Route {
     MigrationPtr source;
     bool source_gone = false;
@@ -24,11 +24,12 @@ class Switchboard {
 
   void add(const MigrationPtr& source);
   void remove(const MigrationId& id);
-  // A farewell is evidence that the image is gone, and so never said about a VM whose process we
-  // have yet to hear from, or to the control block that a kept image was committed to.
+  // A destination takes SourceGone as proof that the source's memory image no longer exists. So it
+  // is withheld for a VM whose process was adopted and has not answered yet.
   void withhold_source_gone(const VmId& vm);
   void allow_source_gone(const VmId& vm);
-  // `on_hello` is called, from any thread, whenever that control block dials.
+  // SourceGone is also withheld from the destination (`receiver`) that a kept image was committed
+  // to. `on_hello` is called, from any thread, whenever that destination connects.
   void keep_image_for(uint64_t receiver, std::function<void()> on_hello);
   void drop_image_for(uint64_t receiver);
 

@@ -68,7 +68,7 @@ void Machine::set_hold(Hold hold) {
   } else if (phase_ != Phase::kStill) {
     stop(hold);
   } else if (hold == Hold::kForAgent && held_for_ == Hold::kForVerifier) {
-    record_run(Event::Kind::kRunStops, hold);  // or the record would say that it never stopped
+    record_run(Event::Kind::kRunStops, hold);  // otherwise the record would show no stop
   }
   held_for_ = hold;
 }

@@ -12,8 +12,8 @@
 
 namespace ferry::guest {
 
-// The vCPUs, with their memory and record. For the main thread, and no call blocks. A vCPU may be
-// waiting for a page for ever, so a machine is never destroyed: it ends with its process.
+// The model guest's vCPUs, memory and record. Call it only from the main thread; no call blocks. A
+// Machine is never destroyed, because a vCPU may be blocked on a page for ever.
 class Machine {
  public:
   enum class Hold { kNone, kForAgent, kForVerifier };
@@ -21,18 +21,18 @@ class Machine {
   // The threads are made now, so that starting them later costs one wake-up each.
   static Result<Machine*> create(Shape shape, Memory memory, Record record);
 
-  // Once only. Nothing runs until the hold is kNone.
+  // Call at most once. The vCPUs don't run until set_hold(kNone).
   Result<> load(State state);
   bool is_loaded() const { return !state_.vcpus.empty(); }
 
-  // Lets the vCPUs run, or asks them to stop. Until they are still, call it again whenever
+  // Lets the vCPUs run, or asks them to stop. Until they have all stopped, call it again whenever
   // progress_fd is readable.
   void set_hold(Hold hold);
   bool is_still() const { return phase_ == Phase::kStill; }
   int progress_fd() const { return gate_.left_fd(); }
   void clear_progress_fd() const { gate_.clear_left_fd(); }
 
-  // Only while loaded and still.
+  // Call only after load(), and while every vCPU is stopped.
   std::string save() const;
 
   const Memory& memory() const { return memory_; }

@@ -86,8 +86,8 @@ Result<> Memory::await_pages() {
 
 bool Memory::is_awaiting_pages() const {
   if (!is_incoming()) return false;
-  // The kernel has no call that asks. A copy from an address that is never mapped changes nothing,
-  // and fails with ENOENT only if the image is no longer registered.
+  // No system call reports whether a range is registered, so probe with a UFFDIO_COPY from an
+  // unmapped address. That changes nothing, and fails with ENOENT only if it is not registered.
   constexpr uint64_t kUnmappedAddress = 64 * kKiB;
   uffdio_copy copy{.dst = address(), .src = kUnmappedAddress, .len = kPageBytes};
   return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
@@ -109,8 +109,8 @@ void Memory::log_access(PageIndex page, Workload::AccessedBits accessed_bits) co
   }
 }
 
-// Even if it is set: an agent that clears the bit and then copies the page must either see this
-// write or find the bit set again.
+// Write the dirty bit even if it looks set. An agent that clears the bit and then copies the page
+// must either see this write in its copy, or find the bit set again.
 void Memory::log_write(PageIndex page) const {
   const uint64_t bit = uint64_t{1} << (page.value % kBitsPerWord);
   std::atomic_ref(dirty_bits()[page.value / kBitsPerWord]).fetch_or(bit);

@@ -17,9 +17,10 @@ class Memory {
  public:
   static Result<Memory> map(int image_fd, int page_log_fd, uint64_t pages);
 
-  // Exactly one of these two comes first. Filling leaves holes where nothing is written.
+  // Call either fill() or await_pages() first. fill() leaves holes where the workload writes
+  // nothing.
   Result<> fill(const Workload& workload);
-  // From now on a touch blocks until the agent maps that very page, or unregisters the image.
+  // After this, touching a page blocks until the agent maps that page or unregisters the image.
   Result<> await_pages();
 
   bool is_incoming() const { return static_cast<bool>(userfaultfd_); }
@@ -32,7 +33,7 @@ class Memory {
   std::span<uint64_t> dirty_bits() const;
   bool has_huge_pages() const { return has_huge_pages_; }
 
-  // These three are for any thread.
+  // These three are thread-safe.
   Page& page(PageIndex index) const { return static_cast<Page*>(image_.get())[index.value]; }
   void log_access(PageIndex page, Workload::AccessedBits accessed_bits) const;
   void log_write(PageIndex page) const;

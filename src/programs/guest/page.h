@@ -16,7 +16,7 @@ enum class Write {
   kFewBytes,  // changes only the last 16 bytes
 };
 
-// Names what a page holds. Its bytes follow from this, the seed and the page's number.
+// Identifies a page's contents. Its bytes are a function of this, the seed and the page's number.
 struct Contents {
   uint64_t version = 0;  // of the last whole write; 0 if there was none since the page was zeros
   uint64_t mark = 0;     // of the last write of a few bytes since then; 0 if there was none
@@ -44,7 +44,7 @@ struct Page {
   void write_mark(PageIndex index, uint64_t new_mark);
 
   Contents contents() const { return {version, mark}; }
-  // Is it some written form of this page, whole? A page of zeros is not.
+  // True if the bytes are one complete, valid version of this page. False for a page of zeros.
   bool is_intact(PageIndex index) const;
   bool is_zero() const;
 };

@@ -7,7 +7,7 @@
 namespace ferry::guest {
 namespace {
 
-// The kernel doesn't tell a process that its image has been unregistered.
+// Poll, because the kernel doesn't tell a process that its image has been unregistered.
 constexpr Duration kLookInterval = 100ms;
 
 }  // namespace
@@ -24,7 +24,8 @@ std::vector<int> PageTables::descriptors() const {
   return tracker_ ? tracker_->descriptors() : std::vector<int>();
 }
 
-// Once false it stays so, since the kernel's answer would be about the tracker's userfaultfd.
+// Once false, the answer is cached: a later probe would see the write tracker's userfaultfd
+// instead.
 bool PageTables::is_awaiting_pages() {
   if (!arrived_ && !memory_.is_awaiting_pages()) arrived_ = true;
   return !arrived_;
@@ -54,7 +55,7 @@ void PageTables::restore_huge_mappings() {
   restore_requested_.notify_one();
 }
 
-// The kernel itself refuses to join the pages of a mapping that is being tracked.
+// This need not check for tracking, because the kernel refuses to collapse a tracked mapping.
 void PageTables::restore_on_request() {
   while (true) {
     restore_requested_.wait(false);

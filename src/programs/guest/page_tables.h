@@ -9,27 +9,29 @@
 
 namespace ferry::guest {
 
-// What a move does to the guest's page tables, as for a real VM: the kernel tracks its writes, and
-// its huge mappings are split and come back. For the main thread, except where it says otherwise.
+// Gives the model guest the same page-table costs as a real VM has in a move: the kernel tracks its
+// writes, and its huge mappings are split and later restored. Call it only from the main thread,
+// except where noted.
 //
 // A guest on small pages, or on a kernel that can't track, has its vCPUs set the dirty bits.
 class PageTables {
  public:
   explicit PageTables(const Memory& memory);
 
-  // To repeat `on` brings the dirty bits up to date.
+  // Calling track(true) again brings the dirty bits up to date.
   Result<> track(bool on);
   bool is_tracking() const { return tracking_; }
   void update_dirty_bits();
-  // Those that its sandbox must let it control.
+  // The descriptors on which the sandbox must allow ioctl(2).
   std::vector<int> descriptors() const;
 
   // Takes effect once every page has arrived.
   void restore_huge_mappings();
-  // The body of a thread, as a large image takes seconds and commands must be answered meanwhile.
+  // Runs on its own thread, because restoring a large image takes seconds and the main thread must
+  // keep answering commands.
   [[noreturn]] void restore_on_request();
 
-  // These four are for any thread. Only the first makes a system call.
+  // These four are thread-safe. Only the first makes a system call.
   bool is_awaiting_pages();
   bool may_await_pages() const { return !arrived_; }
   bool kernel_can_track() const { return tracker_.has_value(); }

@@ -6,7 +6,7 @@
 namespace ferry::guest {
 namespace {
 
-// What a second's worth of accesses is for a vCPU that runs as fast as it can.
+// A vCPU with no rate limit counts this many accesses as one second.
 constexpr double kUnpacedAccessesPerSecond = 1e6;
 
 // Keeps the layout's shuffle apart from the vCPUs' generators, which come from the same seed.

@@ -40,7 +40,7 @@ class Program {
  public:
   Program(const Workload& workload, Shape shape, uint32_t vcpu);
 
-  // The access of the vCPU's next step, which VcpuState::saw ends.
+  // Returns the access for the vCPU's next step. Call VcpuState::saw() to finish the step.
   Access next(VcpuState& state) const;
 
  private:

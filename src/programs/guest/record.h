@@ -70,10 +70,10 @@ struct Event {
 
 static_assert(sizeof(RecordHeader) == 192 && sizeof(VcpuSlot) == 64 && sizeof(Event) == 40);
 
-// For any thread.
+// Thread-safe.
 class Record {
  public:
-  // With an empty folder, the slots are kept in memory and events nowhere.
+  // If `folder` is empty, the slots are kept in memory only and events are dropped.
   static Result<Record> create(const std::filesystem::path& folder, const Identity& identity);
 
   VcpuSlot& slot(uint32_t vcpu) const { return reinterpret_cast<VcpuSlot*>(&header() + 1)[vcpu]; }

@@ -25,8 +25,9 @@ void RunGate::clear_left_fd() const {
 
 bool RunGate::enter(uint32_t vcpu) {
   for (bool blocked = false;; blocked = true) {
-    // A vCPU says that it is inside and then looks; the main thread closes and then looks. All four
-    // are sequentially consistent, so at least one of the two sees the other.
+    // A vCPU sets `inside` and then reads `open_`; the main thread clears `open_` and then reads
+    // `inside`. All four are sequentially consistent, so at least one thread sees the other's
+    // write.
     vcpus_[vcpu].inside = true;
     if (is_open()) return blocked;
     leave(vcpu);

@@ -22,7 +22,7 @@ class RunGate {
   int left_fd() const { return eventfd_.get(); }
   void clear_left_fd() const;
 
-  // For the vCPUs. Entering blocks while the gate is closed, and says whether it had to.
+  // Called by the vCPUs. enter() blocks while the gate is closed, and returns true if it blocked.
   bool enter(uint32_t vcpu);
   void leave(uint32_t vcpu);
   bool is_open() const { return open_ != 0; }

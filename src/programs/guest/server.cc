@@ -28,7 +28,8 @@ void Server::run() {
     for (Connection& connection : connections_) {
       if (can_answer(connection)) answer(connection);
     }
-    // A verifier that has gone no longer holds the guest, so look again before sleeping.
+    // A closed connection may have been a verifier's that kept the guest stopped, so sleep only if
+    // none was closed.
     if (std::erase_if(connections_, [](const Connection& each) { return !each.socket; }) == 0) {
       wait_and_receive();
     }
@@ -122,7 +123,8 @@ Result<> Server::load(const std::string& bytes) {
   return fail(load_failure_);
 }
 
-// A verifier's hold is hidden from others: an agent must not take it for a Stop of its own.
+// Hide a verifier's pause from other connections, so that an agent can't mistake it for its own
+// Stop having taken effect.
 Status::Run Server::run_state(const Connection& connection) const {
   if (!machine_.is_loaded()) return load_failure_.empty() ? Status::EMPTY : Status::UNLOADABLE;
   if (awaits_run_) return Status::LOADED;
@@ -161,7 +163,7 @@ void Server::answer(Connection& connection) const {
     if (machine_.memory().is_incoming()) fds.push_back(machine_.memory().userfaultfd());
   }
   connection.unanswered.reset();
-  // A peer that lets its answers pile up is dropped like one that has gone.
+  // If the peer has stopped reading and its socket is full, drop the connection.
   const Result<wire::Transfer> sent = wire::send_packet(connection.socket.get(), status, fds);
   if (!sent || *sent != wire::Transfer::kDone) connection = {};
 }

@@ -38,7 +38,7 @@ struct VcpuState {
   bool operator==(const VcpuState&) const = default;
 };
 
-// All of a guest but its memory.
+// The model's equivalent of device state: everything about a guest except its memory.
 struct State {
   Workload workload;
   uint64_t pages = 0;

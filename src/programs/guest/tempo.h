@@ -6,7 +6,7 @@
 
 namespace ferry::guest {
 
-// Spaces one vCPU's accesses. Timers fire late, so a little lateness is made up for; a stall never.
+// Paces one vCPU's accesses. It catches up after a slightly late timer, but never after a stall.
 class Tempo {
  public:
   // A faster vCPU makes a few accesses each time it wakes, for waking costs more than they do.

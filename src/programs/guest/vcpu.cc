@@ -97,7 +97,7 @@ class Vcpu {
     slot_.access_began_ns = began_ns;
     const std::atomic_ref word(memory_.page(page).number);
     const uint64_t number = word.load();
-    // So that the fault of a tracked write is timed too.
+    // Store to the page here, so that a write-tracking fault is included in the timing.
     if (access.write != Write::kNone) word.store(number, std::memory_order_relaxed);
     const uint64_t ended_ns = std::max(began_ns, unix_time_ns());
 
@@ -117,7 +117,7 @@ class Vcpu {
     return waited;
   }
 
-  // Faults that need no page from another host are too many for an event each.
+  // Adds up faults that need no page from another host. They are too frequent to record one by one.
   void count_lost_work(uint64_t took_ns, uint64_t now_ns) {
     lost_ns_ += took_ns;
     if (lost_ns_ < kLostWorkInAnEventNs) return;

@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kBlockBytes = kBlockPages * kPageBytes;
 constexpr size_t kBlocksPerBatch = 128;
 
-// What each page holds that was written since boot.
+// The expected contents of each page that has been written since boot.
 using Versions = boost::unordered_flat_map<uint64_t, Contents>;
 
 class Replay {
@@ -83,8 +83,8 @@ class Replay {
   Versions written_;
 };
 
-// The blocks that should hold data, and those that the file does hold. All others are holes that
-// ought to be.
+// Returns the blocks that should hold data, plus those for which the file has data. Every other
+// block is a hole and is expected to be one, so it needs no check.
 Result<std::vector<uint64_t>> blocks_to_read(std::vector<bool> wanted, int image_fd) {
   std::vector<uint64_t> blocks;
   uint64_t next_held = 0;

@@ -17,7 +17,7 @@ enum ExitCode { kRight = 0, kWrong = 1, kUnchecked = 2 };
 
 constexpr timeval kAnswerLimit{.tv_sec = 60};
 
-// The guest is held still for as long as the connection is open.
+// The guest stays paused for as long as the connection is open.
 struct Inspection {
   Fd connection;
   Fd image;

@@ -1,4 +1,4 @@
-// A Host on a machine that only writes down what it is asked to do.
+// A test fixture: a Host on a fake Machine that only records the actions asked of it.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -10,8 +10,8 @@ namespace ferry::host {
 
 using Actions = std::vector<std::string>;
 
-struct NotedMigration final : Migration {
-  NotedMigration(Actions& actions, const migration::Record& record, wire::Role role)
+struct FakeMigration final : Migration {
+  FakeMigration(Actions& actions, const migration::Record& record, wire::Role role)
       : Migration(record.spec(), role), actions(actions) {}
 
   wire::MigrationReport report() override { return {}; }
@@ -23,8 +23,8 @@ struct NotedMigration final : Migration {
   Actions& actions;
 };
 
-struct NotedGuest final : Guest {
-  NotedGuest(Actions& actions, wire::VmSpec spec, Generation generation)
+struct FakeGuest final : Guest {
+  FakeGuest(Actions& actions, wire::VmSpec spec, Generation generation)
       : Guest(std::move(spec), generation), actions(actions) {}
 
   migration::DestinationRecord& inbound_record() const override { return inbound_block; }
@@ -48,10 +48,10 @@ struct NotedGuest final : Guest {
   void erase_tombstone() override { saved_tombstone.Clear(); }
   void erase() override { actions.push_back("erase"); }
   MigrationPtr make_outbound() override {
-    return std::make_shared<NotedMigration>(actions, outbound_block, wire::SOURCE);
+    return std::make_shared<FakeMigration>(actions, outbound_block, wire::SOURCE);
   }
   MigrationPtr make_inbound() override {
-    return std::make_shared<NotedMigration>(actions, inbound_block, wire::DESTINATION);
+    return std::make_shared<FakeMigration>(actions, inbound_block, wire::DESTINATION);
   }
   void introduce_to(Migration&) override { actions.push_back("introduce"); }
 
@@ -71,7 +71,7 @@ class Rig : public testing::Test, public Machine {
 
   Rig() { start_agent(); }
 
-  // With no guests: those that it is to find must be adopted.
+  // Starts a Host with no guests. Use find() to make it adopt one.
   void start_agent() {
     ++life;
     wire::Report description;
@@ -96,8 +96,8 @@ class Rig : public testing::Test, public Machine {
     return spec;
   }
 
-  // It has answered, and no deeds are on record.
-  std::shared_ptr<NotedGuest> create(const std::string& vm) {
+  // Creates a guest, attaches it, and clears the recorded actions.
+  std::shared_ptr<FakeGuest> create(const std::string& vm) {
     wire::Orders orders;
     *orders.add_create()->mutable_spec() = spec_of(vm);
     host->obey(orders);
@@ -106,16 +106,16 @@ class Rig : public testing::Test, public Machine {
     return newest;
   }
 
-  // The present agent finds a source that an earlier one left. It has yet to answer.
-  std::shared_ptr<NotedGuest> find(const NotedGuest& left) {
-    const auto guest = std::make_shared<NotedGuest>(actions, left.spec(), left.generation());
+  // Makes the current Host adopt a source guest that an earlier one left. It has not answered yet.
+  std::shared_ptr<FakeGuest> find(const FakeGuest& left) {
+    const auto guest = std::make_shared<FakeGuest>(actions, left.spec(), left.generation());
     static_cast<migration::Record&>(guest->outbound_block) = left.outbound_block;
     guest->outbound_block.phase = left.outbound_block.phase.load();
     host->adopt(guest, left.saved_tombstone);
     return guest;
   }
 
-  // Of the first generation of "vm".
+  // Orders to migrate the first generation of "vm".
   static wire::Orders move(const std::string& id, wire::Role role) {
     wire::Orders orders;
     wire::Orders::Migrate& order = *orders.add_migrate();
@@ -165,7 +165,7 @@ class Rig : public testing::Test, public Machine {
   }
   void erase_outcome(const std::string& id) override { saved_outcomes.erase(id); }
   Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override {
-    return newest = std::make_shared<NotedGuest>(actions, spec, generation);
+    return newest = std::make_shared<FakeGuest>(actions, spec, generation);
   }
   Result<GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override {
     return reserve(spec, generation);
@@ -179,7 +179,7 @@ class Rig : public testing::Test, public Machine {
   bool disk_is_full = false;
   std::optional<wire::Report> saved_state;
   std::map<std::string, wire::Outcome> saved_outcomes;
-  std::shared_ptr<NotedGuest> newest;
+  std::shared_ptr<FakeGuest> newest;
   std::optional<Host> host;
 };
 
