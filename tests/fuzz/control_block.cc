@@ -1,5 +1,5 @@
-// The control block that a guest hands to a new agent. The agent can't tell whose bytes they are,
-// so whatever it adopts, both sides must be able to start from.
+// The control block that a guest hands to a new agent. The guest may have forged it, so any block
+// that the agent accepts must be safe for both a Source and a Destination to start from.
 #include "io/memory/control_block.h"
 
 #include <fcntl.h>
@@ -17,7 +17,7 @@ using memory::ControlBlock;
 
 void forge(Input& input, Record& record, uint64_t pages) {
   wire::Orders::Migrate order = testing::Pair::order_for(pages);
-  for (size_t bends = input.below(4); bends > 0; --bends) input.bend(*order.mutable_spec());
+  for (size_t changes = input.below(4); changes > 0; --changes) input.mutate(*order.mutable_spec());
   if (order.spec().ByteSizeLong() <= kMaxSpecBytes) record.begin(order);
   for (uint64_t* field : {&record.receiver, &record.epoch, &record.data_pages}) {
     *field =
@@ -42,7 +42,8 @@ void exercise(Side& side, Time now) {
     for (const Effect& effect : side.poll(now)) {
       if (const auto* end = std::get_if<End>(&effect)) *report.add_outcomes() = end->outcome;
     }
-    // The id becomes a file's name, and a report that doesn't parse cuts the whole host off.
+    // The id is used as a file name and in reports. One report that doesn't parse would cut the
+    // whole host off from its leader.
     FERRY_CHECK(is_valid_name(side.spec().id()));
     FERRY_CHECK(report.ParseFromString(report.SerializeAsString()));
   }

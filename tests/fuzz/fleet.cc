@@ -1,5 +1,6 @@
-// The real mind of a cell's leader in the middle of a job, given bent and forged reports, commands
-// and stored records. It must not crash, and all that it stores or shows must parse again.
+// A cell leader's real state machine, in the middle of a job, is given corrupted and forged
+// reports, commands and stored records. It must not crash, and everything that it stores or shows
+// must parse again.
 #include "core/fleet/testing/rig.h"
 #include "input.h"
 #include "wire/link.pb.h"
@@ -30,9 +31,9 @@ std::vector<std::string> names_in(const Rig& rig) {
   return names;
 }
 
-void bend(Input& input, google::protobuf::Message& message, const Rig& rig) {
+void mutate(Input& input, google::protobuf::Message& message, const Rig& rig) {
   const std::vector<std::string> names = names_in(rig);
-  for (size_t bends = 1 + input.below(4); bends > 0; --bends) input.bend(message, names);
+  for (size_t changes = 1 + input.below(4); changes > 0; --changes) input.mutate(message, names);
 }
 
 void lie(Input& input, Rig& rig, const fleet::testing::ModelHosts::Host& host) {
@@ -40,8 +41,8 @@ void lie(Input& input, Rig& rig, const fleet::testing::ModelHosts::Host& host) {
   if (wire::ToController raw; input.below(8) == 7 && raw.ParseFromString(input.some())) {
     report.MergeFrom(raw.report());
   }
-  bend(input, report, rig);
-  report.set_host(host.self.host());  // the certificate vouches for this much
+  mutate(input, report, rig);
+  report.set_host(host.self.host());  // in production the host's certificate fixes its name
   rig.cell->handle_report(report, rig.now);
 }
 
@@ -54,7 +55,7 @@ void command(Input& input, Rig& rig) {
     command.mutable_create_vm()->set_id("c");
     command.mutable_create_vm()->set_memory_mib(64);
   }
-  bend(input, command, rig);
+  mutate(input, command, rig);
   rig.cell->handle_command(fleet::CommandId(2), command, rig.now);
 }
 
@@ -64,7 +65,7 @@ void spoil_the_store(Input& input, Rig& rig) {
     const size_t way = input.below(4);
     if (way == 0) rig.store.erase(entry);
     if (way == 1 && !entry->second.ParseFromString(input.some())) entry->second.Clear();
-    if (way > 1) bend(input, entry->second, rig);
+    if (way > 1) mutate(input, entry->second, rig);
   }
   rig.elect();
 }

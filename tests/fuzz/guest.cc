@@ -33,7 +33,7 @@ std::string read_state(Input& input) {
   }
   SavedState saved;
   saved.ParseFromString(encode_state(boot_state({}, {1000, 2})));
-  for (int bends = 0; bends < 16 && !input.done(); ++bends) input.bend(saved);
+  for (int changes = 0; changes < 16 && !input.done(); ++changes) input.mutate(saved);
   return saved.SerializeAsString();
 }
 

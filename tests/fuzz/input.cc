@@ -32,24 +32,24 @@ std::string Input::text(std::span<const std::string> names, bool any_bytes) {
   return made;
 }
 
-void Input::bend(Message& message, std::span<const std::string> names) {
+void Input::mutate(Message& message, std::span<const std::string> names) {
   const auto* type = message.GetDescriptor();
   const auto* access = message.GetReflection();
   if (type->field_count() == 0) return;
   const FieldDescriptor* field = type->field(static_cast<int>(below(type->field_count())));
   if (field->is_map() || below(8) == 7) return access->ClearField(&message, field);
   const int size = field->is_repeated() ? access->FieldSize(message, field) : 0;
-  bend_value(message, field, static_cast<int>(below(size + 1)), names);
+  mutate_value(message, field, static_cast<int>(below(size + 1)), names);
 }
 
 // In a list, the index past the end adds an element; a new message begins as a copy of the last.
-void Input::bend_value(Message& message, const FieldDescriptor* field, int index,
-                       std::span<const std::string> names) {
+void Input::mutate_value(Message& message, const FieldDescriptor* field, int index,
+                         std::span<const std::string> names) {
   const auto* access = message.GetReflection();
   const bool list = field->is_repeated();
   const bool adds = list && index == access->FieldSize(message, field);
 
-#define FERRY_BEND(Type, change)                                                                   \
+#define FERRY_MUTATE(Type, change)                                                                 \
   if (adds) access->Add##Type(&message, field, {});                                                \
   return list                                                                                      \
              ? access->SetRepeated##Type(&message, field, index,                                   \
@@ -62,34 +62,34 @@ void Input::bend_value(Message& message, const FieldDescriptor* field, int index
   const auto words = [&](const auto&) { return text(names, field->type() == field->TYPE_BYTES); };
   switch (field->cpp_type()) {
     case FieldDescriptor::CPPTYPE_INT32:
-      FERRY_BEND(Int32, number);
+      FERRY_MUTATE(Int32, number);
     case FieldDescriptor::CPPTYPE_INT64:
-      FERRY_BEND(Int64, number);
+      FERRY_MUTATE(Int64, number);
     case FieldDescriptor::CPPTYPE_UINT32:
-      FERRY_BEND(UInt32, number);
+      FERRY_MUTATE(UInt32, number);
     case FieldDescriptor::CPPTYPE_UINT64:
-      FERRY_BEND(UInt64, number);
+      FERRY_MUTATE(UInt64, number);
     case FieldDescriptor::CPPTYPE_DOUBLE:
-      FERRY_BEND(Double, real);
+      FERRY_MUTATE(Double, real);
     case FieldDescriptor::CPPTYPE_BOOL:
-      FERRY_BEND(Bool, !);
+      FERRY_MUTATE(Bool, !);
     case FieldDescriptor::CPPTYPE_ENUM:
-      FERRY_BEND(EnumValue, small);
+      FERRY_MUTATE(EnumValue, small);
     case FieldDescriptor::CPPTYPE_STRING:
-      FERRY_BEND(String, words);
+      FERRY_MUTATE(String, words);
     case FieldDescriptor::CPPTYPE_FLOAT:
       return;
     case FieldDescriptor::CPPTYPE_MESSAGE:
       break;
   }
-#undef FERRY_BEND
+#undef FERRY_MUTATE
 
-  if (!list) return bend(*access->MutableMessage(&message, field), names);
+  if (!list) return mutate(*access->MutableMessage(&message, field), names);
   if (adds) {
     Message* added = access->AddMessage(&message, field);
     if (index > 0) added->CopyFrom(access->GetRepeatedMessage(message, field, index - 1));
   }
-  bend(*access->MutableRepeatedMessage(&message, field, index), names);
+  mutate(*access->MutableRepeatedMessage(&message, field, index), names);
 }
 
 std::filesystem::path fresh_folder() {

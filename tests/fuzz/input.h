@@ -23,16 +23,16 @@ class Input : public FuzzedDataProvider {
   std::string some() { return ConsumeRandomLengthString(); }
   std::string rest() { return ConsumeRemainingBytesAsString(); }
 
-  // Changes one field, however deep. Random bytes seldom get past a decoder's first checks; a true
-  // message with one thing wrong does. Text mostly becomes one of `names`, if any are given.
-  void bend(google::protobuf::Message& message, std::span<const std::string> names = {});
+  // Changes one field, at any depth. Random bytes seldom get past a decoder's first checks, but a
+  // valid message with one wrong field does. A text field usually becomes one of `names`, if given.
+  void mutate(google::protobuf::Message& message, std::span<const std::string> names = {});
 
  private:
   uint64_t number_near(uint64_t old);
   std::string text(std::span<const std::string> names, bool any_bytes);
-  void bend_value(google::protobuf::Message& message,
-                  const google::protobuf::FieldDescriptor* field, int index,
-                  std::span<const std::string> names);
+  void mutate_value(google::protobuf::Message& message,
+                    const google::protobuf::FieldDescriptor* field, int index,
+                    std::span<const std::string> names);
 };
 
 // An empty folder that this process may use, and which goes when it exits.

@@ -1,6 +1,7 @@
-// A whole migration between the real Source and Destination, whose frames are delayed, bent and
-// forged. Whatever a peer says, no held page is written and no missing page is mapped (pair.cc).
-// If nobody lied, the guest also ends on one host with the right memory.
+// A whole migration between the real Source and Destination, whose frames are delayed, corrupted
+// and forged. Whatever a peer says, no held page is written and no missing page is mapped
+// (pair.cc). If no frame was corrupted or forged, the guest must also end on one host with the
+// right memory.
 #include "core/migration/testing/pair.h"
 #include "input.h"
 
@@ -25,7 +26,7 @@ void tamper(Input& input, Pair& pair, size_t index) {
     case 3:
       return pair.packets.push_back(packet);
     default:
-      return input.bend(packet.message);
+      return input.mutate(packet.message);
   }
 }
 

@@ -32,8 +32,9 @@ void fuzz(Input& input) {
   auto host = parse<wire::Hypervisor>(R"(qemu_version: "7.2.22" accelerator: TCG
       machine_types: "pc-q35-7.2" cpu_models: "qemu64" folders: "/vms" bridges: "br0")");
   const bool host_is_true = input.ConsumeBool();
-  for (int bends = 0; bends < 16 && !input.done(); ++bends) {
-    host_is_true || input.ConsumeBool() ? input.bend(*spec.mutable_machine()) : input.bend(host);
+  for (int changes = 0; changes < 16 && !input.done(); ++changes) {
+    host_is_true || input.ConsumeBool() ? input.mutate(*spec.mutable_machine())
+                                        : input.mutate(host);
   }
 
   const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host);

@@ -27,7 +27,7 @@ wire::Orders read_orders(Input& input) {
                  : wire::Orders();
     default:
       *orders.add_migrate() = Pair::order_for(3);
-      for (int bends = 0; bends < 16 && !input.done(); ++bends) input.bend(orders);
+      for (int changes = 0; changes < 16 && !input.done(); ++changes) input.mutate(orders);
       return orders;
   }
 }

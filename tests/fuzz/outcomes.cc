@@ -19,7 +19,7 @@ std::string make_file(Input& input, const std::string& id) {
   spec.set_source("h");
   spec.set_destination("other");
   spec.mutable_vm()->set_vm("vm");
-  for (size_t bends = input.below(16); bends > 0; --bends) input.bend(outcome, names);
+  for (size_t changes = input.below(16); changes > 0; --changes) input.mutate(outcome, names);
   return outcome.SerializeAsString();
 }
 

@@ -1,4 +1,5 @@
-// Lists of ranges, as a source takes them in a full map, against one flag for each page.
+// Lists of page ranges, as a source receives them when it reconciles. The result is compared with a
+// simple model that keeps one flag for each page.
 #include "core/migration/testing/pair.h"
 #include "input.h"
 

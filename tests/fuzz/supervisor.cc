@@ -1,5 +1,5 @@
-// What a guest says to its agent's Supervisor, in any order and whatever the records say. No answer
-// may get a guest run that must stay stopped, or get a Stop taken as done without a state.
+// A guest's answers to its agent's Supervisor, in any order and under any records. No answer may
+// make the Supervisor run a guest that must stay stopped, or accept a Stop that came with no state.
 #include "core/host/supervisor.h"
 
 #include "input.h"
@@ -16,7 +16,7 @@ wire::GuestStatus make_status(Input& input) {
   wire::GuestStatus status;
   status.set_run(static_cast<wire::GuestStatus::Run>(input.below(8)));
   if (input.ConsumeBool()) status.set_state("state");
-  for (size_t bends = input.below(3); bends > 0; --bends) input.bend(status);
+  for (size_t changes = input.below(3); changes > 0; --changes) input.mutate(status);
   return status;
 }
 

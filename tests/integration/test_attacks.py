@@ -22,7 +22,7 @@ from tests.integration.rigs.peers import Frame, Stream, Wiretap, connect, foreig
 
 @contextlib.contextmanager
 def undisturbed_migration(bed, through=None):
-    """One from `a` to `b`, which is held half way meanwhile, and then completes with no pause."""
+    """Holds a move from `a` to `b` half way during the attack. It must then end with no pause."""
     address = through.address if through else bed.a.lane_address
     move = bed.move(bed.boot(64, accesses_per_s=20), source_address=address)
     bed.reach("half")
@@ -95,7 +95,7 @@ def test_a_destination_gets_no_page_before_the_commit():
 
 @sandboxed
 def test_a_reused_address_is_not_taken_for_the_source():
-    """Another host's agent answers there. Its farewell must not make the guest lost."""
+    """Another host's agent answers there. Its SourceGone must not make the guest lost."""
     bed = Agents(link_mbit=0)
     move = bed.move(bed.boot(8), source_address=bed.c.lane_address)
     until(lambda: int(move.report(bed.b)["epoch"]) > 5, "several redials")

@@ -1,16 +1,16 @@
-"""A short audit must pass, and its checker must catch each way of doctoring that run's record."""
+"""A short audit must pass, and its checker must catch any tampering with that run's record."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from tests.audit.check import guests, hosts, jobs, listings
-from tests.integration.rigs.audited import Audited, Doctors, add_call, last_call
+from tests.integration.rigs.audited import Audited, Tamperings, add_call, last_call
 
 pytestmark = pytest.mark.xdist_group("audit")  # they share one record
 
-DOCTORS = Doctors()
-caught_by = DOCTORS.caught_by
+TAMPERINGS = Tamperings()
+caught_by = TAMPERINGS.caught_by
 
 
 @pytest.fixture(scope="module")
@@ -212,9 +212,9 @@ def test_the_promises_hold(audited):
 
 
 def test_every_check_is_shown_to_bite():
-    assert DOCTORS.cover(guests, hosts, jobs, listings)
+    assert TAMPERINGS.cover(guests, hosts, jobs, listings)
 
 
-@pytest.mark.parametrize("name, doctor", DOCTORS)
-def test_a_doctored_record_is_caught(audited, name, doctor):
-    assert audited.catches(name, doctor)
+@pytest.mark.parametrize("name, tamper", TAMPERINGS)
+def test_a_tampered_record_is_caught(audited, name, tamper):
+    assert audited.catches(name, tamper)

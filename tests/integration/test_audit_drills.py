@@ -1,16 +1,16 @@
-"""The audit's drills must pass, and their checks must catch each way of doctoring the record."""
+"""The audit's drills must pass, and their checks must catch any tampering with the record."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from tests.audit.check import drills, moves
-from tests.integration.rigs.audited import Audited, Doctors, add_call
+from tests.integration.rigs.audited import Audited, Tamperings, add_call
 
 pytestmark = pytest.mark.xdist_group("drills")  # they share one record
 
-DOCTORS = Doctors()
-caught_by = DOCTORS.caught_by
+TAMPERINGS = Tamperings()
+caught_by = TAMPERINGS.caught_by
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +27,7 @@ def running_guest(record):
 
 
 def declare_a_busy_host_dead(record):
-    """After all else. Returns the host, and when it was."""
+    """Adds it after every other event. Returns the host and the time."""
     host = running_guest(record)["host"]
     add_call(record, f"hosts/{host}/declare-dead", {}, record.samples[-1].time + 60, method="POST")
     return host, record.calls[-1].got
@@ -141,9 +141,9 @@ def test_the_promises_hold(audited):
 
 
 def test_every_check_is_shown_to_bite():
-    assert DOCTORS.cover(moves, drills)
+    assert TAMPERINGS.cover(moves, drills)
 
 
-@pytest.mark.parametrize("name, doctor", DOCTORS)
-def test_a_doctored_record_is_caught(audited, name, doctor):
-    assert audited.catches(name, doctor)
+@pytest.mark.parametrize("name, tamper", TAMPERINGS)
+def test_a_tampered_record_is_caught(audited, name, tamper):
+    assert audited.catches(name, tamper)

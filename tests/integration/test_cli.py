@@ -8,7 +8,7 @@ import re
 import signal
 
 from tests.lab.fleet import credentials
-from tests.integration.rigs.operator_desk import (
+from tests.integration.rigs.cli_fleet import (
     answer,
     create,
     in_background,

@@ -12,7 +12,7 @@ from tests.lab import sandbox, system
 from tests.integration.rigs import disobedient_guest
 from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
-from tests.integration.rigs.operator_desk import answer, create, on_fleet
+from tests.integration.rigs.cli_fleet import answer, create, on_fleet
 from tests.integration.rigs.peers import Wiretap
 from tests.integration.rigs.programs import ferry
 

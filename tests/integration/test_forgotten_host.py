@@ -34,9 +34,9 @@ def check(hosts_file):
     api.insist("POST", "/v1/vms", {"id": "vm", "host": "r0h0", "memory_mib": 16})
     wait_for("r0h0")
     # The first source keeps a frozen image, and the only host that knew of the next move reboots.
-    last_word = move("r0h1")
+    held_finish = move("r0h1")
     first_cut = fleet.fault("cut", "r0h0")
-    last_word.release()
+    held_finish.release()
     wait_for("r0h1")
     system.wait_until(lambda: api.get("/v1/jobs?state=completed")["items"], "the first job to end")
     move("r0h2").release()

@@ -8,7 +8,7 @@ import pytest
 from tests.integration.rigs.agents import Agents, Move, both_modes, counter, sandboxed, until
 from tests.integration.rigs.peers import HEADER, Frame, Stream, Wiretap, host_keys
 
-STARTED, FINISHED = 1, 2  # stances in lane.proto
+STARTED, FINISHED = 1, 2  # values of Phase in lane.proto
 PAGE = 4096
 
 

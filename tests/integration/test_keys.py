@@ -108,7 +108,7 @@ def test_an_agent_hands_no_guest_to_a_revoked_key():
     ferry("keys", "revoke", FOLDER, "r0h1")
     fleet.reload_controller()
     fleet.feed.wait("keys_revoked", timeout_s=3, host="r0h0")
-    # Or the leader, which no longer hears the destination, would abort the move itself.
+    # Otherwise the leader, which no longer hears the destination, would abort the move itself.
     frozen = fleet.fault("pause", "c0")
     hold.release()
     assert "revoked" in fleet.feed.wait("ended", role="source", result="aborted")["reason"]

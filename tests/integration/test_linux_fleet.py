@@ -16,7 +16,7 @@ from tests.lab.linux.tenants import console_of
 from tests.lab.plan.placement import Guest
 from tests.lab.plan.scenario import Fleet, Group
 from tests.integration.rigs.agents import until
-from tests.integration.rigs.operator_desk import answer, in_background
+from tests.integration.rigs.cli_fleet import answer, in_background
 from tests.integration.rigs.programs import ferry
 from tests.integration.rigs.small_fleet import OPERATIONS
 

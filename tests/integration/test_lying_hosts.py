@@ -1,4 +1,4 @@
-"""Lies by which one host's key could once harm guests and jobs on other hosts."""
+"""False reports by which a stolen host key could once harm guests and jobs on other hosts."""
 
 import threading
 import time

@@ -9,7 +9,7 @@ import urllib.request
 
 from tests.lab import sandbox
 from tests.lab.plan.topology import METRICS_PORT
-from tests.integration.rigs.operator_desk import create, in_background, migrations_in, on_fleet
+from tests.integration.rigs.cli_fleet import create, in_background, migrations_in, on_fleet
 from tests.integration.rigs.programs import ROOT, ferry, wait_until
 
 RULES = ROOT / "deploy/prometheus"

@@ -1,11 +1,11 @@
-"""The doctor's test of a path, the inventory, and fully qualified names, on running fleets."""
+"""`ferry doctor`'s path test, the inventory, and fully qualified names, on running fleets."""
 
 import pytest
 
 from tests.lab import sandbox, system
 from tests.lab.fleet import credentials
 from tests.integration.rigs.control_plane import ControlPlane
-from tests.integration.rigs.operator_desk import answer, create, on_fleet
+from tests.integration.rigs.cli_fleet import answer, create, on_fleet
 from tests.integration.rigs.programs import ferry, wait_until
 from tests.integration.rigs.small_fleet import create_guests, verify
 

@@ -1,4 +1,4 @@
-"""Paths that shake hands and carry no pages, sources that change address, and hung streams."""
+"""Paths that connect but carry no pages, sources that change address, and hung streams."""
 
 import time
 
@@ -124,7 +124,7 @@ def test_a_move_resumes_after_its_sources_address_has_changed():
 
 @sandboxed
 def test_a_new_address_at_which_another_host_answers_harms_nothing():
-    """That host has no such migration, so its word would end the guest if it were believed."""
+    """That host has no such migration, so it would answer SourceGone, which must not be trusted."""
     bed, move = midway(mib=64)
     route = lambda host: {"routes": [{"migration": move.id, "source_address": host.lane_address}]}
     bed.b.ask(route(bed.c))

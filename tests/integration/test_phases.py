@@ -1,6 +1,6 @@
 """A cut, and a kill of either agent, at each phase of moving a busy 1 GiB guest.
 
-In hybrid mode, `postcopy`, `paused` and `reconcile` lie between the commit and the review.
+In hybrid mode, `postcopy`, `paused` and `reconcile` lie between the commit and the final dirty sync.
 """
 
 import time
@@ -59,7 +59,7 @@ def test_kill(mode, phase, side, disk):
 @both_modes
 @sandboxed
 def test_kills_at_no_chosen_moment(mode):
-    """Hold points are quiet places. These kills fall among installs."""
+    """Nothing is in flight at a hold point, so these kills come at random, during installs."""
     bed = Agents(hold=["finish"], link_mbit=1000)
     move = bed.move(bed.boot(), mode=mode)
     since = 0

@@ -2,7 +2,7 @@
 
 import json
 
-from tests.integration.rigs.operator_desk import answer, create, on_fleet
+from tests.integration.rigs.cli_fleet import answer, create, on_fleet
 from tests.integration.rigs.programs import ROOT, ferry
 
 

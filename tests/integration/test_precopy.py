@@ -1,4 +1,4 @@
-"""Hybrid mode's further passes, and what tracking and post-copy leave of a guest's mappings."""
+"""Hybrid mode's further passes, and a guest's huge mappings after tracking and post-copy."""
 
 import pytest
 

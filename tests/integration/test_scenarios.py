@@ -21,7 +21,7 @@ PATHS = [*DEMOS.values(), *sorted(system.REPOSITORY.glob("scenarios/*.json"))]
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16  # then all should run, and the time only guards against a crawl
 BUDGET_S = 60 * float(os.environ.get("FERRY_SCENARIO_MINUTES", 12 if ROOMY else 8))
-# These are skipped aloud. `./dev bench` runs them, and checks every promise as it does.
+# These are reported as skipped. `./dev bench` runs them, and checks every promise as it does.
 LEFT_OUT = {
     "storm-300-fallback": "would add as much time as storm-300 takes",
     **dict.fromkeys(("busy-short-bursts", "busy-long-bursts"), "is a benchmark like busy-network"),
@@ -47,7 +47,7 @@ class Entry:
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
 
     def rank(self):
-        """On a roomy machine the widest go first: later, it would have to be drained for them."""
+        """On a roomy machine the widest go first: later, they would wait for it to empty."""
         if ROOMY:
             return self.cores < CORES, self.path != DEMO, -self.cores, -self.guessed_s
         return self.path != DEMO, self.guessed_s

@@ -1,5 +1,5 @@
 """A late order can prepare a second control block after the first has died. The Spin model showed
-that it must be told farewell, or it holds its room and redials for ever."""
+that it must be sent SourceGone, or it keeps its memory reserved and reconnects for ever."""
 
 import base64
 import queue

@@ -1,1 +1,1 @@
-"""Planted bugs, which show that the simulator and the lab catch what they should."""
+"""Mutation tests: deliberate bugs that the simulator and the lab must catch."""

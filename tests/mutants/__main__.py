@@ -1,4 +1,4 @@
-"""Plants each bug in a scratch copy of the tree, builds it there, and prints what caught it."""
+"""Puts each bug into a scratch copy of the tree, builds it there, and prints what caught it."""
 
 import argparse
 import json
@@ -10,9 +10,9 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.mutants.bugs import BUGS, Bug
-from tests.mutants.planter import ROOT, plant
+from tests.mutants.mutate import ROOT, mutate
 
-SCRATCH = ROOT / "build" / "planted"
+SCRATCH = ROOT / "build" / "mutants"
 TREE = SCRATCH / "tree"
 BUILD = TREE / "build" / "release"
 JOBS = os.environ.get("JOBS", str(os.cpu_count()))
@@ -21,7 +21,7 @@ SEEDS = "300000"  # the rarest bug shows about once in 30,000
 
 def make_tree(bug):
     """Touches only the files that differ, so that little is built again."""
-    changed = plant(bug)
+    changed = mutate(bug)
     listing = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     for name in subprocess.check_output(listing, cwd=ROOT, text=True).splitlines():
         if not (ROOT / name).is_file():
@@ -87,13 +87,13 @@ def main():
     options = parser.parse_args()
     bugs = [bug for bug in BUGS if bug.name in options.names or not options.names]
 
-    # With nothing planted nothing may be caught, or a catch would prove nothing.
-    sound = Bug("none", "nothing is planted", [])
+    # The unmodified code must pass, or a failure with a bug in it would prove nothing.
+    sound = Bug("none", "the unmodified code", [])
     make_tree(sound)
     runs = {(bug.lab_mode, bug.lab_scenario) for bug in bugs if bug.lab_mode}
     for mode, scenario in [] if options.no_lab else runs:
         if objection := run_lab(set_programs_aside(sound), mode, scenario):
-            sys.exit(f"The lab objects with no bug planted: {objection}")
+            sys.exit(f"The lab fails on the unmodified code: {objection}")
 
     rows = []
     with ThreadPoolExecutor(2) as labs:

@@ -61,7 +61,7 @@ BUGS = [
         "postcopy",
     ),
     Bug(
-        "early-word",
+        "early-finish",
         "the destination says that it has everything before the last install",
         [
             core(
@@ -122,7 +122,7 @@ BUGS = [
     ),
     Bug(
         "missed-dirty-page",
-        "the review overlooks one dirty page in 64",
+        "the dirty sync overlooks one dirty page in 64",
         [
             core(
                 "page_server.cc",
@@ -268,7 +268,7 @@ BUGS = [
         [host("state.cc", "if (orders.term() < state_.highest_term())", "if (orders.term() == 0)")],
     ),
     Bug(
-        "hasty-source_gone",
+        "hasty-source-gone",
         "a new agent says that an image is gone before its guest has answered",
         [host("host_guests.cc", "switchboard_.withhold_source_gone(guest->key().first);", "")],
     ),

@@ -1,1 +1,1 @@
-"""What the tests stand on: small fleets, scripted peers and hostile guests."""
+"""Test fixtures: small fleets, scripted peers and hostile guests."""

@@ -21,7 +21,7 @@ from tests.lab.fleet.testbed import Testbed
 from tests.lab.plan.scenario import Fleet
 
 PAGES_IN_MIB = 256
-PATIENCE_S = 180  # for what has no promised time, on a machine that may be crowded
+PATIENCE_S = 180  # for waits with no promised limit, on a machine that may be busy
 BUSY = {"pattern": "zipf", "write_percent": 50, "accesses_per_s": 10_000}
 both_modes = pytest.mark.parametrize("mode", ["POSTCOPY", "HYBRID"])
 
@@ -71,7 +71,7 @@ class Vm:
         return next(pid for name, _, pid in host.guests() if name == self.name)
 
     def record(self, host):
-        """The own record of its newest process on that host."""
+        """The record file that its newest process on that host wrote."""
         records = guest_record.read_all(GUEST_RECORD_DIR)
         ours = [r for r in records if (r.vm, r.host) == (self.name, host.name)]
         return max(ours, key=lambda record: record.created)
@@ -102,7 +102,7 @@ class Vm:
 
 
 class Move:
-    """One migration. Making it tells nobody."""
+    """One migration. Constructing it sends no order."""
 
     def __init__(self, bed, vm, destination, mode="POSTCOPY", **spec):
         self.bed, self.vm, self.source, self.destination = bed, vm, vm.host, destination
@@ -134,7 +134,7 @@ class Move:
         self.source.ask({"migrate": [{"spec": self.spec}]})
 
     def tell(self, host, kind, **more):
-        verdict = {"migration": self.id, "kind": kind, "reason": "a test's word"}
+        verdict = {"migration": self.id, "kind": kind, "reason": "ordered by a test"}
         host.ask({"verdicts": [verdict | more]})
 
     def report(self, host):
@@ -192,7 +192,7 @@ class Move:
 class Agents(Testbed):
     """Hosts `a`, `b` and `c`. Migrations wait at the points in `hold` until they are released."""
 
-    made = None  # a sandbox has one
+    made = None  # the one instance in this sandbox
 
     def __init__(self, hold=(), memory_mib=2**20, link_mbit=4000, start=True, **fleet):
         shape = {"racks": 1, "hosts_per_rack": 3, "host_link_mbit": link_mbit} | fleet
@@ -223,7 +223,7 @@ class Agents(Testbed):
         until(lambda: len(self._held[point]) >= count, f"the hold point '{point}'")
 
     def release(self, *points):
-        """Opens these points for good; or all of them."""
+        """Releases these hold points for good, or all of them if none is named."""
         with self._lock:
             for point in points or list(self._closed):
                 self._closed.discard(point)
@@ -231,7 +231,7 @@ class Agents(Testbed):
                     hold.release()
 
     def let_others_pass(self, point):
-        """Those that wait there now go on waiting until it is released."""
+        """Migrations already waiting at that point keep waiting until it is released."""
         self._closed.discard(point)
 
     def heal(self, fault):
@@ -243,7 +243,7 @@ class Agents(Testbed):
         return began
 
     def audit(self):
-        """What every test demands: no agent died or raced, and promises 1 and 5 by the guests."""
+        """After every test: no agent crashed or raced, and the records uphold promises 1 and 5."""
         for host in self.hosts.values():
             host.watch()
             assert not host.died, f"the agent of {host.name} died"

@@ -1,4 +1,4 @@
-"""A run of the audit, and means to doctor its record."""
+"""A run of the audit, and ways to tamper with its record."""
 
 import copy
 import subprocess
@@ -20,18 +20,18 @@ class Audited:
     def assert_passed(self):
         assert self._done.returncode == 0, self._done.stdout + self._done.stderr
 
-    def catches(self, name, doctor):
+    def catches(self, name, tamper):
         record = Record(self._folder)
-        doctor(record)
-        (judge,) = (each for each in check.CHECKS if each.__name__ == name)
-        return not all(held for held, _ in judge(record))
+        tamper(record)
+        (run_check,) = (each for each in check.CHECKS if each.__name__ == name)
+        return not all(held for held, _ in run_check(record))
 
 
-class Doctors(list):
+class Tamperings(list):
     """pytest's parameters: the name of a check, and a change to a record that it must catch."""
 
     def caught_by(self, name):
-        return lambda doctor: self.append(pytest.param(name, doctor, id=doctor.__name__))
+        return lambda tamper: self.append(pytest.param(name, tamper, id=tamper.__name__))
 
     def cover(self, *parts):
         names = {each.__name__ for part in parts for each in part.CHECKS}

@@ -58,7 +58,7 @@ class Managed(Deployment):
         return state()
 
     def record(self, name):
-        """The own record of the guest's newest process."""
+        """The record file that the guest's newest process wrote."""
         ours = [r for r in guest_record.read_all(GUEST_RECORD_DIR) if r.vm == name and r.runs]
         return max(ours, key=lambda record: record.created)
 

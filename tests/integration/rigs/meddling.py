@@ -1,4 +1,4 @@
-"""Two ways in which tests get at a real VM, so that the shipped programs need no hook for them.
+"""Two ways for tests to interfere with a real VM, so that the shipped programs need no hook for them.
 
 `qemu_with` gives a host's QEMU more arguments. `meddling_programs` puts this file, run as a
 program, between a host's agent and its ferry-qemu.

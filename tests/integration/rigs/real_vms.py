@@ -18,7 +18,7 @@ STORAGE = sandbox.ROOT / "storage"  # every host sees it
 
 
 def with_linux(test):
-    """As `sandboxed`, after building the image. Skipped aloud where real VMs can't run."""
+    """As `sandboxed`, after building the image. Reports a skip where real VMs can't run."""
     inside = sandboxed(test)
 
     @functools.wraps(inside)

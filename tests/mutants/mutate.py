@@ -1,4 +1,4 @@
-"""Works out the text of a tree with one bug in it. It never writes."""
+"""Computes the source files as they would be with one bug in them. It writes nothing."""
 
 import re
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 
 
-def plant(bug):
+def mutate(bug):
     """The new text of each file that the bug changes."""
     texts = {}
     for name, old, new in bug.edits:
