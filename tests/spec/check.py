@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from tests.mutants import BUGS, CYCLE, VERDICTS
+from planted import BUGS, CYCLE, VERDICTS
 
 
 class Size(NamedTuple):
