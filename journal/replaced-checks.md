@@ -310,3 +310,9 @@ The reviewer replaced two drafts of their own. `a_host_cannot_invent_guests…` 
 sent orders, but the leader rightly hangs up first. It now waits for the first term to end, with the same assertion.
 A step added to `api: a_refusal_in_one_cell…` skipped the canary, retried it, and demanded that it be patched next. But the roll rightly takes another canary as soon as the first is skipped.
 The step now demands that exactly one host goes down, and that it is the job's canary.
+
+## The jitter test times datagrams
+`lab_network: jitter_varies_the_delay…` failed in a full run: the quickest of 60 round trips took 10.2 ms, against a limit of 10. With up to 20 ms each way, one
+round trip in eight should be under that limit. But the test used TCP, whose ACKs draw delays too and hold up the data behind them. In three runs exactly one round
+trip was under 10 ms, and the next quickest took 10.2 to 12.1, so one late wake-up failed the test. It now sends one datagram each way, and six of 60 are under 10 ms.
+The count, the jitter, the seed and both limits are unchanged.

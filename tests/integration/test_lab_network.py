@@ -19,10 +19,22 @@ DSCP_EF = 0xB8
 TWO_NETWORKS = {"host_link_mbit": 400, "fallback_mbit": 100, "fallback_uplink_mbit": 20}
 
 
+def datagram_ends(bed, *hosts):
+    ends = []
+    for host in hosts:
+        with system.inside(host):
+            ends.append(socket.socket(type=socket.SOCK_DGRAM))
+        ends[-1].bind((bed.hosts[host].place.address, 7))
+    for end, peer in (ends, ends[::-1]):
+        end.connect(peer.getsockname())
+    return ends
+
+
 def round_trips_ms(ends, count):
     times = []
     for end in ends:
-        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if end.type == socket.SOCK_STREAM:
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     for _ in range(count):
         began = time.monotonic()
         for sender, receiver in (ends, ends[::-1]):
@@ -47,7 +59,8 @@ def test_any_two_hosts_have_the_same_round_trip(far, network):
 
 def test_jitter_varies_the_delay_and_keeps_the_order():
     def check(bed):
-        times = round_trips_ms(connect(bed, "r0h0", "r1h0"), 60)
+        # Not TCP: its ACKs draw delays too, and the data behind an ACK must wait for it.
+        times = round_trips_ms(datagram_ends(bed, "r0h0", "r1h0"), 60)
         assert times[0] < 10 < times[30]
         address = (bed.hosts["r1h0"].place.address, 9)
         with system.inside("r1h0"):
