@@ -6,6 +6,7 @@ namespace ferry {
 
 }  // namespace ferry
 
-// Stops the program on one of our own bugs, in every build. Never for a peer's bad bytes.
+// An assertion that stays on in every build. Use it for our own bugs only: bad bytes from a peer
+// must give an error, never a crash.
 #define FERRY_CHECK(condition) \
   ((condition) ? void() : ::ferry::check_failed(#condition, __FILE__, __LINE__))

@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-// For the programs only: the pure cores are handed the time.
+// The monotonic clock. Code in src/core must not read it, and is given the time as an argument.
 namespace ferry {
 
 inline Time now() { return std::chrono::steady_clock::now(); }

@@ -9,10 +9,10 @@
 #include <cerrno>
 #include <climits>
 #include <condition_variable>
-#include <mutex>
 #include <thread>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/units.h"
 
 namespace ferry {
@@ -50,7 +50,7 @@ void write_lines(std::string_view lines) {
 class LogQueue {
  public:
   void add(const std::string& line) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (dropped_ > 0 || lines_.size() + line.size() > kMostQueuedBytes) {
       ++dropped_;
     } else {
@@ -61,14 +61,17 @@ class LogQueue {
   }
 
   void flush() {
-    std::unique_lock lock(mutex_);
-    emptied_.wait_for(lock, kLongestFlush, [&, wanted = added_] { return written_ >= wanted; });
+    MutexLock lock(mutex_);
+    emptied_.wait_for(lock, kLongestFlush, [&, wanted = added_] {
+      mutex_.assert_held();
+      return written_ >= wanted;
+    });
   }
 
   [[noreturn]] void write_for_ever() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     while (true) {
-      filled_.wait(lock, [&] { return added_ > written_; });
+      while (added_ == written_) filled_.wait(lock);
       std::string lines = std::exchange(lines_, {});
       const uint64_t dropped = std::exchange(dropped_, 0);
       const uint64_t taken = added_;
@@ -82,13 +85,13 @@ class LogQueue {
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable filled_;
-  std::condition_variable emptied_;
-  std::string lines_;
-  uint64_t dropped_ = 0;  // since the last of those
-  uint64_t added_ = 0;
-  uint64_t written_ = 0;
+  Mutex mutex_;
+  std::condition_variable_any filled_;
+  std::condition_variable_any emptied_;
+  std::string lines_ FERRY_GUARDED_BY(mutex_);
+  uint64_t dropped_ FERRY_GUARDED_BY(mutex_) = 0;  // since the last of those
+  uint64_t added_ FERRY_GUARDED_BY(mutex_) = 0;
+  uint64_t written_ FERRY_GUARDED_BY(mutex_) = 0;
 };
 
 // Never freed, as its thread runs until the process ends.

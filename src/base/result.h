@@ -18,7 +18,7 @@ using Failure = tl::unexpected<std::string>;
 
 inline Failure fail(std::string why) { return Failure(std::move(why)); }
 
-// "what: the text of errno".
+// A failure that reads "what: the text of errno".
 Failure fail_with_errno(std::string_view what);
 
 }  // namespace ferry

@@ -15,11 +15,12 @@ class Scheduler {
   Time now() const { return now_; }
   Duration elapsed() const { return now_ - kStart; }
   void after(Duration delay, Task task);
-  // There must be one.
+  // Advances the clock to the next task, and runs it. There must be such a task.
   void run_next();
 
   uint64_t steps() const { return steps_; }
-  // Of when every step so far ran: equal for equal runs.
+  // A hash of the times at which the tasks so far have run. Two runs of one seed must give the
+  // same.
   uint64_t digest() const { return digest_; }
 
  private:

@@ -10,7 +10,7 @@ constexpr uint64_t kMiB = 1024 * kKiB;
 constexpr uint64_t kGiB = 1024 * kMiB;
 constexpr uint64_t kPageBytes = 4 * kKiB;
 
-// The pure cores take time as an argument; only the programs read the clock.
+// Code in src/core takes the time as an argument; only the programs read the clock.
 using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::steady_clock::time_point;
 

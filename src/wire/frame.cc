@@ -15,6 +15,7 @@ static_assert(sizeof(Header) == kFrameHeaderBytes && std::endian::native == std:
 
 Header read_header(std::span<const std::byte, kFrameHeaderBytes> bytes) {
   Header header{};
+  // Safe: the span's type has the header's size, and any bytes are a valid Header.
   std::memcpy(&header, bytes.data(), sizeof header);
   return header;
 }

@@ -29,6 +29,7 @@ std::vector<Fd> take_fds(msghdr& header) {
     if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
     for (size_t at = 0; CMSG_LEN(at) < part->cmsg_len; at += sizeof(int)) {
       int fd = -1;
+      // Safe: the kernel wrote whole descriptors, up to cmsg_len.
       std::memcpy(&fd, CMSG_DATA(part) + at, sizeof fd);
       fds.emplace_back(fd);
     }
@@ -75,6 +76,7 @@ Result<Transfer> send_packet(int socket, const google::protobuf::MessageLite& me
     rights->cmsg_level = SOL_SOCKET;
     rights->cmsg_type = SCM_RIGHTS;
     rights->cmsg_len = CMSG_LEN(fds.size_bytes());
+    // Safe: the number of descriptors was checked against what the control buffer holds.
     std::memcpy(CMSG_DATA(rights), fds.data(), fds.size_bytes());
   }
   if (TEMP_FAILURE_RETRY(::sendmsg(socket, &header, MSG_NOSIGNAL)) < 0) {

@@ -3,7 +3,7 @@
 namespace ferry::host {
 
 Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto kept = kept_for_.find(hello.receiver());
   if (kept != kept_for_.end()) kept->second();
   const auto found = sources_.find(MigrationId(hello.migration()));
@@ -12,32 +12,32 @@ Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
 }
 
 void Switchboard::add(const MigrationPtr& source) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   sources_[MigrationId(source->spec().id())] = source;
 }
 
 void Switchboard::remove(const MigrationId& id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   sources_.erase(id);
 }
 
 void Switchboard::withhold_source_gone(const VmId& vm) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   withheld_.insert(vm);
 }
 
 void Switchboard::allow_source_gone(const VmId& vm) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   withheld_.extract(vm);
 }
 
 void Switchboard::keep_image_for(uint64_t receiver, std::function<void()> on_hello) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   kept_for_[receiver] = std::move(on_hello);
 }
 
 void Switchboard::drop_image_for(uint64_t receiver) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   kept_for_.erase(receiver);
 }
 

@@ -2,9 +2,9 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "core/host/migration.h"
 #include "wire/lane.pb.h"
 
@@ -34,10 +34,10 @@ class Switchboard {
   void drop_image_for(uint64_t receiver);
 
  private:
-  mutable std::mutex mutex_;
-  std::map<MigrationId, MigrationPtr> sources_;
-  std::multiset<VmId> withheld_;
-  std::map<uint64_t, std::function<void()>> kept_for_;
+  mutable Mutex mutex_;
+  std::map<MigrationId, MigrationPtr> sources_ FERRY_GUARDED_BY(mutex_);
+  std::multiset<VmId> withheld_ FERRY_GUARDED_BY(mutex_);
+  std::map<uint64_t, std::function<void()>> kept_for_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::host

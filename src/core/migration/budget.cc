@@ -13,7 +13,7 @@ constexpr Duration kKnowledgeLifetime = 10min;
 }  // namespace
 
 void Budget::set_wall_clock_offset(Duration offset) {
-  const std::lock_guard held(mutex_);
+  const MutexLock held(mutex_);
   wall_clock_offset_ = offset;
 }
 
@@ -23,12 +23,12 @@ uint32_t Budget::rationed(Time now) const {
 }
 
 Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(std::move(path)) {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   budget_.shares_.push_back(this);
 }
 
 Budget::Share::~Share() {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   std::erase(budget_.shares_, this);
   std::erase_if(budget_.paths_, [this](const auto& path) {
     return path.second.recorded_at + kKnowledgeLifetime < sent_at_;
@@ -36,7 +36,7 @@ Budget::Share::~Share() {
 }
 
 Budget::Share::Crowd Budget::Share::crowd(Time now) const {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   Crowd crowd;
   for (const Share* share : budget_.shares_) {
     ++crowd.migrations;
@@ -48,7 +48,7 @@ Budget::Share::Crowd Budget::Share::crowd(Time now) const {
 }
 
 Budget::Knowledge Budget::Share::recall(Time now) const {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   const auto found = budget_.paths_.find(path_);
   const bool known =
       found != budget_.paths_.end() && now < found->second.recorded_at + kKnowledgeLifetime;
@@ -56,37 +56,37 @@ Budget::Knowledge Budget::Share::recall(Time now) const {
 }
 
 void Budget::Share::record(const Knowledge& knowledge, Time now) {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   sent_at_ = now;
   budget_.paths_[path_] = {knowledge, now};
 }
 
 void Budget::Share::change_path(std::string path) {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   path_ = std::move(path);
 }
 
 void Budget::Share::on_resumed(Time now) {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   heard_at_ = now;
   budget_.ration_.expect_crowd(budget_.shares_.size(), now);
 }
 
 void Budget::Share::on_sample(const LaneSample& sample, Time now) {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   heard_at_ = now;
   budget_.ration_.on_sample(sample, budget_.rationed(now), now);
 }
 
 std::optional<uint64_t> Budget::Share::ration(Time now) const {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   const std::optional<double> rate = budget_.ration_.rate(now);
   if (!rate) return std::nullopt;
   return static_cast<uint64_t>(*rate) / budget_.rationed(now) + 1;
 }
 
 Time Budget::Share::next_beat(Duration period, Time now) const {
-  const std::lock_guard held(budget_.mutex_);
+  const MutexLock held(budget_.mutex_);
   return now + period - (now.time_since_epoch() + budget_.wall_clock_offset_) % period;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/units.h"
 #include "core/migration/ration.h"
 
@@ -74,15 +74,15 @@ class Budget {
     Time recorded_at;
   };
 
-  // How many migrations the ration is divided among. Under the lock.
-  uint32_t rationed(Time now) const;
+  // How many migrations the ration is divided among.
+  uint32_t rationed(Time now) const FERRY_REQUIRES(mutex_);
 
   const Priorities priorities_;
-  mutable std::mutex mutex_;
-  std::vector<const Share*> shares_;
-  std::map<std::string, Entry> paths_;
-  Ration ration_;
-  Duration wall_clock_offset_{};
+  mutable Mutex mutex_;
+  std::vector<const Share*> shares_ FERRY_GUARDED_BY(mutex_);
+  std::map<std::string, Entry> paths_ FERRY_GUARDED_BY(mutex_);
+  Ration ration_ FERRY_GUARDED_BY(mutex_);
+  Duration wall_clock_offset_ FERRY_GUARDED_BY(mutex_){};
 };
 
 }  // namespace ferry::migration

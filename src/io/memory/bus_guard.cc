@@ -3,15 +3,16 @@
 #include <sys/mman.h>
 
 #include <csignal>
-#include <mutex>
 #include <utility>
+
+#include "base/mutex.h"
 
 namespace ferry::memory {
 
 // Slots are reused and never freed, so the handler can walk them without a lock.
 struct BusGuard::Slot {
   static inline std::atomic<Slot*> first;
-  static inline std::mutex claiming;
+  static inline Mutex claiming;  // held while a constructor picks a slot
 
   static void on_bus_error(int /*signal*/, siginfo_t* info, void* /*context*/) {
     const auto* address = static_cast<std::byte*>(info->si_addr);
@@ -22,9 +23,11 @@ struct BusGuard::Slot {
       if (slot->begin != begin) continue;  // it was reused while we looked
       slot->tripped = true;
       const int flags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+      // Safe: this replaces exactly the guarded mapping, which the faulting thread is using, so its
+      // owner can't have unmapped it.
       if (::mmap(begin, bytes, PROT_READ | PROT_WRITE, flags, -1, 0) != MAP_FAILED) return;
     }
-    // Not ours to survive.
+    // The address is in no guarded mapping, or could not be replaced, so die as usual.
     ::signal(SIGBUS, SIG_DFL);
     ::raise(SIGBUS);
   }
@@ -36,7 +39,7 @@ struct BusGuard::Slot {
 };
 
 BusGuard::BusGuard(std::span<std::byte> mapping) {
-  const std::lock_guard lock(Slot::claiming);
+  const MutexLock lock(Slot::claiming);
   if (Slot::first == nullptr) {
     struct sigaction action{};
     action.sa_sigaction = Slot::on_bus_error;

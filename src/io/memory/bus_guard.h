@@ -6,10 +6,11 @@
 
 namespace ferry::memory {
 
-// A huge tmpfs can't seal its files, so a guest can shrink its image under us; and it can be full.
-// Touching the mapping would then kill the agent, and pause every other guest's migration. Instead
-// the guard is tripped, and from then on the mapping is scratch memory that reads as zeros. So
-// whoever reads or writes it must look at tripped() afterwards, before anything comes of that.
+// Keeps SIGBUS on a guest's image from killing the agent, which would pause every other migration
+// on the host. The signal comes if a guest truncates its image, which a tmpfs with huge pages can't
+// forbid, or if a hole is touched while the tmpfs is full. The guard then trips, and replaces the
+// mapping with anonymous memory that reads as zeros. So after each read or write, check tripped()
+// before using the result.
 class BusGuard {
  public:
   // The mapping must outlive the guard.
@@ -18,7 +19,7 @@ class BusGuard {
   ~BusGuard();
 
   const std::atomic<bool>& tripped() const;
-  // The file has been mapped there again.
+  // Call this once the file has been mapped at the same address again.
   void reset() const;
 
  private:

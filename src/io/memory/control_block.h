@@ -6,15 +6,16 @@
 
 namespace ferry::memory {
 
-// The truth about one guest's migrations. The guest's process keeps it open, read-only, so it
-// outlives any agent and dies with the image that it describes.
+// The authoritative record of one guest's migrations, in shared memory. The guest's process keeps
+// it open, read-only, so it outlives any agent, and disappears together with the image that it
+// describes.
 class ControlBlock {
  public:
   // Raised at any change to the layout. deploy/package/preinst has the number too.
   static constexpr uint64_t kFormatVersion = 2;
 
   static Result<ControlBlock> create(uint64_t pages);
-  // From the descriptor that a guest hands back.
+  // Opens the block that a guest hands back to a restarted agent.
   static Result<ControlBlock> adopt(int read_only_fd, uint64_t pages);
 
   Result<Fd> open_read_only() const;

@@ -47,12 +47,12 @@ void GuestMemory::rank_pages() {
 }
 
 void GuestMemory::set_busy_pages(migration::PageRanges busy) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   busy_.swap(busy);
 }
 
 migration::PageRanges GuestMemory::busy_pages(size_t most_ranges) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {busy_.begin(),
           busy_.begin() + static_cast<ptrdiff_t>(std::min(most_ranges, busy_.size()))};
 }

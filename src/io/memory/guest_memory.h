@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/mutex.h"
 #include "core/migration/source_memory.h"
 #include "io/memory/control_block.h"
 #include "io/memory/image.h"
@@ -23,13 +24,16 @@ class GuestMemory final : public migration::SourceMemory {
   const PageLog& page_log() const { return page_log_; }
   const ControlBlock& control_block() const { return control_block_; }
 
-  // Called often while the guest runs, to learn its busy pages. Thread-safe, as are the next four.
+  // Samples the accessed bits, to learn the guest's busy pages. Call it often while the guest runs.
+  // It is thread-safe, as are the next four.
   void watch(Time now) { working_set_.watch(accessed_words(), now); }
-  // They are no guide to its busy pages, because they are coarse or absent. Slow.
+  // True if the accessed bits say nothing about the busy pages, because they are coarse or absent.
+  // Slow.
   bool lacks_accessed_bits();
   // Sets its busy pages from its accessed bits. Slow.
   void rank_pages();
-  // What busy_pages() is to answer, which a page thread has no time to work out.
+  // Sets what busy_pages() returns. The list is made beforehand because making it would hold up
+  // page faults.
   void set_busy_pages(migration::PageRanges busy);
   // Slow: looks at every page, to answer data_pages().
   void survey() { data_pages_ = image_.survey(); }
@@ -51,8 +55,8 @@ class GuestMemory final : public migration::SourceMemory {
   PageLog page_log_;
   ControlBlock control_block_;
   WorkingSet working_set_;
-  mutable std::mutex mutex_;
-  migration::PageRanges busy_;
+  mutable Mutex mutex_;
+  migration::PageRanges busy_ FERRY_GUARDED_BY(mutex_);
   std::atomic<uint64_t> data_pages_ = 0;
 };
 

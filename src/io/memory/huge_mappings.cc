@@ -21,7 +21,8 @@ bool has_huge_pages(int fd) {
   return ::fstat(fd, &status) == 0 && static_cast<uint64_t>(status.st_blksize) > kPageBytes;
 }
 
-// Neither call changes a byte. A vCPU that touches a page in between takes an ordinary fault.
+// Safe: both calls stay inside the mapping, and neither changes its contents. A vCPU that touches a
+// page meanwhile takes an ordinary fault.
 void restore_huge_mappings(std::span<std::byte> mapping) {
   if (::madvise(mapping.data(), mapping.size(), MADV_HUGEPAGE) != 0) return;
   for (size_t at = 0; at < mapping.size(); at += kBytesPerCall) {

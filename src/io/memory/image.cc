@@ -18,6 +18,8 @@ off_t offset_of(uint64_t page) { return static_cast<off_t>(page * kPageBytes); }
 
 bool is_zero(std::span<const std::byte> bytes) {
   static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  FERRY_CHECK(bytes.size() <= kZeros.size());
+  // Safe: neither array is shorter than that.
   return std::memcmp(bytes.data(), kZeros.data(), bytes.size()) == 0;
 }
 
@@ -48,11 +50,13 @@ std::span<std::byte> Image::writable_bytes(PageRange range) const {
 
 std::span<const std::byte> Image::bytes(PageRange range) const { return writable_bytes(range); }
 
-// A huge page at a time, as each call holds a lock that all of our threads may need.
+// One huge page at a time, because each call holds the process's mmap lock, which the page threads
+// may need.
 Result<> Image::reserve_huge_pages(PageRange range) const {
   for (uint64_t i = range.begin / kHugePagePages; i * kHugePagePages < range.end; ++i) {
     if (has_no_hole_[i]) continue;
     const auto slice = writable_bytes(huge_page_at(i * kHugePagePages));
+    // Safe: the slice is inside the mapping, and populating it changes no byte.
     if (::madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0) {
       return fail("no room: the host is out of memory for the image");
     }
@@ -73,9 +77,12 @@ Result<> Image::reserve(uint64_t share, uint64_t shares,
 
 Result<> Image::write(const migration::Install& install, std::span<const std::byte> payload) const {
   for (const auto& [range, payload_page] : install.copies) {
+    FERRY_CHECK((payload_page + range.size()) * kPageBytes <= payload.size());
     const auto source = payload.subspan(payload_page * kPageBytes, range.size() * kPageBytes);
     if (dense_) {
       if (const Result<> room = reserve_huge_pages(range); !room) return room;
+      // Safe: both spans have range.size() pages. writable_bytes() checks the range against the
+      // image, and the payload's length was checked above.
       std::memcpy(writable_bytes(range).data(), source.data(), source.size());
     } else if (::pwrite(fd(), source.data(), source.size(), offset_of(range.begin)) !=
                std::ssize(source)) {
@@ -129,6 +136,7 @@ uint64_t Image::survey() const {
     // This maps the huge page here, which a lane would otherwise wait for.
     if (zeros_end(PageIndex(first)) > range.end) continue;
     std::array<unsigned char, kHugePagePages> present{};
+    // Safe: the range is inside the mapping, and has no more pages than `present` has entries.
     ::mincore(writable_bytes(range).data(), range.size() * kPageBytes, present.data());
     uint64_t holes = 0;
     for (uint64_t page = first; page < range.end; ++page) {

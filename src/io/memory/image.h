@@ -29,20 +29,22 @@ class Image {
   // ours or the guest's. The kernel clears it, which can take seconds for each GiB, so several
   // threads may each take a share. `between` is called after each huge page.
   Result<> reserve(uint64_t share, uint64_t shares, const std::function<void()>& between) const;
-  // The only writer. The gate has made sure that the guest can't see these pages yet.
+  // The only call that writes the image. The install gate has made sure that the guest can't see
+  // these pages yet.
   Result<> write(const migration::Install& install, std::span<const std::byte> payload) const;
 
   std::span<const std::byte> bytes(PageRange range) const;
-  // As SourceMemory::zeros_end.
+  // See SourceMemory::zeros_end().
   uint64_t zeros_end(PageIndex page) const;
   // Slow: looks at every page, and gives about how many are not zeros. It speeds up zeros_end().
   uint64_t survey() const;
 
-  // Once this is set, what bytes() gave is worthless, and must not be sent.
+  // Set after a SIGBUS. Whatever was read through bytes() may then be zeros, and must not be sent.
   const std::atomic<bool>& damaged() const { return guard_.tripped(); }
-  // Undoes the damage, if the file is whole. No earlier read may still count for anything.
+  // Maps the file again after a SIGBUS, unless it is still truncated. Call it only between
+  // migrations, since an earlier reader would no longer learn that it had read zeros.
   void repair() const;
-  // The guest has destroyed its own memory.
+  // True if the file has been truncated, which destroys the guest's memory.
   bool truncated() const;
 
  private:

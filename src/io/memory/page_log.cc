@@ -43,8 +43,9 @@ uint64_t PageLog::dirty_word(uint64_t index) const {
   return std::atomic_ref(dirty_[index]).load(std::memory_order_acquire);
 }
 
-// The guest writes and then sets; we clear and then read. Both bit changes are read-modify-writes
-// of one word, so either we see the write or the bit stays set.
+// The guest writes a page and then sets its bit. The agent clears the bit and then reads the page.
+// Both bit changes are atomic read-modify-writes of one word, so either the agent reads the new
+// contents or the bit ends up set.
 void PageLog::clear_dirty(migration::PageRange range) const {
   migration::for_each_word(
       range, [this](uint64_t i, uint64_t mask) { std::atomic_ref(dirty_[i]).fetch_and(~mask); });

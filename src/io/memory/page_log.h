@@ -13,7 +13,7 @@ class PageLog {
 
   int fd() const { return file_.fd(); }
 
-  // 64 pages' bits. To take them clears them.
+  // Each word has the bits of 64 pages. The take_ calls also clear them.
   uint64_t take_accessed_word(uint64_t index) const;
   uint64_t take_dirty_word(uint64_t index) const;
   uint64_t dirty_word(uint64_t index) const;

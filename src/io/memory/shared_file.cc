@@ -35,6 +35,8 @@ Result<SharedFile> SharedFile::map(Fd fd, uint64_t bytes) {
   if (::fstat(fd.get(), &status) != 0 || static_cast<uint64_t>(status.st_size) != bytes) {
     return fail("a shared file has the wrong size");
   }
+  // Safe: the kernel picks the address, and the file was just seen to have this size. Files that
+  // can't be sealed may shrink later, and Image guards against that.
   void* data =
       ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd.get(), 0);
   if (data == MAP_FAILED) return fail_with_errno("can't map a shared file");
@@ -55,9 +57,11 @@ Result<> SharedFile::map_again() const {
 
 std::span<uint64_t> SharedFile::words(uint64_t offset_bytes, uint64_t count) const {
   FERRY_CHECK(offset_bytes % 8 == 0 && offset_bytes + count * 8 <= mapping_.get_deleter().bytes);
+  // Safe: the check above keeps the words aligned and inside the mapping.
   return {reinterpret_cast<uint64_t*>(data() + offset_bytes), count};
 }
 
+// Safe: the unique_ptr calls this once, with the address and size that mmap() was given.
 void SharedFile::Unmap::operator()(std::byte* data) const { ::munmap(data, bytes); }
 
 Result<Fd> reopen(int fd, int flags) {

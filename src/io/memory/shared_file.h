@@ -13,7 +13,7 @@ namespace ferry::memory {
 // A nameless file in memory, mapped whole. It lives as long as any process has it open.
 class SharedFile {
  public:
-  // All holes, and sealed at this size.
+  // Makes a memfd of this size with no memory allocated yet, and seals it against resizing.
   static Result<SharedFile> create(const char* name, uint64_t bytes);
   // The same on a given tmpfs, where files can't be sealed.
   static Result<SharedFile> create_in(const std::filesystem::path& folder, uint64_t bytes);
@@ -41,7 +41,8 @@ class SharedFile {
 
 // The same file, opened afresh with other flags.
 Result<Fd> reopen(int fd, int flags);
-// The kernel's name for what a descriptor is, by which a guest can't pass one thing off as another.
+// What /proc says that a descriptor is. It lets the agent check that a guest has handed over the
+// right kind of file.
 std::string describe(int fd);
 
 }  // namespace ferry::memory

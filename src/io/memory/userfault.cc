@@ -30,6 +30,8 @@ std::vector<PageIndex> Userfault::read_faults() const {
 void Userfault::map(migration::PageRange range) const {
   while (!range.empty()) {
     const uint64_t address = image_address_ + range.begin * kPageBytes;
+    // Safe: the addresses are in the guest's process and not in ours. The kernel refuses any that
+    // the guest has not registered.
     uffdio_continue request{.range = {address, range.size() * kPageBytes}};
     if (::ioctl(fd(), UFFDIO_CONTINUE, &request) == 0) return;
     if (request.mapped > 0) {  // a batch stops part way at a page that needs other handling

@@ -14,18 +14,21 @@ class Userfault {
   Userfault(Fd fd, uint64_t image_address, uint64_t pages)
       : fd_(std::move(fd)), image_address_(image_address), pages_(pages) {}
 
-  // Anything else could keep a reader waiting for ever.
+  // True if it is a non-blocking userfaultfd. Reading any other descriptor from a guest could block
+  // the urgent thread for ever.
   static bool is_genuine(int fd);
 
   int fd() const { return fd_.get(); }
 
   // Some of the faults that wait to be read.
   std::vector<PageIndex> read_faults() const;
-  // Only for pages that are held. Wakes whoever waits for them.
+  // Maps pages that the install gate holds, and wakes the vCPUs that wait for them.
   void map(migration::PageRange range) const;
-  // Blocked vCPUs fault again: what a dead agent had read would otherwise never come.
+  // Wakes every blocked vCPU so that it faults again. A restarted agent needs this, because the
+  // faults that its predecessor had read are not delivered twice.
   void repeat_faults() const;
-  // Only once every page is held.
+  // Unregisters the image, so that the guest needs no agent any more. Call it only once every page
+  // is held.
   void release() const;
 
  private:

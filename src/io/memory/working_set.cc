@@ -22,7 +22,7 @@ WorkingSet::WorkingSet(uint64_t pages)
 }
 
 void WorkingSet::watch(const TakeWord& take, Time now) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const Duration interval = words_for(pages_) * kSampleIntervalPerWord;
   if (now - sampled_at_ < std::max(kSampleInterval, interval)) return;
   sampled_at_ = now;
@@ -31,12 +31,12 @@ void WorkingSet::watch(const TakeWord& take, Time now) {
 }
 
 bool WorkingSet::has_seen_single_pages() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return has_seen_single_pages_;
 }
 
 void WorkingSet::sample(const TakeWord& take) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool halve = pages_seen_ > pages_ / 3 || ++samples_since_halving_ > kSamplesBetweenHalvings;
   if (halve) samples_since_halving_ = 0;
   uint64_t accessed = 0;
@@ -64,7 +64,7 @@ void WorkingSet::sample(const TakeWord& take) {
 }
 
 migration::PageRanges WorkingSet::busiest(size_t most_ranges) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (repeats_ < kLeastLift * chance_repeats_) return {};
 
   // Each tier holds those before it.
@@ -78,8 +78,9 @@ migration::PageRanges WorkingSet::busiest(size_t most_ranges) {
       [](const Counts& c) { return c.seen(); }};
   migration::PageRanges busy;
   for (size_t tier = 1; tier < kTiers.size(); ++tier) {
+    const Counts* counts = counts_.get();
     const auto only = [&](uint64_t i) {
-      return kTiers[tier](counts_[i]) & ~kTiers[tier - 1](counts_[i]);
+      return kTiers[tier](counts[i]) & ~kTiers[tier - 1](counts[i]);
     };
     const auto runs = migration::find_runs({0, pages_}, only, most_ranges - busy.size());
     busy.insert(busy.end(), runs.begin(), runs.end());

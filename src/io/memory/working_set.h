@@ -2,8 +2,8 @@
 
 #include <array>
 #include <functional>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/units.h"
 #include "core/migration/page_set.h"
 
@@ -21,9 +21,11 @@ class WorkingSet {
   // Takes a sample, unless the last is too recent.
   void watch(const TakeWord& take, Time now);
   void sample(const TakeWord& take);
-  // Busiest first; none if this guest's past says nothing about its future.
+  // The busy pages, busiest first. Empty if the samples predict each other little better than
+  // chance.
   migration::PageRanges busiest(size_t most_ranges);
-  // False if the bits have only ever come all together, or not at all.
+  // False if every word of bits so far was all ones or all zeros, as with bits for whole huge
+  // pages.
   bool has_seen_single_pages();
 
  private:
@@ -35,15 +37,16 @@ class WorkingSet {
   };
 
   const uint64_t pages_;
-  std::mutex mutex_;
-  std::unique_ptr<Counts[], decltype(&std::free)> counts_;  // a large one is zeroed lazily
-  Time sampled_at_;
-  uint32_t samples_since_halving_ = 0;
+  Mutex mutex_;
+  // From calloc(), so that the kernel allocates a large one only as it is used.
+  std::unique_ptr<Counts[], decltype(&std::free)> counts_ FERRY_GUARDED_BY(mutex_);
+  Time sampled_at_ FERRY_GUARDED_BY(mutex_);
+  uint32_t samples_since_halving_ FERRY_GUARDED_BY(mutex_) = 0;
   // How many pages were seen again, and how many would have been by chance; both fade.
-  double repeats_ = 0;
-  double chance_repeats_ = 0;
-  uint64_t pages_seen_ = 0;
-  bool has_seen_single_pages_ = false;
+  double repeats_ FERRY_GUARDED_BY(mutex_) = 0;
+  double chance_repeats_ FERRY_GUARDED_BY(mutex_) = 0;
+  uint64_t pages_seen_ FERRY_GUARDED_BY(mutex_) = 0;
+  bool has_seen_single_pages_ FERRY_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ferry::memory

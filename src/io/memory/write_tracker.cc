@@ -122,6 +122,7 @@ bool WriteTracker::scan(std::span<uint64_t> dirty) const {
   std::array<PageRegion, 512> regions;  // NOLINT(*-member-init): the kernel fills it
   const uint64_t end = address_ + pages_ * kPageBytes;
   for (uint64_t at = address_; at < end;) {
+    // Safe: the kernel writes at most `most_regions` entries to `regions`.
     ScanRequest request{.flags = kScanProtectsMatches | kScanNeedsWpAsync,
                         .start = at,
                         .end = std::min(at + kBytesPerCall, end),

@@ -167,6 +167,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     std::string_view rest = received_;
     while (rest.size() >= kHeaderBytes && !closed()) {
       uint32_t header;
+      // Safe: the loop's condition leaves at least a header in `rest`.
       std::memcpy(&header, rest.data(), kHeaderBytes);
       const size_t length = ntohl(header);
       if (length > kMaxFrameBytes) return finish("a frame is too large");

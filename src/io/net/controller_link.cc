@@ -1,11 +1,11 @@
 #include "io/net/controller_link.h"
 
 #include <atomic>
-#include <mutex>
 #include <optional>
 #include <random>
 
 #include "base/check.h"
+#include "base/mutex.h"
 #include "io/net/channel.h"
 
 namespace ferry::net {
@@ -44,7 +44,7 @@ class ControllerLink::State {
   }
 
   void report(wire::Report report) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const bool already_posted = handed_over_.has_value();
     handed_over_ = std::move(report);
     if (already_posted) return;
@@ -82,7 +82,7 @@ class ControllerLink::State {
   void take_report() {
     wire::ToController message;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       *message.mutable_report() = *std::exchange(handed_over_, std::nullopt);
     }
     const bool first = newest_report_.empty();
@@ -205,8 +205,8 @@ class ControllerLink::State {
   const OnImpostor on_impostor_;
   const std::shared_ptr<bool> stopped_ = std::make_shared<bool>(false);
 
-  std::mutex mutex_;
-  std::optional<wire::Report> handed_over_;
+  Mutex mutex_;
+  std::optional<wire::Report> handed_over_ FERRY_GUARDED_BY(mutex_);
 
   // The rest belongs to the loop's thread.
   wire::ToController hello_;

@@ -48,6 +48,7 @@ int set_parameters(Cipher* cipher, const OSSL_PARAM* parameters) {
     size_t length = 0;
     if (std::strcmp(given->key, OSSL_CIPHER_PARAM_AEAD_TAG) == 0) {
       if (given->data == nullptr || given->data_size != kTagBytes) return 0;
+      // Safe: the size was checked just above.
       std::memcpy(cipher->tag.data(), given->data, kTagBytes);
       cipher->has_tag = true;
     } else if (std::strcmp(given->key, OSSL_CIPHER_PARAM_IVLEN) != 0 ||
@@ -71,6 +72,7 @@ int begin(Cipher* cipher, const uint8_t* key, size_t key_bytes, const uint8_t* i
     cipher->has_key = true;
   }
   if (iv != nullptr) {
+    // Safe: an IV of any other length has been refused.
     std::memcpy(cipher->iv.data(), iv, kIvBytes);
     cipher->stage = Stage::kHasIv;
   }

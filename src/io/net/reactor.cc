@@ -33,7 +33,7 @@ Reactor::Reactor(const std::string& name, Task after_event)
 }
 
 void Reactor::post(Task task) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool first = tasks_.empty();
   tasks_.push_back(std::move(task));
   lock.unlock();
@@ -41,7 +41,7 @@ void Reactor::post(Task task) {
 }
 
 void Reactor::after(Duration delay, Task task) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto added = timed_tasks_.emplace(now() + delay, std::move(task));
   if (added == timed_tasks_.begin()) set_alarm(alarm_.get(), added->first);
 }
@@ -51,7 +51,7 @@ void Reactor::dispatch(Task task) { is_current() ? task() : post(std::move(task)
 void Reactor::run_tasks() {
   std::vector<Task> due;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     due.swap(tasks_);
     const auto end = timed_tasks_.upper_bound(now());
     if (end != timed_tasks_.begin()) {

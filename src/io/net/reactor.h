@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <unordered_map>
@@ -14,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/fd.h"
+#include "base/mutex.h"
 #include "base/units.h"
 
 namespace ferry::net {
@@ -62,9 +62,9 @@ class Reactor {
   Time poll_until_;
   Time batch_until_ = Time::max();
 
-  std::mutex mutex_;
-  std::vector<Task> tasks_;
-  std::multimap<Time, Task> timed_tasks_;
+  Mutex mutex_;
+  std::vector<Task> tasks_ FERRY_GUARDED_BY(mutex_);
+  std::multimap<Time, Task> timed_tasks_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::net

@@ -131,7 +131,7 @@ Result<> Credentials::reload() {
     if (!context) return fail(context.error());
     contexts.push_back(std::move(*context));
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   contexts_ = std::move(contexts);
   return {};
 }
@@ -139,7 +139,7 @@ Result<> Credentials::reload() {
 std::shared_ptr<SSL_CTX> Credentials::context() const {
   static std::atomic<size_t> threads_seen = 0;
   thread_local const size_t this_thread = threads_seen++;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return contexts_[this_thread % contexts_.size()];
 }
 

@@ -4,11 +4,11 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/validity.h"
 #include "io/net/certificates.h"
@@ -65,8 +65,8 @@ class Credentials {
 
   const std::filesystem::path folder_;
   std::vector<OSSL_LIB_CTX*> libraries_{nullptr};  // the first is OpenSSL's default
-  mutable std::mutex mutex_;
-  std::vector<std::shared_ptr<SSL_CTX>> contexts_;  // one in each library
+  mutable Mutex mutex_;
+  std::vector<std::shared_ptr<SSL_CTX>> contexts_ FERRY_GUARDED_BY(mutex_);  // one in each library
 };
 
 // Empties this thread's queue of OpenSSL errors into a short sentence.

@@ -22,6 +22,7 @@ BIO* TlsStream::make_bio(TlsStream* stream) {
     BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
       TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
       const auto room = stream.outgoing_.room(stream.written_ + size, stream.written_);
+      // Safe: room() has just made space for `size` more bytes.
       std::memcpy(room.last(size).data(), bytes, size);
       stream.written_ += size;
       return size;
@@ -35,6 +36,7 @@ BIO* TlsStream::make_bio(TlsStream* stream) {
         return -1;
       }
       const size_t size = std::min<size_t>(most, unread.size());
+      // Safe: `size` is no more than either side has.
       std::memcpy(into, unread.data(), size);
       unread = unread.subspan(size);
       stream.undecrypted_ += size;

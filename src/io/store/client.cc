@@ -5,9 +5,8 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
 
-#include <mutex>
-
 #include "base/files.h"
+#include "base/mutex.h"
 
 namespace ferry::store {
 namespace {
@@ -69,7 +68,7 @@ class GrpcClient final : public Client {
       if (!pem) return fail(pem.error());
       *text = *pem;
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     credentials_ = grpc::SslCredentials(pems);
     connections_.assign(members_.size(), nullptr);
     return {};
@@ -129,7 +128,7 @@ class GrpcClient final : public Client {
   }
 
   std::pair<size_t, Connection> preferred() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Connection& connection = connections_[preferred_];
     if (!connection) {
       connection =
@@ -139,7 +138,7 @@ class GrpcClient final : public Client {
   }
 
   void move_on_from(size_t member, const Connection& connection) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (connections_[member] != connection) return;  // another call has replaced it already
     // Always make a new connection. After a cut, TCP's own retries would keep the old one silent
     // long past the heal, and gRPC redials only every 5 s while no call is waiting.
@@ -149,10 +148,10 @@ class GrpcClient final : public Client {
 
   const std::filesystem::path tls_dir_;
   const std::vector<std::string> members_;
-  std::mutex mutex_;
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;
-  std::vector<Connection> connections_;
-  size_t preferred_ = 0;
+  Mutex mutex_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_ FERRY_GUARDED_BY(mutex_);
+  std::vector<Connection> connections_ FERRY_GUARDED_BY(mutex_);
+  size_t preferred_ FERRY_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kChargeInterval = 1ms;  // reading a thread's CPU time is a system call
 constexpr Duration kMostCredit = 20ms;
-// Faults alone may overdraw the budget. Bulk transfer is what ends them, so it must go on.
+// Serving faults may overdraw the budget by itself. Only bulk transfer can put an end to the
+// faults, so the debt and each sleep are capped to keep it going.
 constexpr Duration kMostDebt = 100ms;
 constexpr int kMostSleepOverWork = 50;
 
@@ -33,7 +34,7 @@ CpuBudget::Payment CpuBudget::pay() {
   const Duration total = thread_cpu_time();
   const Duration used = total - std::exchange(charged, total);
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   paid_at_ = std::max(paid_at_, time - kMostCredit) + from_seconds(to_seconds(used) / cores_);
   paid_at_ = std::min(paid_at_, time + kMostDebt);
   return {used, paid_at_ - time};
@@ -45,7 +46,7 @@ void CpuBudget::charge_and_wait() {
 }
 
 bool CpuBudget::has_spare() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return paid_at_ < now() - kMostCredit / 2;
 }
 

@@ -1,21 +1,22 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/units.h"
 
 namespace ferry::agent {
 
-// Keeps the agent's busy threads within a number of cores, since a draining host still serves
-// tenants. All of them pay for what they have used, but only bulk work ever waits, so faults come
-// first. Thread-safe; a thread may use only one budget.
+// Keeps the agent's busy threads within a number of CPU cores, since a host that is being drained
+// still serves tenants. It is a token bucket: every thread is charged for the CPU time that it
+// uses, but only bulk work ever waits, so page faults come first. Thread-safe; a thread may use
+// only one budget.
 class CpuBudget {
  public:
   explicit CpuBudget(double cores) : cores_(cores) {}
 
-  // Each charges the calling thread's CPU time since its last charge, and is cheap to call often.
+  // Charges the calling thread's CPU time since its last charge. It is cheap to call often.
   void charge() { pay(); }
-  // Then sleeps while the budget is overdrawn, but so briefly that lanes and timers stay alive.
+  // Charges, and then sleeps if the budget is overdrawn. The sleep is short enough for heartbeats
+  // and timers to go on.
   void charge_and_wait();
 
   // Whether there is room for work that only saves time, such as polling.
@@ -29,8 +30,8 @@ class CpuBudget {
   Payment pay();
 
   const double cores_;
-  mutable std::mutex mutex_;
-  Time paid_at_;  // when all that has been used will have been earned
+  mutable Mutex mutex_;
+  Time paid_at_ FERRY_GUARDED_BY(mutex_);  // when all that has been used will have been earned
 };
 
 }  // namespace ferry::agent

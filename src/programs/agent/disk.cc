@@ -31,15 +31,19 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
 }
 
 void Disk::write(const std::string& id, std::optional<wire::Outcome> outcome) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   unwritten_[id] = std::move(outcome);
   if (std::exchange(writing_, true)) return;
   thread_.post([this] { write_changes(); });
-  if (!done_.wait_for(lock, kLongestWrite, [this] { return !writing_; })) log_warning("disk_slow");
+  const auto is_done = [this] {
+    mutex_.assert_held();
+    return !writing_;
+  };
+  if (!done_.wait_for(lock, kLongestWrite, is_done)) log_warning("disk_slow");
 }
 
 void Disk::write_changes() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!unwritten_.empty()) {
     const auto change = unwritten_.extract(unwritten_.begin());
     lock.unlock();

@@ -4,13 +4,14 @@
 #include <map>
 #include <optional>
 
+#include "base/mutex.h"
 #include "programs/agent/runtime.h"
 
 namespace ferry::agent {
 
-// The files that are on a real disk, which may hang: the outcomes in the data folder, and the patch
-// level. A thread of its own reads and writes them, so that the host's thread can give up waiting.
-// That is safe, because the run folder has every outcome too, and a disk may come back old anyway.
+// Reads and writes the files that are on a real disk: the outcomes in the data folder, and the
+// patch level. A disk may hang, so this has a thread of its own, and the host's thread waits for it
+// only briefly. No outcome is lost that way, because the run folder has each one too.
 class Disk {
  public:
   struct Contents {
@@ -23,7 +24,7 @@ class Disk {
   // Gives nothing if it takes longer than `patience`. `on_late` then gets the contents when they
   // come, on the host's thread.
   std::optional<Contents> read(Duration patience, std::function<void(Contents)> on_late);
-  // These wait for a disk that is keeping up, and only briefly.
+  // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
   void save(const wire::Outcome& outcome) { write(outcome.id(), outcome); }
   void erase(const std::string& id) { write(id, std::nullopt); }
 
@@ -35,10 +36,10 @@ class Disk {
 
   Runtime& runtime_;
   const std::filesystem::path folder_;
-  std::mutex mutex_;  // never held while using the disk
-  std::condition_variable done_;
-  Changes unwritten_;
-  bool writing_ = false;
+  Mutex mutex_;  // never held while using the disk
+  std::condition_variable_any done_;
+  Changes unwritten_ FERRY_GUARDED_BY(mutex_);
+  bool writing_ FERRY_GUARDED_BY(mutex_) = false;
   net::Reactor thread_{"disk"};
 };
 

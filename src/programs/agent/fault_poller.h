@@ -6,10 +6,11 @@
 
 namespace ferry::agent {
 
-// Waking an idle core takes longer than fetching a page over an idle network, but polling costs a
-// whole core. So the urgent thread polls only where that buys the most: while a vCPU waits, and
-// between faults that come in quick succession. It never does on a long path, whose faults are slow
-// anyway, or on a host with no core to spare. On the urgent thread only.
+// Decides when the urgent thread busy-polls instead of sleeping. Waking an idle CPU takes longer
+// than fetching a page over an idle network, but polling uses a whole CPU. So the thread polls only
+// while a vCPU waits, and between faults that come in quick succession. It never polls if the round
+// trip is long, since faults are then slow anyway, or if the host has no CPU to spare. Use it on
+// the urgent thread only.
 class FaultPoller {
  public:
   // It polls between faults that usually come less than `longest_gap` apart.

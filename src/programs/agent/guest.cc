@@ -146,7 +146,7 @@ Result<Fd> Guest::connect(const std::filesystem::path& folder) {
 }
 
 std::string Guest::cause_of_death() const {
-  if (vandal_) return "the guest truncated its image";
+  if (truncated_) return "the guest truncated its image";
   const std::string line = read_first_line(folder_ / "output");
   return line.empty() ? "the guest's process ended" : line;
 }

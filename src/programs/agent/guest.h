@@ -9,12 +9,14 @@ namespace ferry::agent {
 
 // One guest process on this host, and its folder in the run folder. On the host's thread only.
 //
-// The folder holds its identity, its socket, its process id, its output and its epitaph.
+// One guest process on this host. It has a folder under the run folder, which holds its identity,
+// its socket, its process id, its output, and its tombstone: the outcome to report if a later agent
+// finds the process gone. Use it on the host's thread only.
 class Guest final : public host::Guest, public std::enable_shared_from_this<Guest> {
  public:
   Guest(Machine& machine, wire::VmSpec spec, Generation generation);
 
-  // From a folder that an earlier agent left. Null if the process is gone.
+  // Finds the guest of a folder that an earlier agent left. Null if its process is gone.
   static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
   static wire::Outcome read_tombstone(const std::filesystem::path& folder);
 
@@ -35,7 +37,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void erase() override;
   Result<Process> spawn(const std::string& workload) const;
   void watch(Process process);
-  // The last thing that it said, or a general reason.
+  // The first line of the process's output, or a general reason if there is none.
   std::string cause_of_death() const;
   Fd create_file(const char* name) const;
   static Result<Fd> connect(const std::filesystem::path& folder);
@@ -58,13 +60,14 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Runtime& runtime_;
   const std::filesystem::path folder_;
   std::optional<Process> process_;
-  // Both are null until a found guest has answered. A stand-in has only the block.
+  // For a guest that an earlier agent left, both are null until it has answered Attach. An incoming
+  // guest that was refused for lack of room has only the control block.
   std::shared_ptr<memory::GuestMemory> memory_;
   std::shared_ptr<const memory::ControlBlock> block_;
   std::optional<memory::Userfault> faults_;  // until the destination takes it
   std::shared_ptr<GuestLink> link_;          // once it has attached
-  bool reserved_ = false;  // its image has all of its memory, or is being given it
-  bool vandal_ = false;    // it truncated its image, and has been killed
+  bool reserved_ = false;   // its image has all of its memory, or is being given it
+  bool truncated_ = false;  // it truncated its image, and has been killed
 };
 
 }  // namespace ferry::agent

@@ -6,7 +6,8 @@
 namespace ferry::agent {
 namespace {
 
-// A state that can't be had is a refusal to stop, like any other.
+// Reads a large state from the file that came with the answer. If that fails, the Stop counts as
+// refused.
 void take_state_file(wire::GuestStatus& status, const std::vector<Fd>& fds) {
   if (status.state_file_bytes() == 0) return;
   Result<std::string> state = fds.empty()
@@ -25,13 +26,13 @@ GuestLink::GuestLink(Runtime& runtime, std::filesystem::path socket_path,
       supervisor_(block_->inbound(), block_->outbound(), std::move(status)) {}
 
 void GuestLink::open(Fd socket) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   use(std::move(socket));
   reply_later(work());
 }
 
 void GuestLink::close() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   closed_ = true;
   hang_up();
 }
@@ -39,31 +40,31 @@ void GuestLink::close() {
 void GuestLink::ask(migration::AskGuest request, host::Supervisor::Reply reply) {
   const bool in_blackout = request.request == migration::GuestRequest::kStop ||
                            request.request == migration::GuestRequest::kLoad;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   supervisor_.ask(std::move(request), std::move(reply));
   reply_later(work());
   if (in_blackout && runtime_.urgent.is_current()) runtime_.poller.on_guest_asked();
 }
 
 void GuestLink::stop_tracking() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   supervisor_.stop_tracking();
   reply_later(work());
 }
 
 void GuestLink::tick() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   supervisor_.tick();
   reply_later(work());
 }
 
 bool GuestLink::samples_on_request() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return supervisor_.samples_on_request();
 }
 
 wire::GuestCondition GuestLink::condition() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return supervisor_.condition();
 }
 
@@ -128,7 +129,7 @@ void GuestLink::receive(const Socket& socket) {
   if (received == wire::Transfer::kWouldBlock) return;
   take_state_file(status, fds);
 
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (socket != socket_) return;
   Result<> taken = fail(received ? "the guest's socket closed" : received.error());
   if (received == wire::Transfer::kDone) taken = supervisor_.on_status(std::move(status));

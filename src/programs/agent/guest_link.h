@@ -1,24 +1,24 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "core/host/supervisor.h"
 #include "io/memory/control_block.h"
 #include "programs/agent/runtime.h"
 
 namespace ferry::agent {
 
-// A guest's Supervisor at work on a real socket, which it replaces whenever that breaks. Answers
-// come on the urgent thread, as a handover waits on them. Thread-safe.
+// Connects a guest's Supervisor to the guest's socket, and reconnects whenever that breaks. Answers
+// are handled on the urgent thread, because the guest is stopped while a handover waits for them.
+// Thread-safe.
 class GuestLink : public std::enable_shared_from_this<GuestLink> {
  public:
   // `status` is the guest's answer to Attach.
   GuestLink(Runtime& runtime, std::filesystem::path socket_path,
             std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status);
 
-  // With the connection that attached.
+  // Starts with the connection on which Attach was answered.
   void open(Fd socket);
-  // For good. It lets go of the control block once nobody else holds the link.
+  // Hangs up, and never reconnects. The control block is released once nobody holds the link.
   void close();
 
   // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
@@ -32,11 +32,10 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   using Socket = std::shared_ptr<Fd>;
   using Replies = std::vector<std::function<void()>>;
 
-  // These four need the lock.
-  Replies work();
-  void use(Fd socket);
-  void hang_up();
-  Result<> send(wire::GuestCommand& command);
+  Replies work() FERRY_REQUIRES(mutex_);
+  void use(Fd socket) FERRY_REQUIRES(mutex_);
+  void hang_up() FERRY_REQUIRES(mutex_);
+  Result<> send(wire::GuestCommand& command) FERRY_REQUIRES(mutex_);
 
   void receive(const Socket& socket);
   void reply_later(Replies replies);
@@ -44,10 +43,10 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   Runtime& runtime_;
   const std::filesystem::path socket_path_;
   const std::shared_ptr<const memory::ControlBlock> block_;
-  std::mutex mutex_;
-  host::Supervisor supervisor_;
-  Socket socket_;
-  bool closed_ = false;
+  Mutex mutex_;
+  host::Supervisor supervisor_ FERRY_GUARDED_BY(mutex_);
+  Socket socket_ FERRY_GUARDED_BY(mutex_);
+  bool closed_ FERRY_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ferry::agent

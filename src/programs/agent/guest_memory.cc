@@ -78,14 +78,16 @@ void Guest::inspect() {
   if (!memory_) return;
   memory_->watch(net::now());
   if (state() == wire::GuestReport::RUNNING) reserve_holes();
-  // A guest that is frozen or idle would never notice, and its migration would never end.
-  if (vandal_ || !memory_->image().truncated()) return;
-  vandal_ = true;
+  // Kill a guest whose image has been truncated. If it is stopped or idle it would never crash by
+  // itself, and its migration would never end.
+  if (truncated_ || !memory_->image().truncated()) return;
+  truncated_ = true;
   runtime_.counters.add(Counter::kDamagedImages);
   kill();
 }
 
-// A guest that touched a hole while the tmpfs was full would die of it.
+// Allocates the rest of a running guest's memory. Otherwise the guest would die of SIGBUS if it
+// first touched a page while the tmpfs was full.
 void Guest::reserve_holes() {
   if (std::exchange(reserved_, true)) return;
   runtime_.background.post([&runtime = runtime_, memory = memory_, weak = weak_from_this()] {

@@ -31,7 +31,7 @@ void HoldSocket::hold(const std::shared_ptr<Migration>& migration, migration::Ho
   for (const LogField& field : migration->log_fields()) {
     line += fmt::format(R"(,"{}":{})", field.key, field.json);
   }
-  flush_log();  // a test may kill us as soon as it hears
+  flush_log();  // a test may kill the agent as soon as it reads the next line
   write_line(*socket_, line + "}");
 }
 

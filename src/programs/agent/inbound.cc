@@ -12,19 +12,19 @@ Inbound::Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> b
     : Migration(runtime, block->inbound().spec(), wire::DESTINATION, std::move(listener)),
       block_(std::move(block)),
       memory_(std::move(memory)),
-      core_(block_->inbound(), block_->held(), block_->provisional(),
-            runtime.bulk_lanes_for(spec()), runtime.options.protocol, net::now()) {}
+      destination_(block_->inbound(), block_->held(), block_->provisional(),
+                   runtime.bulk_lanes_for(spec()), runtime.options.protocol, net::now()) {}
 
 void Inbound::set_bandwidth(uint32_t mbit) {
-  step([&](Time now) { core_.set_bandwidth(mbit, now); });
+  step([&](Time now) { destination().set_bandwidth(mbit, now); });
 }
 
 void Inbound::refuse(const std::string& reason) {
-  step([&](Time) { core_.refuse(reason); });
+  step([&](Time) { destination().refuse(reason); });
 }
 
 void Inbound::on_route(const wire::Orders::Route& route) {
-  step([&](Time now) { core_.on_route(route, now); });
+  step([&](Time now) { destination().on_route(route, now); });
 }
 
 void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults) {
@@ -43,7 +43,7 @@ void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault fau
 }
 
 void Inbound::reserve_memory() {
-  step([&](Time) { core_.on_reserving(); });
+  step([&](Time) { destination().on_reserving(); });
   const size_t shares = runtime_.reservers.size();
   const auto unfinished = std::make_shared<size_t>(shares);
   for (size_t share = 0; share < shares; ++share) {
@@ -51,8 +51,8 @@ void Inbound::reserve_memory() {
       const Result<> reserved = self->memory_->image().reserve(
           share, shares, [&cpu = self->runtime_.cpu] { cpu.charge_and_wait(); });
       self->step([&](Time) {
-        if (!reserved) self->core_.refuse(reserved.error());
-        if (--*unfinished == 0) self->core_.on_prepared();
+        if (!reserved) self->destination().refuse(reserved.error());
+        if (--*unfinished == 0) self->destination().on_prepared();
       });
     });
   }
@@ -69,20 +69,20 @@ void Inbound::read_faults() {
   runtime_.counters.add(Counter::kPageFaults, pages.size());
   runtime_.poller.on_blocked();
   step([&](Time now) {
-    for (const PageIndex page : pages) core_.on_fault(page, now);
+    for (const PageIndex page : pages) destination().on_fault(page, now);
   });
 }
 
 void Inbound::on_frame(LaneId lane, net::Lane& /*connection*/, const wire::Frame& frame) {
   std::optional<migration::Install> install;
-  step([&](Time now) { install = core_.on_frame(lane, frame, now); });
+  step([&](Time now) { install = destination().on_frame(lane, frame, now); });
   if (!install) return;
   const Result<> written = memory_->image().write(*install, frame.payload);
   runtime_.counters.add(Counter::kPageBytesReceived, frame.payload.size());
   runtime_.counters.add(Counter::kDuplicatePagesDropped, install->duplicates);
   step([&](Time now) {
-    written ? core_.on_installed(*install, now)
-            : core_.on_install_failed(*install, written.error(), now);
+    written ? destination().on_installed(*install, now)
+            : destination().on_install_failed(*install, written.error(), now);
   });
 }
 
@@ -100,20 +100,20 @@ void Inbound::carry_out(const migration::Effect& effect) {
 }
 
 bool Inbound::wants(LaneId id) {
-  const auto held = lock();
-  return core_.wants(id);
+  const MutexLock lock(mutex_);
+  return destination().wants(id);
 }
 
 void Inbound::dial(LaneId id, const migration::Endpoint& to) {
   const auto on_connected = [self = self(), id] {
-    self->step([&](Time now) { self->core_.on_lane_connected(id, now); });
+    self->step([&](Time now) { self->destination().on_lane_connected(id, now); });
   };
   const auto on_done = [self = self(), id](const Result<std::shared_ptr<net::Lane>>& lane) {
     if (lane) {
       (*lane)->move_to(self->reactor_for(id.index),
                        [self, id, lane = *lane] { self->on_dialed(id, lane); });
     } else {
-      self->step([&](Time now) { self->core_.on_lane_failed(id, lane.error(), now); });
+      self->step([&](Time now) { self->destination().on_lane_failed(id, lane.error(), now); });
     }
   };
   net::dial_lane(runtime_.handshakes, runtime_.credentials,
@@ -126,19 +126,19 @@ void Inbound::dial(LaneId id, const migration::Endpoint& to) {
                   .is_urgent = id.index == migration::kUrgentLane});
 }
 
-// A lane that comes too late is not kept, and so closes.
+// If the epoch has moved on, nothing keeps the lane, and so it closes.
 void Inbound::on_dialed(LaneId id, const std::shared_ptr<net::Lane>& lane) {
   step([&](Time now) {
-    if (!core_.wants(id)) return;
+    if (!destination().wants(id)) return;
     migration::Record& record = block_->inbound();
     const Duration today = unix_time();
     if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {
       runtime_.refuse_connection(dates.error());
-      return core_.on_lane_failed(id, dates.error(), now);
+      return destination().on_lane_failed(id, dates.error(), now);
     }
     record.trust_peer(lane->peer_validity(), today);
     add_lane(id, lane);
-    core_.on_lane_up(id, now);
+    destination().on_lane_up(id, now);
   });
 }
 

@@ -6,23 +6,30 @@
 
 namespace ferry::agent {
 
-// A destination at work. A page travels from a lane, through the gate, to the guest.
+// The destination's side of a running migration. A page comes from a lane, passes the install gate,
+// is written to the image, and only then is mapped for the guest.
 class Inbound final : public Migration {
  public:
-  // `memory` is null if there was no room for it; the block then only carries the refusal.
+  // `memory` is null if the host had no room for the guest. The migration then exists only to tell
+  // the source so.
   Inbound(Runtime& runtime, std::shared_ptr<const memory::ControlBlock> block,
           std::shared_ptr<memory::GuestMemory> memory, Listener listener);
 
   void refuse(const std::string& reason) override;
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
-  // The guest has answered. Nothing is asked of it before this.
+  // Called once the guest's process has answered Attach. It is sent no command before that.
   void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);
-  // Stops reading its faults.
+  // Stops reading the guest's page faults.
   void retire() override;
 
  private:
-  migration::Side& side() override { return core_; }
+  migration::Side& side() override { return destination(); }
+  migration::Destination& destination() {
+    mutex_.assert_held();
+    return *std::addressof(
+        destination_);  // clang 19 forgets the assertion when a member is returned
+  }
   void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
   void carry_out(const migration::Effect& effect) override;
 
@@ -36,7 +43,7 @@ class Inbound final : public Migration {
   const std::shared_ptr<const memory::ControlBlock> block_;
   const std::shared_ptr<memory::GuestMemory> memory_;
   std::optional<memory::Userfault> faults_;
-  migration::Destination core_;
+  migration::Destination destination_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::agent

@@ -35,7 +35,8 @@ void KeyFolder::on_offer(wire::KeyOffer offer) {
   });
 }
 
-// A controller may have older files than we do, so nothing is taken that could lock us out.
+// The controller's files may be older than this host's, so refuse any offer that would leave the
+// host unable to connect.
 Result<> KeyFolder::install(const wire::KeyOffer& offer) {
   const auto own_authorities = read("ca.pem");
   const auto own_chain = read("cert.pem");

@@ -80,7 +80,8 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
   if (std::error_code ignored; std::filesystem::exists(state_file_, ignored)) {
     if (!saved.emplace().ParseFromString(read_file(state_file_).value_or("")) ||
         saved->incarnation() == 0) {
-      // A new incarnation would tell the fleet that our guests are dead.
+      // Don't start afresh: a new incarnation means a reboot, so the fleet would take this host's
+      // guests for dead.
       return fail("can't read " + state_file_.string());
     }
   }
@@ -159,7 +160,8 @@ Migration::Listener Machine::migration_listener() {
               }};
 }
 
-// Freeing an image can take a quarter of a second for each GiB, whichever thread lets go last.
+// Freeing an image can take a quarter of a second for each GiB, so it is done on the background
+// thread, and not by whichever thread drops the last reference.
 std::shared_ptr<memory::GuestMemory> Machine::share(std::unique_ptr<memory::GuestMemory> memory) {
   return {memory.release(), [&background = runtime_.background](memory::GuestMemory* unused) {
             background.post([unused] { delete unused; });

@@ -7,8 +7,8 @@
 
 namespace ferry::agent {
 
-// The real machine under the agent's Host: its clock, log, folders and memory.
-// On the host's thread only.
+// Gives host::Host, which does no I/O, the real clock, log, folders and memory. Use it on the
+// host's thread only.
 class Machine final : public host::Machine {
  public:
   using Publish = std::function<void(wire::Report)>;
@@ -46,7 +46,7 @@ class Machine final : public host::Machine {
   Runtime& runtime_;
   const Publish publish_;
   const std::filesystem::path state_file_;
-  // In the run folder, where no disk can lose them or keep us waiting. The disk's copies are for
+  // Outcomes are saved in the run folder, a tmpfs that can't hang. The copies on the disk are for
   // after a reboot.
   const std::filesystem::path outcome_folder_;
   Disk disk_;

@@ -12,13 +12,14 @@
 #include "io/net/monitoring.h"
 #include "programs/agent/admin_socket.h"
 #include "programs/agent/key_folder.h"
+#include "programs/agent/lane_router.h"
 #include "programs/agent/machine.h"
-#include "programs/agent/reception.h"
 
 namespace ferry::agent {
 namespace {
 
-// An agent must be safe to kill at any moment, so that is also how it stops: with no clean-up.
+// Exits on an error without cleaning up. That is safe because an agent must survive being killed at
+// any moment anyway.
 template <typename T>
 T or_exit(Result<T> result) {
   if (!result) {
@@ -60,6 +61,7 @@ bool lock_code_in_memory() {
     for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers
       const auto* start = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+      // Safe: the loader has mapped these bytes, and locking them changes none.
       if (segment.p_type == PT_LOAD && ::mlock(start, segment.p_filesz) != 0) return 1;
     }
     return 0;
@@ -78,15 +80,15 @@ bool lock_code_in_memory() {
   }
   Runtime runtime(options, *credentials);
   net::EventLoop control_loop;
-  // Each has a thread of its own: /metrics waits for the host's thread, and a lane waits for
-  // nothing.
+  // These two are separate threads because /metrics waits for the host's thread, which may be
+  // stuck, and a resume must be accepted even then.
   net::EventLoop accept_loop;
   net::EventLoop metrics_loop;
   std::optional<net::ControllerLink> controller;
   Machine machine(runtime, [&](wire::Report report) {
     if (controller) controller->report(std::move(report));
   });
-  std::optional<Reception> reception;
+  std::optional<LaneRouter> lane_router;
 
   if (!options.controllers.empty()) {
     const auto on_orders = [&](wire::Orders orders) {
@@ -106,7 +108,7 @@ bool lock_code_in_memory() {
                  controller ? &*controller : nullptr);
   run_and_wait(runtime.host, [&] {
     or_exit(machine.start());
-    or_exit(reception.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
+    or_exit(lane_router.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
     or_exit(serve_admin_socket(runtime, machine.host()));
   });
 

@@ -11,11 +11,12 @@ Migration::Migration(Runtime& runtime, wire::MigrationSpec spec, wire::Role role
     : host::Migration(std::move(spec), role), runtime_(runtime), listener_(std::move(listener)) {}
 
 void Migration::poll() {
-  step([&](Time) { shun_revoked_peer(); });
+  step([&](Time) { abort_if_peer_revoked(); });
 }
 
 // An abort does nothing after the commit, so a guest that is split goes on getting its pages.
-void Migration::shun_revoked_peer() {
+void Migration::abort_if_peer_revoked() {
+  mutex_.assert_held();
   if (!runtime_.revoked_keys.contains(peer_key_)) return;
   wire::Orders::Verdict abort;
   abort.set_kind(wire::Orders::Verdict::ABORT);
@@ -36,7 +37,7 @@ void Migration::release(migration::HoldPoint point) {
 }
 
 wire::MigrationReport Migration::report() {
-  const auto held = lock();
+  const MutexLock lock(mutex_);
   return last_report_ ? *last_report_ : side().report(net::now());
 }
 
@@ -44,22 +45,11 @@ net::Reactor& Migration::reactor_for(uint32_t lane) const {
   return runtime_.reactor_for_lane(lane, std::hash<std::string>{}(spec().id()));
 }
 
-// The lock is held for microseconds, and going to sleep on it would cost a fault far more.
-std::unique_lock<std::mutex> Migration::lock() {
-  constexpr int kTries = 1000;
-  std::unique_lock held(mutex_, std::defer_lock);
-  for (int i = 0; i < kTries; ++i) {
-    if (held.try_lock()) return held;
-  }
-  held.lock();
-  return held;
-}
-
 bool Migration::step(const std::function<void(Time)>& input) {
   const auto self = shared_from_this();
   std::vector<DeferredAction> deferred;
   {
-    const auto held = lock();
+    const MutexLock lock(mutex_);
     if (side().ended()) return false;
     const Time now = net::now();
     input(now);
@@ -87,15 +77,17 @@ void Migration::plan_alarm(Time now, std::vector<DeferredAction>& deferred) {
 void Migration::plan(migration::Effect& effect, std::vector<DeferredAction>& deferred) {
   if (auto* request = std::get_if<migration::AskGuest>(&effect)) return ask_guest(*request);
   const auto fence = [&](const migration::Fence& fenced) {
+    mutex_.assert_held();
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fenced.epoch) {
       auto entry = lanes_.extract(lanes_.begin());
       net::Reactor& reactor = reactor_for(entry.key().index);
       reactor.post([self = shared_from_this(), &reactor, lane = entry.mapped(), fenced] {
-        self->drain_fenced(reactor, lane, fenced.hang_up);
+        self->retire_fenced(reactor, lane, fenced.hang_up);
       });
     }
   };
   const auto close = [&](const migration::CloseProbe& closed) {
+    mutex_.assert_held();
     if (auto entry = lanes_.extract(closed.probe)) {
       runtime_.urgent.post([lane = entry.mapped()] { lane->close(); });
     }
@@ -107,22 +99,29 @@ void Migration::plan(migration::Effect& effect, std::vector<DeferredAction>& def
     deferred.emplace_back([this, held] { listener_.on_hold(shared_from_this(), held.point); });
   };
   const auto promote = [&](const migration::PromoteProbe& promotion) {
+    mutex_.assert_held();
     plan_promotion(promotion, deferred);
   };
   const auto orphan = [&](const migration::Orphan& orphaned) {
     listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
   };
+  const auto send = [&](migration::Send& sent) {
+    mutex_.assert_held();
+    plan_send(sent, deferred);
+  };
+  const auto end = [&](const migration::End& ended) {
+    mutex_.assert_held();
+    plan_end(ended.outcome, deferred);
+  };
   std::visit(
-      Overloaded{fence, close, promote, note, hold, orphan,
-                 [&](migration::Send& send) { plan_send(send, deferred); },
-                 [&](const migration::End& end) { plan_end(end.outcome, deferred); },
+      Overloaded{fence, close, promote, note, hold, orphan, send, end,
                  [&](const auto&) {
                    deferred.emplace_back([this, own = std::move(effect)] { carry_out(own); });
                  }},
       effect);
 }
 
-// Under the lock, as the order of requests matters.
+// This is not deferred, because the guest must get requests in the order in which they were made.
 void Migration::ask_guest(migration::AskGuest& request) {
   if (!link_) return;
   link_->ask(std::move(request), [weak = weak_from_this()](const migration::GuestAnswer& answer) {
@@ -132,14 +131,15 @@ void Migration::ask_guest(migration::AskGuest& request) {
   });
 }
 
-// In step with plan_send, so that the lane has its new name before its hello goes out.
+// A probe becomes the urgent lane. This is queued in the same way as a send, so that the lane has
+// its new id before its hello goes out.
 void Migration::plan_promotion(const migration::PromoteProbe& promotion,
                                std::vector<DeferredAction>& deferred) {
   const std::shared_ptr<net::Lane> lane = lanes_.extract(promotion.probe).mapped();
   lanes_[promotion.lane] = lane;
   DeferredAction action = [self = shared_from_this(), id = promotion.lane, lane] {
     self->listen(id, lane);
-    // It may have broken just now, under its old name.
+    // It may have broken just now, under its old id.
     if (lane->closed()) {
       self->step([&](Time now) { self->side().on_lane_failed(id, "the stream ended", now); });
     }
@@ -176,8 +176,8 @@ void Migration::plan_end(const wire::Outcome& outcome, std::vector<DeferredActio
   last_report_ = outcome.last_report();
   for (const auto& [id, lane] : std::exchange(lanes_, {})) {
     net::Reactor& reactor = reactor_for(id.index);
-    reactor.post([&drain = runtime_.drain, &reactor, lane = lane, role = role()] {
-      role == wire::SOURCE ? drain.take(reactor, lane, [](Epoch) {}) : lane->close();
+    reactor.post([&retired = runtime_.retired_lanes, &reactor, lane = lane, role = role()] {
+      role == wire::SOURCE ? retired.take(reactor, lane, [](Epoch) {}) : lane->close();
     });
   }
   deferred.emplace_back([this, outcome, epoch = side().epoch()] {
@@ -203,6 +203,7 @@ void Migration::write_note(const migration::Note& note) {
 }
 
 void Migration::add_lane(LaneId id, const std::shared_ptr<net::Lane>& lane) {
+  mutex_.assert_held();
   lanes_[id] = lane;
   peer_key_ = lane->peer_key();
   if (runtime_.revoked_keys.contains(peer_key_)) {
@@ -235,9 +236,9 @@ void Migration::listen(LaneId id, const std::shared_ptr<net::Lane>& lane) {
 }
 
 // The lane may outlive the migration, and must not keep its memory alive.
-void Migration::drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                             bool hang_up) {
-  runtime_.drain.take(
+void Migration::retire_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                              bool hang_up) {
+  runtime_.retired_lanes.take(
       reactor, lane,
       [&runtime = runtime_, weak = weak_from_this(), fields = log_fields()](Epoch epoch) {
         const auto self = weak.lock();

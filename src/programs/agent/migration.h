@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "core/host/migration.h"
 #include "core/migration/side.h"
 #include "io/memory/guest_memory.h"
@@ -12,8 +12,9 @@
 
 namespace ferry::agent {
 
-// One side of a migration at work: the protocol's core under a lock, its lanes on their threads,
-// and its effects carried out. Public calls are thread-safe, and do nothing once it has ended.
+// One side of a running migration. It holds the protocol's state machine under a lock, gives it the
+// frames that its lanes receive on their threads, and carries out its effects. Public calls are
+// thread-safe, and do nothing once the migration has ended.
 class Migration : public host::Migration, public std::enable_shared_from_this<Migration> {
  public:
   // Called from any thread.
@@ -36,45 +37,54 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   virtual migration::Side& side() = 0;
   virtual void on_frame(migration::LaneId lane, net::Lane& connection,
                         const wire::Frame& frame) = 0;
-  // Outside the lock: the other effects that only this side has.
+  // Carries out an effect that only this side has. The lock is not held.
   virtual void carry_out(const migration::Effect& effect) = 0;
   virtual net::Lane::Outgoing encode(const migration::Send& send);
 
-  // Gives the core one input and carries out what follows. False if the migration had ended.
+  // Runs `input` under the lock, and then carries out the effects that the state machine asks for.
+  // Returns false, without running it, if the migration had already ended.
   bool step(const std::function<void(Time)>& input);
-  // Inside a step, on the lane's reactor: the lane now serves this migration.
+  // Makes the lane serve this migration. Call it inside a step, on the lane's thread.
   void add_lane(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
-  // On the lane's reactor: its frames are rejected and counted from now on.
-  void drain_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                    bool hang_up = true);
+  // Takes a lane of an old epoch out of service: its frames are rejected and counted from now on.
+  // Call it on the lane's thread.
+  void retire_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                     bool hang_up = true);
   net::Reactor& reactor_for(uint32_t lane) const;
-  std::unique_lock<std::mutex> lock();
+
+  static constexpr int kLockSpins = 1000;
 
   Runtime& runtime_;
-  // Under the lock. A destination has none until its guest has attached.
+  // This lock is held for microseconds, and sleeping on it would cost a fault far more, so it spins
+  // first.
+  Mutex mutex_{kLockSpins};
+  // A destination sets this inside a step, once its guest has attached. A source's never changes.
   std::shared_ptr<GuestLink> link_;
 
  private:
   using DeferredAction = std::function<void()>;
 
-  // Under the lock: turns an effect into what is to be done once it is released.
-  void plan(migration::Effect& effect, std::vector<DeferredAction>& deferred);
-  void ask_guest(migration::AskGuest& request);
+  // Turns an effect into actions that run after the lock is released, so that no system call holds
+  // up another thread.
+  void plan(migration::Effect& effect, std::vector<DeferredAction>& deferred)
+      FERRY_REQUIRES(mutex_);
+  void ask_guest(migration::AskGuest& request) FERRY_REQUIRES(mutex_);
   void plan_promotion(const migration::PromoteProbe& promotion,
-                      std::vector<DeferredAction>& deferred);
+                      std::vector<DeferredAction>& deferred) FERRY_REQUIRES(mutex_);
   void listen(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
-  void plan_send(migration::Send& send, std::vector<DeferredAction>& deferred);
-  void plan_end(const wire::Outcome& outcome, std::vector<DeferredAction>& deferred);
+  void plan_send(migration::Send& send, std::vector<DeferredAction>& deferred)
+      FERRY_REQUIRES(mutex_);
+  void plan_end(const wire::Outcome& outcome, std::vector<DeferredAction>& deferred)
+      FERRY_REQUIRES(mutex_);
   void write_note(const migration::Note& note);
-  void plan_alarm(Time now, std::vector<DeferredAction>& deferred);
-  void shun_revoked_peer();
+  void plan_alarm(Time now, std::vector<DeferredAction>& deferred) FERRY_REQUIRES(mutex_);
+  void abort_if_peer_revoked();
 
   const Listener listener_;
-  std::mutex mutex_;
-  std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_;
-  std::string peer_key_;  // of the latest lane
-  Time alarm_at_ = Time::max();
-  std::optional<wire::MigrationReport> last_report_;
+  std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_ FERRY_GUARDED_BY(mutex_);
+  std::string peer_key_ FERRY_GUARDED_BY(mutex_);  // of the latest lane
+  Time alarm_at_ FERRY_GUARDED_BY(mutex_) = Time::max();
+  std::optional<wire::MigrationReport> last_report_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::agent

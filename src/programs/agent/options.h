@@ -42,7 +42,7 @@ struct Options {
   std::filesystem::path hold_socket;
   migration::Settings protocol;
 
-  // One of ferry-qemu's commands, with what the host allows.
+  // The command line for one of ferry-qemu's commands, with this host's settings for real VMs.
   std::vector<std::string> qemu_command(const std::string& command) const;
 };
 

@@ -11,8 +11,8 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
     : Migration(runtime, memory->control_block().outbound().spec(), wire::SOURCE,
                 std::move(listener)),
       memory_(std::move(memory)),
-      core_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
-            runtime.options.protocol, net::now(), &runtime.budget) {
+      source_(memory_->control_block().outbound(), memory_->control_block().copied(), *memory_,
+              runtime.options.protocol, net::now(), &runtime.budget) {
   link_ = std::move(link);
 }
 
@@ -42,7 +42,8 @@ void Outbound::survey() {
   write_watch_->begin();
 }
 
-// On the same thread as the survey, and so after it.
+// The rest runs on the background thread, so the survey that begin() queued there has finished by
+// then.
 void Outbound::allow_handover() {
   if (std::exchange(allowed_, true)) return;
   // A real VM began to sample its accesses only when the move was offered. Its destination takes
@@ -57,7 +58,7 @@ void Outbound::allow_handover() {
 
 void Outbound::find_busy_pages() {
   const auto allow = [weak = std::weak_ptr(self())] {
-    if (const auto self = weak.lock()) self->step([&](Time) { self->core_.allow_handover(); });
+    if (const auto self = weak.lock()) self->step([&](Time) { self->source().allow_handover(); });
   };
   if (write_watch_) return write_watch_->finish(allow);
   memory_->rank_pages();
@@ -69,7 +70,7 @@ void say_source_gone(Runtime& runtime, net::Reactor& reactor,
   const auto source_gone =
       migration::Source::source_gone("the source has no image for this migration");
   lane->send({wire::encode_frame_head(epoch, source_gone, 0)});
-  runtime.drain.take(reactor, lane, [](Epoch) {});
+  runtime.retired_lanes.take(reactor, lane, [](Epoch) {});
 }
 
 void Outbound::take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
@@ -88,22 +89,23 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
     if (const Result<> dates = record.check_peer_dates(lane->peer_validity(), today); !dates) {
       return runtime_.refuse_connection(dates.error());
     }
-    const Result<LaneId> id = core_.on_hello(HostId(lane->peer().name), epoch, hello, now);
+    const Result<LaneId> id = source().on_hello(HostId(lane->peer().name), epoch, hello, now);
     if (id) record.trust_peer(lane->peer_validity(), today);
     if (!id) {
       runtime_.refuse_connection(id.error());
-      second_block = core_.is_second_block(hello);
-    } else if (core_.is_current(*id)) {
+      second_block = source().is_second_block(hello);
+    } else if (source().is_current(*id)) {
       add_lane(*id, lane);
     } else {
       stale = true;
     }
   });
-  // The end of a bulk lane must not overtake the farewell, or it would count as a pause.
+  // Keep a bulk lane open. If the destination saw it close before SourceGone arrived on the urgent
+  // lane, it would count a pause.
   if (!live && hello.lane() != migration::kUrgentLane) {
-    runtime_.drain.take(reactor_for(hello.lane()), lane, [](Epoch) {});
+    runtime_.retired_lanes.take(reactor_for(hello.lane()), lane, [](Epoch) {});
   }
-  if (stale) drain_fenced(reactor_for(hello.lane()), lane);
+  if (stale) retire_fenced(reactor_for(hello.lane()), lane);
   if (second_block) say_source_gone(runtime_, reactor_for(hello.lane()), lane, epoch);
 }
 
@@ -119,10 +121,11 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
               .average = tcp.usual_round_trip,
               .quickest_ever = tcp.least_round_trip};
   }
-  step([&](Time now) { core_.on_frame(lane, frame, now, sample); });
+  step([&](Time now) { source().on_frame(lane, frame, now, sample); });
 }
 
-// A sample costs a system call, for which a fault waits.
+// Sampling TCP's state takes a system call, which delays the fault being served, so the urgent lane
+// is sampled at most once in each of the pacer's rounds.
 bool Outbound::urgent_sample_is_due() {
   const Time now = net::now();
   if (now - urgent_sampled_at_ < migration::Rounds::kShortest) return false;

@@ -6,24 +6,30 @@
 
 namespace ferry::agent {
 
-// Answers a hello from a control block that will never get an image here. On the lane's reactor.
+// Tells a destination that this host has no image for it, and never will. Call it on the lane's
+// thread.
 void say_source_gone(Runtime& runtime, net::Reactor& reactor,
                      const std::shared_ptr<net::Lane>& lane, Epoch epoch);
 
-// A source at work.
+// The source's side of a running migration.
 class Outbound final : public Migration {
  public:
   Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory,
            std::shared_ptr<GuestLink> link, Listener listener);
 
-  // Looks the image over, which the handover waits for.
+  // Starts counting the image's non-zero pages, in the background. The handover waits for that.
   void begin() override;
   void allow_handover() override;
-  // On the lane's present reactor. If the migration ends meanwhile, the lane gets no answer.
+  // Takes a lane that has said hello. Call it on the thread that has the lane now. If the migration
+  // ends meanwhile, the lane gets no answer.
   void take_lane(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
 
  private:
-  migration::Side& side() override { return core_; }
+  migration::Side& side() override { return source(); }
+  migration::Source& source() {
+    mutex_.assert_held();
+    return *std::addressof(source_);  // clang 19 forgets the assertion when a member is returned
+  }
   void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
   void carry_out(const migration::Effect& /*effect*/) override {}
   net::Lane::Outgoing encode(const migration::Send& send) override;
@@ -37,10 +43,10 @@ class Outbound final : public Migration {
   bool urgent_sample_is_due();
 
   const std::shared_ptr<memory::GuestMemory> memory_;
-  migration::Source core_;
+  migration::Source source_ FERRY_GUARDED_BY(mutex_);
   Time urgent_sampled_at_;                   // only on the urgent thread
   bool allowed_ = false;                     // on the host's thread
-  std::shared_ptr<WriteWatch> write_watch_;  // on the chores thread
+  std::shared_ptr<WriteWatch> write_watch_;  // on the background thread
 };
 
 }  // namespace ferry::agent

@@ -7,7 +7,8 @@
 
 namespace ferry::agent {
 
-// Each is a file named by its id. Anything else in the folder is removed.
+// Reads the saved outcomes. Each is a file named by its id; any other file in the folder is
+// removed.
 std::vector<wire::Outcome> read_outcomes(const std::filesystem::path& folder);
 
 }  // namespace ferry::agent

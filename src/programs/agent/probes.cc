@@ -5,14 +5,14 @@
 namespace ferry::agent {
 namespace {
 
-// A host pays for each probe with a handshake, and these bound what it can make us spend in return.
+// These limit how much work another host can cause here with its probes.
 constexpr size_t kMostProbesForEachHost = 1024;
 constexpr uint32_t kMostPings = 128;
 constexpr Duration kTimeToNextFrame = 7s;
 
 }  // namespace
 
-// It lives as long as the lane's handlers do.
+// The lane's handlers own this, so it lasts as long as they do.
 struct Probes::Probe {
   Probe(net::Lane& connection, size_t& open) : lane(connection), count(++open) {}
   Probe(const Probe&) = delete;

@@ -12,13 +12,13 @@ namespace ferry::agent {
 // only when that lane's packets are stuck, and never because this host is short of CPU.
 class Probes {
  public:
-  // On the urgent thread. It must move, reattach or close the lane.
+  // Called on the urgent thread when a probe says hello. It must move, reattach or close the lane.
   using OnHello = std::function<void(const std::shared_ptr<net::Lane>&, const wire::Frame&)>;
 
   Probes(net::Reactor& urgent, OnHello on_hello)
       : urgent_(urgent), on_hello_(std::move(on_hello)) {}
 
-  // On the lane's present reactor, with its first frame, which is a ping.
+  // Takes a lane whose first frame is a ping. Call it on the thread that has the lane now.
   void take(const std::shared_ptr<net::Lane>& lane, const wire::Frame& ping);
 
  private:

@@ -27,7 +27,8 @@ struct Launch {
   int error = 0;
 };
 
-// Runs in our memory until exec, while our thread waits: only plain system calls are safe.
+// The child shares the agent's memory until it calls exec, as after vfork(), so it may make only
+// plain system calls.
 int become(void* pointer) {
   auto& launch = *static_cast<Launch*>(pointer);
   const Process::Command& command = launch.command;
@@ -39,7 +40,8 @@ int become(void* pointer) {
   ready = ready && ::syscall(SYS_dup3, command.output, STDOUT_FILENO, 0) >= 0 &&
           ::syscall(SYS_dup3, STDOUT_FILENO, STDERR_FILENO, 0) >= 0;
 
-  // Out of the way first, as one may have the number that another is to get.
+  // First copy the descriptors to higher numbers, because one may now have the number that another
+  // is to get.
   std::array<int, 8> moved{};
   const int count = static_cast<int>(command.inherited.size());
   for (int i = 0; i < count; ++i) {

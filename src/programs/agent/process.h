@@ -9,7 +9,8 @@
 
 namespace ferry::agent {
 
-// A process that need not be our child, held by a descriptor so that its id can't be reused.
+// A process, which need not be our child. It is held by a pidfd, so a signal can never reach
+// another process that has reused its id.
 class Process {
  public:
   struct Command {
@@ -19,9 +20,9 @@ class Process {
     int pid_file = -1;  // written by the child itself, so that no crash of ours can hide it
   };
 
-  // In a session of its own, so that it outlives us.
+  // Starts it in a new session, so that it outlives the agent.
   static Result<Process> spawn(const Command& command);
-  // Nothing if there is no such process.
+  // Gives nothing if there is no such process.
   static Result<std::optional<Process>> find(pid_t pid);
 
   // Readable once it has ended.

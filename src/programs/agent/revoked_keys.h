@@ -1,8 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <set>
 #include <string>
+
+#include "base/mutex.h"
 
 namespace ferry::agent {
 
@@ -10,18 +11,18 @@ namespace ferry::agent {
 class RevokedKeys {
  public:
   void add(const std::string& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     keys_.insert(key);
   }
 
   bool contains(const std::string& key) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return keys_.contains(key);
   }
 
  private:
-  mutable std::mutex mutex_;
-  std::set<std::string> keys_;
+  mutable Mutex mutex_;
+  std::set<std::string> keys_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::agent

@@ -10,7 +10,8 @@ namespace {
 constexpr int kMostBulkThreads = 8;
 constexpr int kMostReservingThreads = 8;
 constexpr uint64_t kPagesWorthALane = 128 * kMiB / kPageBytes;
-// Less than one thread at each end keeps up with, to leave some slack.
+// One lane for each this much of the link. One thread at each end can carry more, so there is some
+// slack.
 constexpr uint32_t kMbitWorthALane = 3000;
 // Beside other TCP flows, one lane's window is often less than a fair share.
 constexpr uint32_t kLanesToCompete = 2;
@@ -20,8 +21,9 @@ int usable_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-// Polling through a gap saves one fault about 50 us at each end, and costs the gap. A slow link
-// keeps a guest split for longer, so there each GiB would cost more of it.
+// Polling until the next fault makes that fault about 50 us quicker at each end, and uses a CPU for
+// the whole gap. A slow link keeps a guest split for longer, so polling would cost more for each
+// GiB, and only shorter gaps are polled there.
 Duration longest_gap_polled(const Options& options) {
   constexpr Duration kOnAFastLink = 10ms;
   constexpr uint32_t kFastLinkMbit = 4000;

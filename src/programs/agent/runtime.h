@@ -6,19 +6,20 @@
 #include "io/net/reactor.h"
 #include "io/net/tls.h"
 #include "programs/agent/counters.h"
-#include "programs/agent/drain.h"
 #include "programs/agent/fault_poller.h"
 #include "programs/agent/options.h"
+#include "programs/agent/retired_lanes.h"
 #include "programs/agent/revoked_keys.h"
 
 namespace ferry::agent {
 
-// What every part of the agent shares, for the life of the process. These are all of its threads
-// that have to do with guests, however many there are.
+// What every part of the agent shares, for the life of the process. The number of threads is fixed,
+// however many guests move.
 struct Runtime {
   Runtime(Options options, const net::Credentials& credentials);
 
-  // Lane 0 of every migration is on the urgent thread. `spread` differs between migrations.
+  // The thread for a lane. Lane 0 of every migration is on the urgent thread. `spread` differs
+  // between migrations, so that their bulk lanes go to different threads.
   net::Reactor& reactor_for_lane(uint32_t lane, size_t spread);
   uint32_t bulk_lanes_for(const wire::MigrationSpec& spec) const;
 
@@ -30,15 +31,15 @@ struct Runtime {
   const net::Credentials& credentials;
   const HostId name;
   Counters counters;
-  Drain drain;
+  RetiredLanes retired_lanes;
   RevokedKeys revoked_keys;
   migration::Budget budget;
   CpuBudget cpu;
 
-  net::Reactor host{"host"};  // orders, reports, processes, disks
+  net::Reactor host{"host"};  // orders, reports, processes, the run folder
   // Faults, urgent lanes and guests' sockets.
   net::Reactor urgent{"urgent", [this] { cpu.charge(); }};
-  // Kept from the others, as each takes a millisecond.
+  // TLS handshakes. Each takes a millisecond, which would delay faults on any other thread.
   net::Reactor handshakes{"handshakes", [this] { cpu.charge(); }};
   // Surveying and freeing memory.
   net::Reactor background{"background", [this] { cpu.charge(); }};

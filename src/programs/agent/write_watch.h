@@ -7,10 +7,11 @@ namespace ferry::agent {
 
 // Learns the busy pages of a guest whose accessed bits tell too little, as on huge pages, from the
 // pages that it writes just before a post-copy. Tracking slows a guest, so it lasts only as long as
-// it pays. A guest that can't track its writes is moved without the hint. On the chores thread.
+// it pays. A guest that can't track its writes is moved without the hint. On the background thread.
 class WriteWatch : public std::enable_shared_from_this<WriteWatch> {
  public:
-  // A smaller guest has moved before it could gain.
+  // False for a small guest, which would have moved by the time that the watch had learned
+  // anything, and in hybrid mode.
   static bool pays_for(const wire::MigrationSpec& spec);
 
   // Runs a task, unless the move has ended, and keeps it from ending meanwhile: afterwards the

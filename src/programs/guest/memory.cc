@@ -67,6 +67,7 @@ Result<> Memory::await_pages() {
   // The file may hold huge pages, parts of which the agent has not installed. Registering for minor
   // faults turns off fault-around; this keeps khugepaged from mapping them whole. A kernel without
   // huge pages answers EINVAL.
+  // Safe: the advice covers exactly the image, and changes no byte.
   if (::madvise(image_.get(), pages_ * kPageBytes, MADV_NOHUGEPAGE) != 0 && errno != EINVAL) {
     return fail_with_errno("forbidding huge mappings");
   }

@@ -76,6 +76,7 @@ class Record {
   // If `folder` is empty, the slots are kept in memory only and events are dropped.
   static Result<Record> create(const std::filesystem::path& folder, const Identity& identity);
 
+  // Safe: the mapping has a slot for each vCPU after its header.
   VcpuSlot& slot(uint32_t vcpu) const { return reinterpret_cast<VcpuSlot*>(&header() + 1)[vcpu]; }
   void append(std::span<const Event> events) const;
   void append(const Event& event) const { append({&event, 1}); }

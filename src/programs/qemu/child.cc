@@ -154,7 +154,9 @@ Result<> Child::take_handles(bool incoming) {
                  .msg_controllen = control.size()};
   if (::recvmsg(library_.get(), &message, MSG_CMSG_CLOEXEC) <= 0) return fail(end_and_explain());
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-    std::memcpy(fds.data(), CMSG_DATA(header), header->cmsg_len - CMSG_LEN(0));
+    // Safe: the control buffer's padding may hold one descriptor too many, so this is capped.
+    const size_t size = std::min<size_t>(sizeof fds, header->cmsg_len - CMSG_LEN(0));
+    std::memcpy(fds.data(), CMSG_DATA(header), size);
   }
   handles_ = {Fd(fds[preload::kMaps]), Fd(fds[preload::kPagemap]),
               Fd(fds[preload::kTrackingUserfault]), Fd(fds[preload::kSamplingUserfault]),

@@ -21,7 +21,7 @@ ClockKeeper::ClockKeeper(Fd channel) : agent_(std::move(channel), kPatience) {
 }
 
 void ClockKeeper::check_soon() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   due_ = true;
   asked_.notify_one();
 }
@@ -29,8 +29,11 @@ void ClockKeeper::check_soon() {
 void ClockKeeper::run() {
   while (true) {
     {
-      std::unique_lock lock(mutex_);
-      asked_.wait_for(lock, kUsualInterval, [this] { return due_; });
+      MutexLock lock(mutex_);
+      asked_.wait_for(lock, kUsualInterval, [this] {
+        mutex_.assert_held();
+        return due_;
+      });
       due_ = false;
     }
     for (int tries = 0; tries < kMostQuickRetries; ++tries) {

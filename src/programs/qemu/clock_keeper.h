@@ -1,9 +1,9 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "programs/qemu/qmp.h"
 
 namespace ferry::qemu {
@@ -27,9 +27,9 @@ class ClockKeeper {
   Finding check();
 
   Qmp agent_;
-  std::mutex mutex_;
-  std::condition_variable asked_;
-  bool due_ = false;
+  Mutex mutex_;
+  std::condition_variable_any asked_;
+  bool due_ FERRY_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ferry::qemu

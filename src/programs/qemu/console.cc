@@ -40,7 +40,7 @@ Console::Console(Fd socket, std::filesystem::path file, const std::filesystem::p
       file_(open_to_append(path_)) {}
 
 bool Console::read() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::array<char, 16 * kKiB> bytes;  // NOLINT(*-member-init): recv fills it
   const ssize_t count = ::recv(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT);
   if (count <= 0) return count < 0 && (errno == EAGAIN || errno == EINTR);
@@ -52,12 +52,12 @@ bool Console::read() {
 
 std::string Console::tail() {
   read();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return last_lines(text_, kTailBytes);
 }
 
 void Console::continue_from(const std::string& tail) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   append(last_lines(tail, kTailBytes));
 }
 

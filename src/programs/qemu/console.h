@@ -1,10 +1,10 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <string>
 
 #include "base/fd.h"
+#include "base/mutex.h"
 
 namespace ferry::qemu {
 
@@ -24,14 +24,14 @@ class Console {
   void continue_from(const std::string& tail);
 
  private:
-  void append(std::string_view text);
+  void append(std::string_view text) FERRY_REQUIRES(mutex_);
 
   const Fd socket_;
   const std::filesystem::path path_;
   const Fd record_;
-  std::mutex mutex_;
-  std::string text_;  // what the file should hold
-  Fd file_;           // closed when the file must be rewritten from text_
+  Mutex mutex_;
+  std::string text_ FERRY_GUARDED_BY(mutex_);  // what the file should hold
+  Fd file_ FERRY_GUARDED_BY(mutex_);           // closed when the file must be rewritten from text_
 };
 
 }  // namespace ferry::qemu

@@ -54,6 +54,7 @@ void send_descriptors(int error, const int* fds, size_t count) {
     message.msg_controllen = CMSG_SPACE(count * sizeof(int));
     cmsghdr* header = CMSG_FIRSTHDR(&message);
     *header = {CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    // Safe: `control` has room for kDescriptors, which no caller exceeds.
     std::memcpy(CMSG_DATA(header), fds, count * sizeof(int));
   }
   ::sendmsg(kSocketFd, &message, MSG_NOSIGNAL);

@@ -25,6 +25,7 @@ bool send_text(int socket, const std::string& text, int passed_fd) {
     message.msg_controllen = control.size();
     cmsghdr* header = CMSG_FIRSTHDR(&message);
     *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    // Safe: `control` has room for one descriptor.
     std::memcpy(CMSG_DATA(header), &passed_fd, sizeof(int));
   }
   return ::sendmsg(socket, &message, MSG_NOSIGNAL | MSG_DONTWAIT) == std::ssize(text);

@@ -68,7 +68,7 @@ bool Server::receive(const std::shared_ptr<const Connection>& connection) {
     answer(*connection, fail("a real VM can't be checked against a replay"));
   } else {
     agent_ = std::max(agent_.load(), connection->number);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     // While QEMU is blocked, each new connection of an agent's leaves a task here.
     if (tasks_.size() >= kMaxTasks) tasks_.pop_front();
     tasks_.push_back(std::move(task));
@@ -90,7 +90,7 @@ void Server::work() {
 }
 
 std::optional<Server::Task> Server::take_task() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (tasks_.empty()) return std::nullopt;
   Task task = std::move(tasks_.front());
   tasks_.pop_front();

@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "programs/qemu/vm.h"
 
 namespace ferry::qemu {
@@ -47,8 +47,8 @@ class Server {
   uint64_t accepted_ = 0;
   const Fd task_added_;
   std::atomic<uint64_t> agent_ = 0;  // the newest connection that has tried to change anything
-  std::mutex mutex_;
-  std::deque<Task> tasks_;  // under mutex_
+  Mutex mutex_;
+  std::deque<Task> tasks_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::qemu

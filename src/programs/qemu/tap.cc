@@ -47,6 +47,7 @@ Result<Fd> open_tap(ifreq& request) {
 }
 
 bool has_address(const std::string& frame, size_t at, const MacAddress& address) {
+  // Safe: every frame has a whole Ethernet header, and `at` is one of its two addresses.
   return std::memcmp(&frame[at], address.data(), address.size()) == 0;
 }
 
@@ -99,6 +100,7 @@ Result<Tap> Tap::create(const wire::Machine::Nic& nic) {
   };
   // A bridge takes the lowest address and the smallest MTU of its ports. Ours must change neither.
   port.ifr_hwaddr.sa_family = ARPHRD_ETHER;
+  // Safe: sa_data has 14 bytes, and an address 6.
   std::memcpy(port.ifr_hwaddr.sa_data, tap.guest_address_.data(), ETH_ALEN);
   port.ifr_hwaddr.sa_data[0] = static_cast<char>(tap.guest_address_[0] == 0xfe ? 0xfa : 0xfe);
   ifreq bridge = request_for(nic.bridge());
@@ -173,6 +175,7 @@ bool FrameRelay::receive(Frame& frame) const {
     return false;
   }
   timespec time{};
+  // Safe: the only control message that the socket asks for is a timespec.
   std::memcpy(&time, CMSG_DATA(header), sizeof time);
   frame = {time.tv_sec * 1s + time.tv_nsec * 1ns, std::string(buffer.data(), count)};
   return true;
@@ -180,6 +183,7 @@ bool FrameRelay::receive(Frame& frame) const {
 
 void FrameRelay::pass_on(Frame frame) const {
   // With its sender's address, the frame would teach the switches that the sender is on this port.
+  // Safe: a frame shorter than an Ethernet header is never kept.
   std::memcpy(&frame.bytes[kSourceAt], tap_.guest_address().data(), ETH_ALEN);
   frame.bytes[kSourceAt] = static_cast<char>(tap_.guest_address()[0] == 0xf6 ? 0xf2 : 0xf6);
   int header_bytes = 0;  // QEMU chooses it

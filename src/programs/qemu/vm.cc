@@ -50,6 +50,7 @@ Result<Trailer> cut_trailer(std::string_view& state) {
   uint32_t size = 0;
   if (state.size() < sizeof size) return fail("the state is malformed");
   state.remove_suffix(sizeof size);
+  // Safe: these are the bytes that remove_suffix() has just cut off.
   std::memcpy(&size, state.data() + state.size(), sizeof size);
   Trailer trailer;
   if (size >= state.size() ||
@@ -318,14 +319,14 @@ Status Vm::status() const {
   // While pages are missing, QEMU may be waiting for one, and its agent reports that as a stall.
   const bool hung = unanswered_since_.load() < now() - kHungAfter &&
                     !(was_awaiting_pages_ && ram_->is_registered());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Status status = status_;
   status.set_hung(hung);
   return status;
 }
 
 void Vm::change_status(const std::function<void(Status&)>& change) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   change(status_);
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <list>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "programs/qemu/clock_keeper.h"
 #include "programs/qemu/console.h"
 #include "programs/qemu/launch.h"
@@ -83,8 +83,8 @@ class Vm {
   std::atomic<Time> unanswered_since_ = Time::max();  // of a ping
   std::atomic<bool> was_awaiting_pages_ = false;
 
-  mutable std::mutex mutex_;
-  wire::GuestStatus status_;  // under mutex_
+  mutable Mutex mutex_;
+  wire::GuestStatus status_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::qemu

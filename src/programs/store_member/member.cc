@@ -4,11 +4,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/clock.h"
 #include "base/files.h"
 #include "base/log.h"
+#include "base/mutex.h"
 #include "base/units.h"
 #include "programs/cli/child.h"
 #include "programs/store_member/disk.h"
@@ -61,7 +61,7 @@ class Member {
     reported.set_running(running_);
     reported.set_store(disk_.store());
     {
-      const std::lock_guard lock(waiting_mutex_);
+      const MutexLock lock(waiting_mutex_);
       reported.set_waiting_for(waiting_for_);
     }
     if (detail == Detail::kWithLog) {
@@ -77,10 +77,11 @@ class Member {
     if (etcd_ && !etcd_->running()) stop("etcd exited");
     const auto progress = !etcd_ ? start() : !votes_ ? become_voter() : yield_to_later_store();
     const std::string reason = progress ? "" : progress.error();
-    if (reason != waiting_for_ && !progress) log_warning("waiting", {{"reason", reason}});
-    const bool is_stuck = !progress && reason == waiting_for_;
-    const std::lock_guard lock(waiting_mutex_);
-    waiting_for_ = reason;
+    MutexLock lock(waiting_mutex_);
+    const bool is_new = std::exchange(waiting_for_, reason) != reason;
+    lock.unlock();
+    if (is_new && !progress) log_warning("waiting", {{"reason", reason}});
+    const bool is_stuck = !progress && !is_new;
     return is_stuck ? 4 * kTick : kTick;
   }
 
@@ -225,8 +226,8 @@ class Member {
   std::atomic<bool> running_ = false;
   bool votes_ = false;
   Time next_look_;
-  mutable std::mutex waiting_mutex_;
-  std::string waiting_for_;
+  mutable Mutex waiting_mutex_;
+  std::string waiting_for_ FERRY_GUARDED_BY(waiting_mutex_);
 };
 
 }  // namespace

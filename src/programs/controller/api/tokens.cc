@@ -66,13 +66,13 @@ Result<> Tokens::load(const std::filesystem::path& file) {
       return fail(fmt::format("{}:{}: this secret is used twice", file.string(), number));
     }
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   users_ = std::move(users);
   return {};
 }
 
 Result<User> Tokens::find(std::string_view secret) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = users_.find(sha256(secret));
   if (found == users_.end()) return fail("send a valid token as 'Authorization: Bearer SECRET'");
   if (unix_time() >= found->second.expires_at) return fail("this token has expired");

@@ -2,10 +2,10 @@
 
 #include <filesystem>
 #include <map>
-#include <mutex>
 #include <string>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -31,9 +31,9 @@ class Tokens {
   Result<User> find(std::string_view secret) const;
 
  private:
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   // By the secret's hash, so that the time that a search takes says nothing about any secret.
-  std::map<std::string, User> users_;
+  std::map<std::string, User> users_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/files.h"
 #include "base/log.h"
+#include "base/mutex.h"
 #include "io/store/keys.h"
 #include "programs/controller/api/json.h"
 #include "programs/controller/crypto.h"
@@ -107,8 +108,8 @@ class Webhooks::Sender {
 
  private:
   void run(const std::stop_token& stop) {
-    std::mutex unused;
-    std::unique_lock lock(unused);
+    Mutex unused;
+    MutexLock lock(unused);
     for (Duration wait{}; !stop.stop_requested();) {
       const Result<bool> more = send_next();
       if (!more)

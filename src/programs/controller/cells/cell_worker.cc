@@ -60,7 +60,7 @@ void CellWorker::attach(const Link& link, Term highest_term) {
 
 void CellWorker::take_report(const Link& link, wire::Report report) {
   wire::Report spent;
-  const std::lock_guard lock(link->mutex);
+  const MutexLock lock(link->mutex);
   spent.Swap(&link->spent);
   if (!link->unread) loop_.post([this, link] { read_report(link); });
   link->unread = std::move(report);
@@ -155,7 +155,7 @@ void CellWorker::greet_all() {
 }
 
 void CellWorker::read_report(const Link& link) {
-  std::unique_lock lock(link->mutex);
+  MutexLock lock(link->mutex);
   wire::Report report = *std::exchange(link->unread, std::nullopt);
   lock.unlock();
   if (!is_leading() || !is_current(link)) return;

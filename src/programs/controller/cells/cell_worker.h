@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "io/net/channel.h"
 #include "programs/controller/cells/cell_leader.h"
 
@@ -18,9 +18,9 @@ struct HostLink {
   const net::ChannelPtr channel;
 
   // Only the newest report matters, so a host can't queue up work faster than it is done.
-  std::mutex mutex;
-  std::optional<wire::Report> unread;
-  wire::Report spent;  // for the connection's thread to free
+  Mutex mutex;
+  std::optional<wire::Report> unread FERRY_GUARDED_BY(mutex);
+  wire::Report spent FERRY_GUARDED_BY(mutex);  // for the connection's thread to free
 };
 
 // All that this controller does for one cell, on a thread of the cell's own: it leads the cell

@@ -165,13 +165,13 @@ void FleetPort::admit(Fd socket) {
 // commands never go without descriptors.
 size_t FleetPort::strangers_allowed() {
   static const size_t descriptors = descriptors_allowed();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const size_t known = all_calls_ - calls_[kStrangers];
   return std::min((descriptors - std::min(known, descriptors)) / 2, kMostStrangers);
 }
 
 bool FleetPort::join(const std::string& who, size_t allowance) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (calls_[who] >= allowance) return false;
   ++calls_[who];
   ++all_calls_;
@@ -180,7 +180,7 @@ bool FleetPort::join(const std::string& who, size_t allowance) {
 }
 
 void FleetPort::leave(const std::string& who) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (--calls_[who] == 0) calls_.erase(who);
   --all_calls_;
   services_.metrics.count_connections(-1);

@@ -2,9 +2,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "io/net/tcp.h"
 #include "programs/controller/cells/workers.h"
 
@@ -35,9 +35,9 @@ class FleetPort {
   std::vector<net::EventLoop> loops_;
   net::EventLoop accept_loop_;  // apart, so that a flood of calls silences nobody
   size_t next_loop_ = 0;
-  std::mutex mutex_;
-  std::map<std::string, size_t> calls_;
-  size_t all_calls_ = 0;
+  Mutex mutex_;
+  std::map<std::string, size_t> calls_ FERRY_GUARDED_BY(mutex_);
+  size_t all_calls_ FERRY_GUARDED_BY(mutex_) = 0;
   std::vector<std::unique_ptr<net::Listener>> listeners_;
 };
 

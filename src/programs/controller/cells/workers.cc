@@ -3,13 +3,13 @@
 namespace ferry::controller {
 
 CellWorker* Workers::find_or_open(const CellId& cell) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (workers_.size() >= kMaxCells && !workers_.contains(cell)) return nullptr;
   return &workers_.try_emplace(cell, services_, cell).first->second;
 }
 
 void Workers::follow(const std::shared_ptr<const Leadership>& leadership) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [cell, leader] : leadership->cells) {
     if (!leader.term_name.empty()) workers_.try_emplace(cell, services_, cell);
   }
@@ -17,7 +17,7 @@ void Workers::follow(const std::shared_ptr<const Leadership>& leadership) {
 }
 
 void Workers::answer(Question question, OnAnswer on_answer) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto found = workers_.find(CellId(question.cell()));
   CellWorker* worker = found == workers_.end() ? nullptr : &found->second;
   lock.unlock();

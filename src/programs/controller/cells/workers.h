@@ -2,8 +2,8 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "programs/controller/cells/cell_worker.h"
 
 namespace ferry::controller {
@@ -23,8 +23,8 @@ class Workers {
 
  private:
   const Services& services_;
-  std::mutex mutex_;
-  std::map<CellId, CellWorker> workers_;
+  Mutex mutex_;
+  std::map<CellId, CellWorker> workers_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

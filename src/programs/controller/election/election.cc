@@ -50,23 +50,23 @@ void Election::withdraw() {
 }
 
 std::shared_ptr<const Leadership> Election::leadership() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return leadership_;
 }
 
 void Election::note_term(const CellId& cell, Term term) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   raise(highest_terms_, cell, term);
 }
 
 void Election::spend_term(const CellId& cell, Term term) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   raise(highest_terms_, cell, term);
   raise(spent_terms_, cell, term);
 }
 
 Term Election::spent(const CellId& cell) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = spent_terms_.find(cell);
   return found == spent_terms_.end() ? Term() : found->second;
 }
@@ -91,7 +91,7 @@ bool Election::beat() {
   heartbeat.set_address(address_);
   heartbeat.set_boot(boot_);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [cell, term] : highest_terms_) {
       (*heartbeat.mutable_highest_terms())[cell.value] = term.value;
     }
@@ -198,7 +198,7 @@ void Election::publish(Time lease_end) {
     if (is_ours(seat)) leader.term_name = term_name(leader.term);
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     leadership_ = leadership;
   }
   on_change_(leadership);

@@ -3,9 +3,9 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "io/net/event_loop.h"
 #include "io/store/client.h"
 #include "programs/controller/election/leadership.h"
@@ -50,10 +50,11 @@ class Election {
   const std::string address_;
   const uint64_t boot_;
 
-  mutable std::mutex mutex_;
-  std::map<CellId, Term> highest_terms_;
-  std::map<CellId, Term> spent_terms_;
-  std::shared_ptr<const Leadership> leadership_ = std::make_shared<Leadership>();
+  mutable Mutex mutex_;
+  std::map<CellId, Term> highest_terms_ FERRY_GUARDED_BY(mutex_);
+  std::map<CellId, Term> spent_terms_ FERRY_GUARDED_BY(mutex_);
+  std::shared_ptr<const Leadership> leadership_ FERRY_GUARDED_BY(mutex_) =
+      std::make_shared<Leadership>();
 
   net::EventLoop loop_;
   // The rest belongs to that loop.

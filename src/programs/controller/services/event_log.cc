@@ -45,7 +45,7 @@ void EventLog::add(api::Event event) {
   event.set_controller(controller_);
   if (event.time() == 0) event.set_time(unix_seconds());
   write_to_log(event);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   unsent_.push_back(std::move(event));
   if (unsent_.size() > events_kept_) unsent_.pop_front();
 }
@@ -60,7 +60,7 @@ bool EventLog::is_id(const std::string& text) {
 }
 
 EventLog::Found EventLog::after(const std::string& id, size_t limit, const Filter& filter) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Found found{.cursor = id};
   const auto first = std::ranges::upper_bound(events_, id, {}, &api::Event::id);
   auto next = first;
@@ -73,7 +73,7 @@ EventLog::Found EventLog::after(const std::string& id, size_t limit, const Filte
 }
 
 EventLog::Found EventLog::newest(size_t limit, const Filter& filter) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Found found{.cursor = events_.empty() ? "" : events_.back().id()};
   for (auto next = events_.rbegin(); next != events_.rend() && found.events.size() < limit;
        ++next) {
@@ -92,7 +92,7 @@ store::Keys EventLog::unseen_keys() const {
 void EventLog::exchange() {
   for (int tries = 0; tries < kTriesAtOnce && fetch(); ++tries) {
     if (!sending_) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (unsent_.empty()) break;
       sending_.emplace().set_nonce(random_number());
       for (size_t bytes = 0; !unsent_.empty() && bytes < kFullBatchBytes; unsent_.pop_front()) {
@@ -109,7 +109,7 @@ void EventLog::exchange() {
     const auto committed = store_.commit(transaction);
     if (!committed) break;
     if (!committed->succeeded) continue;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     keep(number, committed->revision, *std::exchange(sending_, std::nullopt));
     break;
   }
@@ -128,14 +128,14 @@ Result<> EventLog::fetch() {
     const auto news = store_.commit(if_in_step().read(unseen_keys()));
     if (!news) return fail(news.error());
     if (news->succeeded) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       take(news->entries);
       return {};
     }
   }
   const auto all = store_.list(store::Keys::under(store::keys::kEvents));
   if (!all) return fail(all.error());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   batches_.clear();
   events_.clear();
   take(*all);

@@ -2,11 +2,11 @@
 
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "io/net/event_loop.h"
 #include "io/store/client.h"
 #include "programs/controller/controller.pb.h"
@@ -51,16 +51,16 @@ class EventLog {
   store::Transaction if_in_step() const;
   store::Keys unseen_keys() const;
   // Both with the mutex held.
-  void take(const std::vector<store::Entry>& entries);
-  void keep(uint64_t number, store::Revision written_at, EventBatch batch);
+  void take(const std::vector<store::Entry>& entries) FERRY_REQUIRES(mutex_);
+  void keep(uint64_t number, store::Revision written_at, EventBatch batch) FERRY_REQUIRES(mutex_);
 
   store::Client& store_;
   const std::string controller_;
   const size_t events_kept_;
 
-  mutable std::mutex mutex_;
-  std::deque<api::Event> events_;
-  std::deque<api::Event> unsent_;
+  mutable Mutex mutex_;
+  std::deque<api::Event> events_ FERRY_GUARDED_BY(mutex_);
+  std::deque<api::Event> unsent_ FERRY_GUARDED_BY(mutex_);
 
   net::EventLoop loop_;
   // The rest belongs to that loop.

@@ -81,7 +81,7 @@ Result<> HostKeys::load(const std::filesystem::path& tls_dir,
     files.issuer = *issuer;
     files.issuer_root = root->key_id();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   files_ = std::make_shared<const Files>(std::move(files));
   return {};
 }
@@ -128,7 +128,7 @@ Result<std::optional<wire::KeyOffer>> HostKeys::review(Session& session) {
 }
 
 void HostKeys::add_concerns(api::CellStatus& status) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Certificate& own = files_->own;
   if (const auto notice = expiry_notice(own.validity().until - unix_time(), own.lifetime())) {
     fleet::add_concern(status, api::Concern::certificate_expiring, controller_, *notice);
@@ -142,7 +142,7 @@ void HostKeys::add_concerns(api::CellStatus& status) {
 }
 
 std::shared_ptr<const HostKeys::Files> HostKeys::files() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return files_;
 }
 
@@ -153,7 +153,7 @@ Result<> HostKeys::refuse(const Session& session, const std::string& reason) {
 
 void HostKeys::note(const Session& session, api::Concern::Kind kind,
                     std::optional<std::string> detail) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto& concerns = concerns_[session.cell];
   if (detail) {
     concerns[{kind, session.host}] = {std::move(*detail), now()};

@@ -3,11 +3,11 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "core/fleet/api.pb.h"
 #include "io/net/certificates.h"
 #include "wire/link.pb.h"
@@ -58,9 +58,10 @@ class HostKeys {
   void note(const Session& session, api::Concern::Kind kind, std::optional<std::string> detail);
 
   const std::string controller_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Files> files_;
-  std::map<CellId, std::map<std::pair<api::Concern::Kind, std::string>, Concern>> concerns_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Files> files_ FERRY_GUARDED_BY(mutex_);
+  std::map<CellId, std::map<std::pair<api::Concern::Kind, std::string>, Concern>> concerns_
+      FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

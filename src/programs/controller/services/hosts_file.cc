@@ -37,13 +37,13 @@ Result<> HostsFile::load(const std::filesystem::path& file) {
   }
   // More likely a copy that failed than a fleet with no hosts.
   if (names.empty()) return fail(file.string() + " lists no host");
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   cells_ = std::make_shared<const Cells>(std::move(cells));
   return {};
 }
 
 std::shared_ptr<const HostsFile::Cells> HostsFile::cells() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return cells_;
 }
 

@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "core/fleet/cell.h"
 
@@ -24,8 +24,8 @@ class HostsFile {
   std::shared_ptr<const Cells> cells() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Cells> cells_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const Cells> cells_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

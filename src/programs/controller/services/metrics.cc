@@ -8,8 +8,8 @@
 
 #include <array>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "core/fleet/concerns.h"
 
 namespace ferry::controller {
@@ -109,8 +109,8 @@ struct Metrics::State {
       family<Counter>(registry, "webhook_failures_total", "Posts that will be tried again.")
           .Add({});
 
-  std::mutex mutex;
-  std::map<CellId, Cell> cells;
+  Mutex mutex;
+  std::map<CellId, Cell> cells FERRY_GUARDED_BY(mutex);
 };
 
 Metrics::Metrics() : state_(std::make_unique<State>()) {
@@ -143,12 +143,12 @@ void Metrics::count_event(const api::Event& event) {
 
 void Metrics::show_cell(Cell cell) {
   const CellId id(cell.status.id());
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->cells[id] = std::move(cell);
 }
 
 void Metrics::hide_cell(const CellId& cell) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->cells.erase(cell);
 }
 
@@ -166,7 +166,7 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
       family<Gauge>(now, "longest_pause_seconds", "Of the migrations that are paused now.");
   auto& concerns = family<Gauge>(now, "concerns", "Things that need attention, by kind.");
   {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     for (const auto& [cell, shown] : state_->cells) {
       const api::CellStatus& status = shown.status;
       for (const api::Job& job : shown.active_jobs) show_job(now, cell.value, job);

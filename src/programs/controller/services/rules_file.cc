@@ -19,13 +19,13 @@ Result<> RulesFile::load(const std::filesystem::path& file) {
   if (const Result<> valid = fleet::check_rules(rules); !valid) {
     return fail(file.string() + ": " + valid.error());
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   rules_ = std::make_shared<const api::Rules>(std::move(rules));
   return {};
 }
 
 std::shared_ptr<const api::Rules> RulesFile::rules() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return rules_;
 }
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "core/fleet/api.pb.h"
 
@@ -18,8 +18,9 @@ class RulesFile {
   std::shared_ptr<const api::Rules> rules() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::shared_ptr<const api::Rules> rules_ = std::make_shared<const api::Rules>();
+  mutable Mutex mutex_;
+  std::shared_ptr<const api::Rules> rules_ FERRY_GUARDED_BY(mutex_) =
+      std::make_shared<const api::Rules>();
 };
 
 }  // namespace ferry::controller

@@ -1,32 +1,32 @@
-#include "programs/agent/reception.h"
+#include "programs/agent/lane_router.h"
 
 #include "programs/agent/outbound.h"
 
 namespace ferry::agent {
 
-Reception::Reception(Runtime& runtime, const host::Switchboard& switchboard)
+LaneRouter::LaneRouter(Runtime& runtime, const host::Switchboard& switchboard)
     : runtime_(runtime),
       switchboard_(switchboard),
       probes_(runtime.urgent,
-              std::bind_front(&Reception::on_hello, this, std::ref(runtime.urgent))),
+              std::bind_front(&LaneRouter::on_hello, this, std::ref(runtime.urgent))),
       listener_(runtime.handshakes, runtime.credentials,
-                {.on_first_frame = std::bind_front(&Reception::on_first_frame, this),
+                {.on_first_frame = std::bind_front(&LaneRouter::on_first_frame, this),
                  .on_refused = std::bind_front(&Runtime::refuse_connection, &runtime)}) {}
 
-Result<> Reception::listen(net::EventLoop& accept_loop) {
+Result<> LaneRouter::listen(net::EventLoop& accept_loop) {
   const Options& options = runtime_.options;
   const Result<> listening = listener_.listen(accept_loop, options.listen);
   if (!listening || options.fallback_listen.empty()) return listening;
   return listener_.listen(accept_loop, options.fallback_listen);
 }
 
-void Reception::on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame) {
+void LaneRouter::on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame) {
   if (lane->peer().kind == "host" && frame.message.has_ping()) return probes_.take(lane, frame);
   on_hello(runtime_.handshakes, lane, frame);
 }
 
-void Reception::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                         const wire::Frame& frame) {
+void LaneRouter::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                          const wire::Frame& frame) {
   const auto refuse = [&](const std::string& reason) {
     runtime_.refuse_connection(reason);
     lane->close();

@@ -7,16 +7,16 @@
 
 namespace ferry::agent {
 
-// Accepts lanes, and does with each as the switchboard says.
-class Reception {
+// Accepts connections from other hosts, and passes each to the migration that its hello names.
+class LaneRouter {
  public:
-  Reception(Runtime& runtime, const host::Switchboard& switchboard);
+  LaneRouter(Runtime& runtime, const host::Switchboard& switchboard);
 
   Result<> listen(net::EventLoop& accept_loop);
 
  private:
   void on_first_frame(const std::shared_ptr<net::Lane>& lane, const wire::Frame& frame);
-  // `reactor` is the lane's present one.
+  // `reactor` is the thread that has the lane now.
   void on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
                 const wire::Frame& frame);
 

@@ -1,10 +1,10 @@
-#include "programs/agent/drain.h"
+#include "programs/agent/retired_lanes.h"
 
 namespace ferry::agent {
 namespace {
 
-constexpr Duration kLongestDrain = 60s;
-constexpr size_t kMostDraining = 512;
+constexpr Duration kLongestKept = 60s;
+constexpr size_t kMostKept = 512;
 
 net::Reactor::Task closer(std::weak_ptr<net::Lane> lane) {
   return [lane = std::move(lane)] {
@@ -14,17 +14,17 @@ net::Reactor::Task closer(std::weak_ptr<net::Lane> lane) {
 
 }  // namespace
 
-void Drain::take(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
-                 std::function<void(Epoch)> on_frame) {
+void RetiredLanes::take(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
+                        std::function<void(Epoch)> on_frame) {
   lane->attach(reactor, {.on_frame = [on_frame = std::move(on_frame)](const wire::Frame& frame) {
                  on_frame(frame.epoch);
                }});
-  reactor.after(kLongestDrain, closer(lane));
+  reactor.after(kLongestKept, closer(lane));
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(entries_, [](const Entry& entry) { return entry.lane.expired(); });
   entries_.push_back({&reactor, lane});
-  if (entries_.size() > kMostDraining) {
+  if (entries_.size() > kMostKept) {
     entries_.front().reactor->post(closer(entries_.front().lane));
     entries_.pop_front();
   }
