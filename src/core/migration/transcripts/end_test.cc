@@ -41,6 +41,17 @@ destination: paused
 )");
 }
 
+TEST_F(TheEnd, AFrameThatWasOnItsWayDoesNotCancelAVerdictOnTheSource) {
+  skip_to_the_middle();
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  pair.deliver();
+  lose_the_channel();
+  pair.source.reset();
+  pair.dials_connect = false;
+  pair.run();
+  EXPECT_TRUE(pair.destination_record.orphaned);
+}
+
 TEST_F(TheEnd, TheSourceDiesWithPagesSentButNotInstalled) {
   skip_to_the_middle();
   lose_the_channel();
