@@ -183,8 +183,7 @@ void Destination::refuse(std::string_view reason) {
 void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
   if (verdict.kind() == wire::Orders::Verdict::ABORT) refuse(verdict.reason());
   if (verdict.kind() == wire::Orders::Verdict::SOURCE_DEAD) {
-    if (!source_called_dead_) called_dead_at_ = advanced_at_;
-    source_called_dead_ = verdict.reason();
+    source_called_dead_ = {verdict.reason(), advanced_at_};
   }
   if (verdict.kind() == wire::Orders::Verdict::SUPERSEDED && record_.orphaned &&
       phase() == Phase::kRefused) {
@@ -196,17 +195,19 @@ void Destination::on_verdict(const wire::Orders::Verdict& verdict) {
 // live source would need nothing from here: neither the guest's writes, nor the refusal that gives
 // the guest back.
 void Destination::heed_source_dead(Time now) {
-  refuse(*source_called_dead_);
-  if (phase() == Phase::kFinished) record_.phase = Phase::kCompleted;
+  refuse(source_called_dead_->reason);
+  const bool connected =
+      !std::holds_alternative<Down>(channel_) && !std::holds_alternative<Dialing>(channel_);
+  // A source that may be alive should get its completion proof over the channel.
+  const bool may_be_alive = connected && source_called_dead_->has_spoken_since;
+  if (phase() == Phase::kFinished && !may_be_alive) record_.phase = Phase::kCompleted;
   if (phase() == Phase::kRefused && (!record_.may_be_committed || guest_died_)) {
     record_.phase = Phase::kAborted;
   }
   const bool split = phase() == Phase::kStarted && gate_.held().missing() > 0;
-  const bool connected =
-      !std::holds_alternative<Down>(channel_) && !std::holds_alternative<Dialing>(channel_);
   if (record_.orphaned || connected || !(split || phase() == Phase::kRefused)) return;
 
-  if (split) record_.reason.assign(printable(*source_called_dead_));
+  if (split) record_.reason.assign(printable(source_called_dead_->reason));
   record_.orphaned = true;
   announce_orphan(now);
 }
@@ -221,8 +222,12 @@ void Destination::announce_orphan(Time now) {
 
 void Destination::on_source_answered(Time now) {
   // A frame that was already on its way does not show that the source outlived the verdict.
-  if (record_.orphaned || now - called_dead_at_ > settings().silence_limit)
-    source_called_dead_.reset();
+  if (source_called_dead_) {
+    source_called_dead_->has_spoken_since = true;
+    if (record_.orphaned || now - source_called_dead_->at > settings().silence_limit) {
+      source_called_dead_.reset();
+    }
+  }
   if (!record_.orphaned) return;
   record_.orphaned = false;
   if (phase() == Phase::kStarted) emit(AskGuest{GuestRequest::kStart});

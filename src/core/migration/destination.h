@@ -143,9 +143,13 @@ class Destination final : public Side {
   bool may_dial_early_ = false;
   bool resuming_;
   std::optional<std::string> source_gone_;  // the reason in the source's own SourceGone
-  std::optional<std::string>
-      source_called_dead_;  // a controller's reason, until the source next speaks
-  Time called_dead_at_;
+  // A controller's verdict, kept until the source shows that it has outlived it.
+  struct CalledDead {
+    std::string reason;
+    Time at;
+    bool has_spoken_since = false;
+  };
+  std::optional<CalledDead> source_called_dead_;
   bool guest_started_ = false;  // the source may not free its image before this
   bool guest_died_ = false;
   std::minstd_rand jitter_;
