@@ -51,7 +51,8 @@ void FaultPoller::on_served(net::Lane& lane) {
   if (worthwhile_ && usual_gap_ < longest_gap_) {
     next_expected_by_ = now + std::min(4 * usual_gap_, kLongestPoll);
   }
-  if (outstanding_ > 0 && --outstanding_ == 0) answer_expected_by_ = now;
+  if (outstanding_ == 1) answer_expected_by_ = now;
+  if (outstanding_ > 0) --outstanding_;
   urgent_.poll_until(std::max(answer_expected_by_, next_expected_by_));
 }
 

@@ -76,7 +76,7 @@ std::variant<Options, int> parse_options(int argc, char** argv) {
       {"ignored", migration::Priorities::kIgnored}};
   app.add_option_function<std::string>(
          "--priority-marks",
-         [&](const std::string& word) { options.priorities = priorities.at(word); },
+         [&](const std::string& name) { options.priorities = priorities.at(name); },
          "Whether switches send DSCP EF first; by default, detect")
       ->check(CLI::IsMember(priorities));
   app.add_option("--cpu-budget", options.cpu_budget,
