@@ -111,12 +111,12 @@ Time Side::deadline() const {
 }
 
 bool Side::admit_frame(LaneId lane, const wire::Frame& frame, Time now) {
-  if (frame.epoch != lane.epoch) {
-    on_bad_frame(lane, "another epoch's frame", now);
-    return false;
-  }
   if (!is_current(lane)) {
     count_stale_frame(lane.epoch);
+    return false;
+  }
+  if (frame.epoch != lane.epoch) {
+    on_bad_frame(lane, "another epoch's frame", now);
     return false;
   }
   Side::on_bytes(lane, now);

@@ -22,6 +22,16 @@ destination: completed
   EXPECT_GT(pair.destination_record.stale_frames, 0);
 }
 
+TEST_F(Channel, AFencedLanesFrameIsCountedAsStaleWhateverEpochItNames) {
+  skip_to_the_middle();
+  pair.destination->on_lane_failed({Epoch(1)}, "reset", pair.now);
+  const uint64_t before = pair.destination_record.stale_frames;
+  wire::Frame frame;
+  frame.epoch = Epoch(7);
+  EXPECT_FALSE(pair.destination->on_frame({Epoch(1)}, frame, pair.now));
+  EXPECT_EQ(pair.destination_record.stale_frames, before + 1);
+}
+
 TEST_F(Channel, OnlyTheSourceNotices) {
   skip_to_the_middle();
   pair.source->on_lane_failed({Epoch(1)}, "reset", pair.now);
