@@ -251,7 +251,8 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
     status.listed = false;
   } else {
     const bool aborted = rule.answer == Answer::kAborted;
-    status.unconfirmed = (rule.all_of & kGuestMovedOn) != 0 && !before.listed && !seen.in_store;
+    const bool is_doubtful = (rule.all_of & kGuestMovedOn) != 0 || seen.reported_late;
+    status.unconfirmed = is_doubtful && !before.listed && !seen.in_store;
     const std::string reason = rule.all_of & kSourceAborted  ? seen.source.reason
                                : rule.all_of & kOvertaken    ? "another migration moved the guest"
                                : rule.all_of & kGuestMovedOn ? "the guest has since moved on"

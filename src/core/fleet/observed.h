@@ -140,6 +140,9 @@ struct MigrationObserved {
   Stamp committed_at = 0;  // when we learned so
   bool in_store = false;
   bool ordered_before = false;  // by an earlier leader, as the store says
+  // A host first told of it after that host's first report of the term. An earlier leader's move
+  // would have been in the first, so this one is from an old disk, or invented.
+  bool reported_late = false;
 };
 
 struct CellObserved {

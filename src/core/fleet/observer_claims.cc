@@ -319,6 +319,7 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
 const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
   const Migration* known = find_migration(host, spec.id());
   const Migration& migration = known ? *known : add_migration(spec, /*has_guest=*/true);
+  if (!known) observed(migration).reported_late = host.status->as_of > 0;
   // It was lost with a guest that was then deleted, and a host that was called dead runs it still.
   if (!*migration.vm && migration.status->state == api::Migration::lost) {
     const Vm* vm = find(model_.vms(), spec.vm().vm());

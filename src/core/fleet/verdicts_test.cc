@@ -286,6 +286,26 @@ TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::migrating);
 }
 
+TEST_F(Verdicts, AMoveThatOneHostTellsOfOnlyAfterItsFirstReportIsNotShownAsCompleted) {
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.run(2s);
+  wire::Report lie = rig.hosts.report(destination);
+  wire::MigrationReport& side = *lie.add_migrations();
+  side.set_role(wire::DESTINATION);
+  side.set_state(wire::FINISHING);
+  side.set_committed(true);
+  wire::MigrationSpec& spec = *side.mutable_spec();
+  spec.set_id("invented");
+  *spec.mutable_vm() = lie.guests(0).spec();
+  spec.set_generation(1);
+  spec.set_source("r0h2");
+  spec.set_destination(lie.host());
+  rig.cell->handle_report(lie, rig.now);
+  rig.step();
+  EXPECT_EQ(std::ranges::count(rig.events, "invented", &api::Event::migration), 0);
+}
+
 class VerdictsOnALie : public Verdicts {
  protected:
   // The third host lists the guest as running, at a later generation than the true one.
