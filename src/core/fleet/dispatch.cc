@@ -277,6 +277,7 @@ bool turn_hosts(Model& model, Survey& survey, Index job) {
     return_to_service(model, *survey.hosts[wave.give_back]);
     survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
+  if (wave.no_feeder_fits) survey.jobs[job]->watch.no_feeder_fits = true;
   return wave.stuck;
 }
 

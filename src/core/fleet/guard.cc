@@ -150,6 +150,7 @@ RollCounts count_hosts(const Model& model, const Job& job) {
           !host->migrations->empty() || std::ranges::any_of(*host->vms, may_come);
     }
   }
+  if (job.watch.no_feeder_fits) counts.most_feeders = 1;
   return counts;
 }
 

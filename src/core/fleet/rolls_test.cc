@@ -75,6 +75,18 @@ TEST(Rolls, MoreCanariesThanHostsMayBeDownDoNotWaitForEverForGuests) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(Rolls, CanariesDoNotWaitForEverForGuestsThatFitNowhere) {
+  Rig rig(1, 4, 2048);
+  rig.create("small", "r0h2", 512);
+  rig.create("large", "r0h3", 2048);
+  for (const char* canary : {"r0h0", "r0h1"}) {
+    rig.hosts[canary].self.set_memory_pages(1024 * kMiB / kPageBytes);
+  }
+  rig.run(1s);
+  rig.submit(kRoll + "canary_hosts: 2 soak_s: 5");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 // The patch command may wait long for the host's lock, and is confirmed only then.
 TEST(Rolls, APatchThatHasYetToStartIsCalledOffWhenItsJobHalts) {
   Rig rig(1, 1, 2048);

@@ -158,6 +158,7 @@ class WavePlanner {
       }
       ++begun_;
       ++rack_begun_[host.rack];
+      patched_host_is_silent_ |= host.stage == Stage::kSettled && !host.steady;
       under_way_ |= host.stage == Stage::kDown;
       // A silent host doesn't hold up the others.
       if (host.stage != Stage::kEmptying || !host.steady) continue;
@@ -225,6 +226,8 @@ class WavePlanner {
       }
     }
     wave_.stuck = any_waits && !under_way_;
+    wave_.no_feeder_fits = job.feeding_canaries && any_waits && wave_.begin.empty() &&
+                           !emptying_.empty() && layout_.flows.empty() && !patched_host_is_silent_;
   }
 
   void begin(Index host) {
@@ -250,6 +253,7 @@ class WavePlanner {
   uint32_t racks_ = 0;
   uint32_t begun_ = 0;
   bool under_way_ = false;  // something is happening that will change what fits
+  bool patched_host_is_silent_ = false;
   Wave wave_;
 };
 
