@@ -1,5 +1,5 @@
-// One cell of light hosts. Ten times a second it prints what really goes on in it, as a line of
-// JSON. It patches each host that is named on its standard input.
+// One cell of hollow hosts (hollow_host.h). Ten times a second it prints what really goes on in it,
+// as a line of JSON. It patches each host that is named on its standard input.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

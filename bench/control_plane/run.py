@@ -1,4 +1,4 @@
-"""Loads real controllers and a real store with light hosts, and times what docs/scale.md lists."""
+"""Loads real controllers and a real store with hollow hosts, and times what docs/scale.md lists."""
 
 import argparse
 import contextlib
@@ -73,7 +73,7 @@ class Bench:
         flags += ["--hosts-file", listing]
         self.plane = ControlPlane(folder, self.hosts, flags=flags)
         self.api = self.plane.client(timeout_s=60)
-        self.truth = {}  # what each cell of light hosts last said of itself
+        self.truth = {}  # what each cell of hollow hosts last said of itself
         self.peak_mib = 0
         self.roll = {"kind": "rolling", "hosts": ["all"], "patch_level": "1+", "fill": True}
         self.roll |= {"canary_hosts": 0, "must_fit": False}

@@ -64,7 +64,7 @@ void Checker::on_boot(Guest& guest) {
   vm = {.memory = guest.pages, .images = {&guest}, .owner = &guest, .deleted = vm.deleted};
   vm.doomed = vm.deleted;
   const auto awaited = unborn_.extract(guest.spec.name());
-  vm.misled = awaited && awaited.mapped().contains(guest.node);
+  vm.wrongly_declared = awaited && awaited.mapped().contains(guest.node);
 }
 
 void Checker::on_incoming(Guest& guest) { vm_of(guest).images.push_back(&guest); }
@@ -195,7 +195,7 @@ void Checker::on_end(const wire::Outcome& outcome, const migration::Record& spea
          "{} aborted after its start", outcome.id());
   if (outcome.result() == wire::Outcome::LOST && outcome.role() == wire::DESTINATION) {
     stage_.reach("lost with pages missing");
-    demand(!finished_.contains(outcome.id()) && (vm.doomed || vm.misled), kNoFalseLoss,
+    demand(!finished_.contains(outcome.id()) && (vm.doomed || vm.wrongly_declared), kNoFalseLoss,
            "{} is called lost by its destination", outcome.id());
   } else if (outcome.result() == wire::Outcome::LOST) {
     stage_.reach("lost with its destination");
@@ -239,12 +239,12 @@ void Checker::on_delete_accepted(const std::string& name) {
   vms_.at(name).doomed = vms_.at(name).deleted = true;
 }
 
-void Checker::on_false_testimony(Node node) {
+void Checker::on_false_declaration(Node node) {
   for (auto& [name, declared] : unborn_) declared.insert(node);
   for (auto& [name, vm] : vms_) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);
-    vm.misled |= std::ranges::any_of(vm.images, [&](const Guest* image) {
+    vm.wrongly_declared |= std::ranges::any_of(vm.images, [&](const Guest* image) {
       return image->node == node && (image->process.alive() || image == receiver);
     });
   }
@@ -260,7 +260,7 @@ bool Checker::is_stranger_to(const std::string& name, Node node) const {
 size_t Checker::count_split_guests() const {
   return std::ranges::count_if(vms_, [](const auto& entry) {
     const Vm& vm = entry.second;
-    return !vm.doomed && !vm.misled &&
+    return !vm.doomed && !vm.wrongly_declared &&
            (has_committed(*vm.owner) || vm.whole_generation < vm.owner->generation);
   });
 }
@@ -268,8 +268,8 @@ size_t Checker::count_split_guests() const {
 void Checker::on_given_up(const std::string& name) const {
   if (!knows(name)) return;  // it was never created
   const Vm& vm = vms_.at(name);
-  demand((vm.doomed || vm.misled) && !lives(vm), kNoFalseLoss, "{} is presumed lost in the calm",
-         vm.owner->name());
+  demand((vm.doomed || vm.wrongly_declared) && !lives(vm), kNoFalseLoss,
+         "{} is presumed lost in the calm", vm.owner->name());
 }
 
 void Checker::on_event(const api::Event& event) {
@@ -285,7 +285,7 @@ void Checker::on_event(const api::Event& event) {
            "the API calls {} aborted after its start", id);
   } else if (event.kind() == "vm" && event.state() == "lost") {
     Vm& vm = vms_.at(event.vm_uid());
-    demand(vm.misled || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
+    demand(vm.wrongly_declared || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
   } else if (event.kind() == "vm" && event.state() == "shut_down") {
@@ -295,11 +295,12 @@ void Checker::on_event(const api::Event& event) {
            vm.owner->name());
   } else if (event.kind() == "vm" && event.message().find("retracted") != std::string::npos) {
     stage_.reach("loss retracted");
-    demand(vms_.at(event.vm_uid()).misled, kNoFalseLoss, "the loss of {} was not final",
+    demand(vms_.at(event.vm_uid()).wrongly_declared, kNoFalseLoss, "the loss of {} was not final",
            event.vm_uid());
   } else if (event.kind() == "vm" && event.state() == "failed" && knows(event.vm_uid())) {
     const Vm& vm = vms_.at(event.vm_uid());
-    demand(vm.misled || !lives(vm), kNoFalseLoss, "the API calls {} failed", vm.owner->name());
+    demand(vm.wrongly_declared || !lives(vm), kNoFalseLoss, "the API calls {} failed",
+           vm.owner->name());
   }
 }
 
@@ -328,15 +329,15 @@ void Checker::demand_progress() {
   }
 }
 
-std::string Checker::unrest(const fleet::Cell& leader) const {
+std::string Checker::unsettled(const fleet::Cell& leader) const {
   for (const auto& [name, vm] : vms_) {
-    if (std::string what = unrest(name, vm, leader); !what.empty()) return name + " " + what;
+    if (std::string what = unsettled(name, vm, leader); !what.empty()) return name + " " + what;
   }
   return "";
 }
 
-std::string Checker::unrest(const std::string& name, const Vm& vm,
-                            const fleet::Cell& leader) const {
+std::string Checker::unsettled(const std::string& name, const Vm& vm,
+                               const fleet::Cell& leader) const {
   const Guest& owner = *vm.owner;
   for (const Guest* image : vm.images) {
     const SourcePhase outbound = image->block.outbound.phase;
@@ -361,7 +362,8 @@ std::string Checker::unrest(const std::string& name, const Vm& vm,
     return told ? "" : "is lost, and shown as " + shown;
   }
   demand(owner.pages == vm.memory, kRightMemory, "{} ends with wrong memory", owner.name());
-  demand(!vm.called_lost || vm.misled, kNoFalseLoss, "{} was called lost, and runs", owner.name());
+  demand(!vm.called_lost || vm.wrongly_declared, kNoFalseLoss, "{} was called lost, and runs",
+         owner.name());
   if (!vm.deleted && !leader.migrations({.states = {"lost"}, .vm = name}).empty()) {
     return "runs, and a move of it is shown as lost";
   }

@@ -37,10 +37,11 @@ class Checker {
   void on_recorded(const records::Vm& record);
   void on_event(const api::Event& event);
   void on_called_safe(Node node) const;
-  // Long after the last fault, when every host that will ever answer has.
+  // The API still says presumed lost long after the last fault, when every host that will ever
+  // answer has.
   void on_given_up(const std::string& vm) const;
 
-  // What may excuse something later.
+  // Faults that make some later verdict legitimate.
   void on_fault() { faults_began_ = true; }
   void on_shut_down(const Guest& guest);
   void on_killed(const Guest& guest);
@@ -49,15 +50,15 @@ class Checker {
   void on_garbled() { garbled_ = true; }
   void on_create_asked(const std::string& vm) { unborn_.try_emplace(vm); }
   void on_delete_accepted(const std::string& vm);
-  void on_false_testimony(Node node);
+  void on_false_declaration(Node node);
 
   // Once every fault has ended. Called 10 s apart, it demands that each handover has got further.
   void demand_progress();
-  // What is still out of place, by the truth or by the leader's account of it; empty if nothing is.
-  std::string unrest(const fleet::Cell& leader) const;
+  // Describes something that has yet to settle, in truth or in the leader's view; or else is empty.
+  std::string unsettled(const fleet::Cell& leader) const;
   // That host has never had an image of the guest, and no move of it is bound there.
   bool is_stranger_to(const std::string& vm, Node node) const;
-  // Those that no fault has doomed, and no host of which was wrongly called dead.
+  // Leaves out guests that a fault has doomed, and those with a host that was wrongly called dead.
   size_t count_split_guests() const;
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
@@ -71,17 +72,17 @@ class Checker {
     bool doomed = false;  // a fault took an image that it needed
     bool deleted = false;
     bool called_lost = false;
-    bool in_store = false;  // as having run
+    bool in_store = false;  // the store records that it has run
     // A host of its images was declared dead, and was not. It may be called lost for a while.
-    bool misled = false;
-    std::optional<uint64_t> ledger_broken_in;  // the destination's epoch then
+    bool wrongly_declared = false;
+    std::optional<uint64_t> ledger_broken_in;  // the destination's epoch when it was lost
   };
 
   Vm& vm_of(const Guest& guest) { return vms_.at(guest.spec.vm()); }
   static const Guest* receiver_of(const Vm& vm, const Guest& source);
   static bool needs(const Vm& vm, const Guest& image);
   static bool lives(const Vm& vm);
-  std::string unrest(const std::string& name, const Vm& vm, const fleet::Cell& leader) const;
+  std::string unsettled(const std::string& name, const Vm& vm, const fleet::Cell& leader) const;
 
   Stage& stage_;
   Contents last_contents_ = 0;

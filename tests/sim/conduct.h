@@ -11,14 +11,14 @@ struct World;
 
 class Conduct {
  public:
-  // It draws whether this run has a budget, which then covers every guest.
+  // Decides at random whether this run has a budget, which then covers every guest.
   explicit Conduct(World& world);
 
   const api::Rules& rules() const { return rules_; }
 
-  // For all that the true leader hands out at once.
+  // Checks each batch of effects that the true leader hands out.
   void on_effects(const fleet::Cell& leader, const fleet::Effects& effects);
-  // A store that goes back forgets halts, and moves on hosts that are silent.
+  // Stops checking: a store that goes back forgets halts, and moves on hosts that are silent.
   void on_amnesia() { amnesia_ = true; }
   void on_commit() const;
 

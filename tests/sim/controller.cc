@@ -25,7 +25,7 @@ void Store::roll_back(size_t writes_kept) {
     contents.term = term;
     apply(write);
   }
-  seat = 0;
+  lease_id = 0;
   rolled_back = true;
 }
 
@@ -45,7 +45,7 @@ void Controller::kill() {
 }
 
 const fleet::Cell* Controller::leading_cell() const {
-  return cell_ && seat_ == world_.store.seat && !process.frozen() ? &*cell_ : nullptr;
+  return cell_ && lease_id_ == world_.store.lease_id && !process.frozen() ? &*cell_ : nullptr;
 }
 
 bool Controller::reaches_store() const { return world_.network.connects(node, world_.store_node); }
@@ -59,21 +59,21 @@ void Controller::keep_seat() {
   }
   store_heard_at_ = process.now();
   if (!cell_) {
-    if (world_.scheduler.now() >= store.lease_ends_at) take_seat();
-  } else if (store.seat == seat_) {
+    if (world_.scheduler.now() >= store.lease_ends_at) take_lease();
+  } else if (store.lease_id == lease_id_) {
     store.lease_ends_at = world_.scheduler.now() + kLease;
   } else {
-    later(world_.random.up_to(1s), [this] { step_down("the seat is another's"); });
+    later(world_.random.up_to(1s), [this] { step_down("another replica has the lease"); });
   }
 }
 
-void Controller::take_seat() {
+void Controller::take_lease() {
   Store& store = world_.store;
   for (const Controller& replica : world_.controllers) {
     if (replica.reaches_store()) highest_term_ = std::max(highest_term_, replica.highest_term_);
   }
   highest_term_ = store.contents.term = std::max(store.contents.term, highest_term_) + 1;
-  seat_ = store.seat = world_.random.word() | 1;
+  lease_id_ = store.lease_id = world_.random.word() | 1;
   store.lease_ends_at = world_.scheduler.now() + kLease;
   if (std::exchange(store.rolled_back, false)) {
     world_.conduct.on_amnesia();
@@ -83,7 +83,7 @@ void Controller::take_seat() {
   for (const auto& [key, record] : store.contents.records) records.push_back(record);
   world_.trace("c{} leads in term {}, from {} records", node, highest_term_, records.size());
 
-  // Its calendar may be minutes out, either way.
+  // Its wall clock may be wrong by minutes, either way.
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
   cell_.emplace(fleet::Leadership{CellId("default"), Term(highest_term_), process.now(), unix_s,
                                   [&random = world_.random] { return random.word(); }},
@@ -106,14 +106,14 @@ void Controller::step_down(std::string_view reason) {
   world_.trace("c{} steps down: {}", node, reason);
   cell_.reset();
   seen_running_.clear();
-  seat_ = 0;
+  lease_id_ = 0;
   links_.clear();
   world_.network.close_all(node);
 }
 
 void Controller::later(Duration delay, Task task) {
-  process.after(delay, [this, seat = seat_, task = std::move(task)] {
-    if (seat == seat_) task();
+  process.after(delay, [this, lease_id = lease_id_, task = std::move(task)] {
+    if (lease_id == lease_id_) task();
   });
 }
 
@@ -228,12 +228,12 @@ void Controller::poll() {
   if (!effects.writes.empty()) write(std::move(effects.writes));
 }
 
-// In as many transactions as chance has it, so that a reign may end between any two writes.
+// Splits the writes into transactions at random, so that a leader may be deposed between any two.
 void Controller::write(std::vector<fleet::Write> writes) {
   later(world_.random.up_to(world_.mix.store_latency),
         [this, writes = std::move(writes)]() mutable {
           if (!reaches_store()) return later(200ms, [this, writes] { write(writes); });
-          if (world_.store.seat != seat_) {
+          if (world_.store.lease_id != lease_id_) {
             world_.reach("leader's writes cut short");
             return step_down("a write was refused");
           }

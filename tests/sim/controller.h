@@ -7,7 +7,7 @@
 
 namespace ferry::sim {
 
-// etcd, as far as a cell can tell: records, and a leader's seat that guards every write.
+// A fake etcd: the records, and the leader's lease, which guards every write.
 struct Store {
   struct Contents {
     uint64_t term = 0;
@@ -19,7 +19,7 @@ struct Store {
   void apply(const fleet::Write& write);
 
   Contents contents;
-  uint64_t seat = 0;  // names the reign that holds it
+  uint64_t lease_id = 0;  // identifies the leadership that holds it
   Time lease_ends_at;
   std::vector<std::pair<uint64_t, fleet::Write>> log;  // with the term of each
   bool rolled_back = false;                            // since the last election
@@ -49,9 +49,9 @@ class Controller {
 
   bool reaches_store() const;
   void keep_seat();
-  void take_seat();
+  void take_lease();
   void step_down(std::string_view reason);
-  // The task is dropped if the reign ends first.
+  // The task is dropped if this leadership ends first.
   void later(Duration delay, Task task);
 
   void on_packet(const HostId& host, Socket& socket, const Packet& packet);
@@ -65,7 +65,7 @@ class Controller {
   uint64_t highest_term_ = 0;
   std::optional<fleet::Cell> cell_;
   std::set<std::string> seen_running_;  // guests, in this term
-  uint64_t seat_ = 0;
+  uint64_t lease_id_ = 0;
   Time store_heard_at_;
   bool poll_due_ = false;
   std::map<HostId, Link> links_;

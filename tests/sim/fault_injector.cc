@@ -27,8 +27,8 @@ FaultInjector::FaultInjector(World& world)
       {"freeze", &FaultInjector::freeze},
       {"jump clock", &FaultInjector::jump_clock},
       {"crash agent", &FaultInjector::crash_agent},
-      {"light fuse", &FaultInjector::light_fuse},
-      {"light fuse", &FaultInjector::light_fuse},
+      {"crash point", &FaultInjector::arm_crash},
+      {"crash point", &FaultInjector::arm_crash},
       {"exhaust memory", &FaultInjector::exhaust_memory},
       {"fill disk", &FaultInjector::fill_disk},
       {"kill guest", &FaultInjector::kill_guest},
@@ -222,10 +222,10 @@ void FaultInjector::on_crash(Machine& host) {
   undo_after(a_while(), [&host] { host.start_agent(); });
 }
 
-void FaultInjector::light_fuse(Machine& host, Machine& /*other*/) {
+void FaultInjector::arm_crash(Machine& host, Machine& /*other*/) {
   const auto point = static_cast<CrashPoint>(world_.random.below(5));
-  host.light_fuse(point, world_.random.below(point == CrashPoint::kEffect ? 8 : 4));
-  undo_after(2s, [&host] { host.put_out_fuse(); });
+  host.arm_crash(point, world_.random.below(point == CrashPoint::kEffect ? 8 : 4));
+  undo_after(2s, [&host] { host.disarm_crash(); });
 }
 
 void FaultInjector::exhaust_memory(Machine& host, Machine& /*other*/) {
@@ -261,7 +261,8 @@ void FaultInjector::upset_guest(Machine& host, Machine& /*other*/) {
   }
 }
 
-// Before the leader has heard of them, so that it gives the same order again.
+// The agent dies before the leader has heard from it, so that the leader gives the same order
+// again.
 void FaultInjector::lose_prepared(Machine& host, Machine& /*other*/) {
   const Duration length = world_.random.up_to(1s);
   for (const Controller& controller : world_.controllers) {
@@ -348,7 +349,7 @@ void FaultInjector::roll_back_store(Machine& host, Machine& other) {
   }
 }
 
-// It stays silent for minutes, while all that could remember it loses its memory.
+// One host stays silent for minutes, while the store and the other hosts forget that it exists.
 void FaultInjector::forget_host(Machine& host, Machine& other) {
   sever({host.node}, every_node_, false, world_.random.scale(5s, 90s));
   for (Machine& machine : world_.machines) {
@@ -384,7 +385,7 @@ void FaultInjector::misjudge(Machine& host, Machine& /*other*/) {
     verdict.set_migration(spec.id());
     verdict.set_proof(std::string(guest->block.outbound.lock.view()));
     if (verdict.kind() == Verdict::COMPLETED || spec.id().empty()) continue;
-    world_.checker.on_false_testimony(
+    world_.checker.on_false_declaration(
         world_.machine(inbound ? spec.source() : spec.destination()).node);
   }
   host.process.after(0ns, [&host, orders] { host.agent->host().obey(orders); });

@@ -4,8 +4,7 @@
 
 namespace ferry::sim {
 
-// Brings on the faults. Each run has its own few kinds, so that no kind is always hidden by
-// another.
+// Injects the faults. Each run has its own few kinds, so that no kind is always hidden by another.
 class FaultInjector {
  public:
   explicit FaultInjector(World& world);
@@ -17,7 +16,7 @@ class FaultInjector {
 
   // Whether every fault has ended, and no more will come.
   bool is_spent() const;
-  // Its power will never return.
+  // Whether the host's power will never return.
   bool is_gone(const Machine& machine) const { return &machine == gone_; }
 
  private:
@@ -56,7 +55,7 @@ class FaultInjector {
   void freeze(Machine& host, Machine& other);
   void jump_clock(Machine& host, Machine& other);
   void crash_agent(Machine& host, Machine& other);
-  void light_fuse(Machine& host, Machine& other);
+  void arm_crash(Machine& host, Machine& other);
   void exhaust_memory(Machine& host, Machine& other);
   void fill_disk(Machine& host, Machine& other);
   void kill_guest(Machine& host, Machine& other);

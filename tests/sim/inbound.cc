@@ -131,7 +131,7 @@ void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
 void Inbound::write(const Install& install, const std::vector<Contents>& payload, Epoch epoch) {
   const auto write_range = [&](PageRange range, auto contents_of) {
     world_.checker.on_install(guest_, range, epoch);
-    const bool dies = machine_.fuse_ends_at(CrashPoint::kBytes);
+    const bool dies = machine_.is_due_to_crash_at(CrashPoint::kBytes);
     if (dies) range.end = range.begin + world_.random.below(range.size());
     if (guest_.pages[range.begin] != kGarbage) world_.reach("provisional copy replaced");
     for (uint64_t i = 0; i < range.size(); ++i) guest_.pages.at(range.begin + i) = contents_of(i);
@@ -146,12 +146,12 @@ void Inbound::write(const Install& install, const std::vector<Contents>& payload
     if (range.size() > wire::kMaxFramePages) world_.reach("zeros ran on through a hole");
     write_range(range, [](uint64_t) { return kZeros; });
   }
-  if (!install.good.empty()) world_.reach("provisional copy kept by the review");
+  if (!install.good.empty()) world_.reach("provisional copy kept by the dirty sync");
   if (install.duplicates > 0) world_.reach("duplicate page dropped");
 }
 
 void Inbound::commit(const Install& install) {
-  if (!machine_.fuse_ends_at(CrashPoint::kHeldBits)) {
+  if (!machine_.is_due_to_crash_at(CrashPoint::kHeldBits)) {
     return step([&](Time now) { core_.on_installed(install, now); });
   }
   // Only some of the bits are set by the time that it dies.

@@ -106,9 +106,9 @@ bool Machine::write(const Task& change) {
   return true;
 }
 
-bool Machine::fuse_ends_at(CrashPoint point) {
-  if (!fuse_ || fuse_->first != point || fuse_->second-- > 0) return false;
-  fuse_.reset();
+bool Machine::is_due_to_crash_at(CrashPoint point) {
+  if (!armed_crash_ || armed_crash_->first != point || armed_crash_->second-- > 0) return false;
+  armed_crash_.reset();
   switch (point) {
     case CrashPoint::kEffect:
       world_.reach("agent died between effects");
@@ -129,7 +129,7 @@ bool Machine::fuse_ends_at(CrashPoint point) {
 }
 
 void Machine::may_crash(CrashPoint point) {
-  if (fuse_ends_at(point)) throw Crash{this};
+  if (is_due_to_crash_at(point)) throw Crash{this};
 }
 
 }  // namespace ferry::sim

@@ -16,7 +16,7 @@ struct World;
 // The kinds of place at which an agent may die in the middle of its work.
 enum class CrashPoint { kEffect, kBytes, kHeldBits, kMapping, kHostWork };
 
-// Thrown from such a place. The run's main loop kills that agent.
+// Thrown at such a place. The run's main loop then kills that agent.
 struct Crash {
   Machine* machine;
 };
@@ -32,7 +32,7 @@ class Machine {
 
   void power_on();
   void power_off();
-  // Does nothing if there is one, or no power.
+  // Does nothing if an agent runs already, or there is no power.
   void start_agent();
   void kill_agent();
   void swap_disk(Disk disk);
@@ -51,9 +51,9 @@ class Machine {
   bool write(const Task& change);
 
   // The agent will die on passing that kind of place this many more times.
-  void light_fuse(CrashPoint point, uint64_t passes) { fuse_ = {point, passes}; }
-  void put_out_fuse() { fuse_.reset(); }
-  bool fuse_ends_at(CrashPoint point);
+  void arm_crash(CrashPoint point, uint64_t passes) { armed_crash_ = {point, passes}; }
+  void disarm_crash() { armed_crash_.reset(); }
+  bool is_due_to_crash_at(CrashPoint point);
   void may_crash(CrashPoint point);
 
   const Node node;
@@ -83,7 +83,7 @@ class Machine {
   World& world_;
   std::deque<Guest> every_guest_;
   std::vector<wire::Outcome> every_outcome_;
-  std::optional<std::pair<CrashPoint, uint64_t>> fuse_;
+  std::optional<std::pair<CrashPoint, uint64_t>> armed_crash_;
 };
 
 }  // namespace ferry::sim

@@ -8,7 +8,7 @@ namespace {
 
 using migration::LaneId;
 
-// The cores look only at a payload's length.
+// Source and Destination look only at a payload's length.
 std::array<std::byte, wire::kMaxFramePages * kPageBytes> any_payload;
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The real protocol cores, with their effects carried out on the fake network and guests.
+// The real Source and Destination, with their effects carried out on the fake network and guests.
 #pragma once
 
 #include "core/host/migration.h"
@@ -13,7 +13,7 @@ std::string describe(std::string_view event, const LogFields& fields);
 class Migration : public host::Migration {
  public:
   virtual migration::Side& side() = 0;
-  // Gives the core one input and carries out what follows, unless it has ended.
+  // Gives the side one input and carries out the effects, unless it has ended.
   void step(const std::function<void(Time)>& input = [](Time) {});
   wire::MigrationReport report() override;
   void on_verdict(const wire::Orders::Verdict& verdict) override;
@@ -29,7 +29,7 @@ class Migration : public host::Migration {
   virtual void on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) = 0;
   virtual void fill(Parcel& parcel, const migration::Send& send) = 0;
 
-  // Its frames go to the core even once it is fenced, for the fence is the core's to keep.
+  // A lane's frames are handed in even once it is fenced, since the side itself must reject them.
   void listen(migration::LaneId lane, Socket& socket);
   // Hands in a frame, and demands that it be counted if it is stale. True if it was.
   bool admit(migration::LaneId lane, const Socket& socket, const std::function<void(Time)>& input);

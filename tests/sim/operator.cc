@@ -31,7 +31,7 @@ void Operator::tick() {
     if (cell->jobs(kActive).empty() || world_.random.percent(5)) submit_some_job(*cell);
     if (world_.random.percent(meddle_percent_)) meddle(*cell);
   }
-  // Only now, for any command may be the end of that leader.
+  // Look the leader up only now, since any command may have deposed it.
   for (const api::Command& command : std::exchange(outbox_, {})) world_.command(command);
 }
 
@@ -115,7 +115,7 @@ void Operator::declare_dead(const api::Host& host) {
                                                                    : 0;
   if (!(truly || careless_) || !world_.random.percent(chance)) return;
   truly ? world_.reach("host declared dead") : world_.reach("live host declared dead");
-  if (!truly) world_.checker.on_false_testimony(machine.node);
+  if (!truly) world_.checker.on_false_declaration(machine.node);
   send(command_to([&](auto& command) {
     command.mutable_declare_dead()->set_host(host.id());
     command.mutable_declare_dead()->set_incarnation(host.incarnation());
@@ -224,7 +224,8 @@ bool Operator::reopen_hosts() {
   for (const api::Host& host : world_.leading_cell()->hosts()) {
     const Machine& machine = world_.machine(host.id());
     if (!machine.powered) continue;
-    // A leader shows it so from the moment that it is asked, and may not live to tell the host.
+    // A leader shows a host in service as soon as it is asked to, and may die before it tells the
+    // host.
     all_open &= host.state() == api::in_service && !machine.state.cordoned();
     if (host.state() == api::in_service) continue;
     send(command_to([&](auto& command) { command.set_uncordon_host(host.id()); }));

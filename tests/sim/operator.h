@@ -4,7 +4,8 @@
 
 namespace ferry::sim {
 
-// The person at the API: restless while the storm lasts, and then doing only what the runbook says.
+// The person at the API. While faults are injected it gives commands at random; afterwards it does
+// only what the runbook says.
 class Operator {
  public:
   explicit Operator(World& world);
@@ -31,7 +32,7 @@ class Operator {
 
   World& world_;
   const bool careless_;  // declares hosts dead that are only silent
-  const bool hasty_;     // is quick to declare those that are dead, and may soon be back
+  const bool hasty_;     // declares dead hosts at once, though they may soon reboot
   const uint64_t meddle_percent_;
   uint64_t names_ = 0;
   std::vector<api::Command> outbox_;

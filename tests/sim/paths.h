@@ -1,4 +1,5 @@
-// The rare paths that runs must reach, lest a clean result mean only that nothing was tried.
+// The rare paths that some run must reach. Otherwise a clean result might mean only that nothing
+// was tried.
 #pragma once
 
 #include <algorithm>
@@ -47,7 +48,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "zeros ran on through a hole",
     "write raced with the pre-copy phase",
     "provisional copy replaced",
-    "provisional copy kept by the review",
+    "provisional copy kept by the dirty sync",
     "guest stopped, then resumed uncommitted",
     "stop refused",
     "run refused",

@@ -33,7 +33,7 @@ struct Mix {
   Duration storm;            // for how long new faults and jobs come
 };
 
-// Ends a run.
+// Thrown when a check fails. It ends the run.
 struct Violation {
   std::string check;
   std::string details;

@@ -5,7 +5,7 @@
 
 namespace ferry::sim {
 
-// One agent's hold on a model guest.
+// An agent's handle on a model guest.
 class Tenant final : public host::Guest, public std::enable_shared_from_this<Tenant> {
  public:
   Tenant(World& world, Machine& machine, sim::Guest& guest, bool found);

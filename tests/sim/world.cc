@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kMostPages = 330;
 constexpr uint64_t kMostSteps = 5'000'000;
 constexpr Duration kResumeLimit = 10s;
-// Past the longest that a controller waits for anything, which is for a host that was never heard.
+// Longer than any of the controller's waits. The longest is for a host that was never heard.
 constexpr Duration kRestLimit = 600s;
 
 }  // namespace
@@ -70,7 +70,7 @@ void World::trace_views(const fleet::Cell& leader) const {
 }
 
 void World::await(std::string_view check,
-                  const std::function<std::string(const fleet::Cell&)>& unrest) {
+                  const std::function<std::string(const fleet::Cell&)>& unsettled) {
   const Time limit = scheduler.now() + kRestLimit;
   while (true) {
     if (scheduler.now() >= next_look_at_) {
@@ -78,7 +78,7 @@ void World::await(std::string_view check,
       next_look_at_ = scheduler.now() + kResumeLimit;
     }
     const fleet::Cell* leader = leading_cell();
-    const std::string what = leader && leader->ready() ? unrest(*leader) : "there is no leader";
+    const std::string what = leader && leader->ready() ? unsettled(*leader) : "there is no leader";
     if (what.empty()) return;
     if (scheduler.now() >= limit && leader) trace_views(*leader);
     demand(scheduler.now() < limit, check, "{}", what);
@@ -86,7 +86,7 @@ void World::await(std::string_view check,
   }
 }
 
-std::string World::unrest(const fleet::Cell& leader) const {
+std::string World::unsettled(const fleet::Cell& leader) const {
   for (const Machine& machine : machines) {
     if (fault_injector.is_gone(machine)) continue;
     const std::optional<api::Host> view = leader.host(HostId(machine.name));
@@ -99,17 +99,17 @@ std::string World::unrest(const fleet::Cell& leader) const {
   for (const api::Migration& migration : leader.migrations({.active = true})) {
     return migration.id() + " does not end";
   }
-  return checker.unrest(leader);
+  return checker.unsettled(leader);
 }
 
-// Rest is not enough: a guest could be at rest, and yet never movable again.
+// One more evacuation shows that no guest has settled in a state from which it can never move.
 void World::demand_last_job() {
   await("back in service",
         [this](const fleet::Cell&) { return person.reopen_hosts() ? "" : "a host stays out"; });
   const std::string id = person.order_last_job();
   if (id.empty()) return;
   await("nothing stranded", [&](const fleet::Cell& leader) {
-    return leader.job(JobId(id)) ? unrest(leader) : "the last job was not taken";
+    return leader.job(JobId(id)) ? unsettled(leader) : "the last job was not taken";
   });
   const api::Job job = *leading_cell()->job(JobId(id));
   const Machine& host = machine(job.request().hosts(0));
@@ -131,7 +131,7 @@ void World::run() {
   while (!fault_injector.is_spent()) run_for(10ms + (storming() ? mix.storm : 90ms));
 
   trace("CALM");
-  await("nothing stranded", [this](const fleet::Cell& leader) { return unrest(leader); });
+  await("nothing stranded", [this](const fleet::Cell& leader) { return unsettled(leader); });
   trace("REST");
   demand_last_job();
 }

@@ -7,7 +7,8 @@
 
 namespace ferry::sim {
 
-// One run: a small fleet, a storm of faults and jobs, and then calm, in which all must come right.
+// One run: a small fleet, a time of faults and jobs (the storm), and then a time without faults
+// (the calm), in which everything must settle.
 struct World : Stage {
   static constexpr size_t kMostGuests = 6;
 
@@ -19,7 +20,7 @@ struct World : Stage {
   bool storming() const { return scheduler.elapsed() < kLeadIn + mix.storm; }
   Machine& machine(const std::string& name) { return machines.at(name.back() - '0'); }
   const fleet::Cell* leading_cell() const;
-  // Lost if there is no leader.
+  // The command is dropped if there is no leader.
   void command(const api::Command& command);
 
   const Node store_node = mix.hosts + mix.controllers;
@@ -38,9 +39,10 @@ struct World : Stage {
 
   void place_guests();
   void run_for(Duration length);
-  // Runs until `unrest` gives nothing, which it must before long.
-  void await(std::string_view check, const std::function<std::string(const fleet::Cell&)>& unrest);
-  std::string unrest(const fleet::Cell& leader) const;
+  // Runs until `unsettled` returns nothing, and fails the run if that takes too long.
+  void await(std::string_view check,
+             const std::function<std::string(const fleet::Cell&)>& unsettled);
+  std::string unsettled(const fleet::Cell& leader) const;
   void trace_views(const fleet::Cell& leader) const;
   void demand_last_job();
 

@@ -1,4 +1,4 @@
-"""Checks the model exhaustively, and then that each planted bug is caught. See README.md."""
+"""Checks the model exhaustively, and then that each mutant is caught. See README.md."""
 
 import argparse
 import os
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from planted import BUGS, CYCLE, VERDICTS
+from mutants import BUGS, CYCLE, VERDICTS
 
 
 class Size(NamedTuple):

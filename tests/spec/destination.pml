@@ -18,8 +18,8 @@ typedef Destination {
   bool has_state;
   byte asked_provisional;
   byte asked_final;
-  bool reviewing;
-  bool reviewed = !HYBRID;
+  bool syncing;
+  bool synced = !HYBRID;
   bool source_gone;        /* it said so itself */
   bool source_called_dead; /* by a controller */
   mtype install[MAX_PAGES]; /* 0 if there is none */
@@ -47,7 +47,7 @@ inline close_destination_channel() {
   destination.told = 0;
   destination.asked_provisional = 0;
   destination.asked_final = 0;
-  destination.reviewing = false
+  destination.syncing = false
 }
 
 inline refuse() {
@@ -101,7 +101,7 @@ inline destination_takes_a_message() {
      destination.may_be_committed = true
   :: kind == Start && destination.phase == PREPARED && !destination.source_gone ->
      destination.has_state = true
-  :: kind == Good -> keep_if_good(0); keep_if_good(1); destination.reviewed = true
+  :: kind == Good -> keep_if_good(0); keep_if_good(1); destination.synced = true
   :: kind == SourceGone -> destination.source_gone = true
   :: kind == Hybrid -> remove(destination.asked_provisional, page); claim(true)
   :: kind == Final -> remove(destination.asked_final, page); claim(false)
@@ -115,7 +115,7 @@ inline page_step(p) {
      may_claim(p) && !has(destination.provisional | destination.asked_provisional, p) ->
      add(destination.asked_provisional, p);
      send(to_source, destination.connection, FetchPrecopy, p, 0)
-  /* For a fault or in bulk: at any moment, even before the review. */
+  /* For a fault or in bulk: at any moment, even before the dirty sync. */
   :: pulls_final_pages && is_agreed && may_claim(p) &&
      !has(destination.asked_final, p) ->
      add(destination.asked_final, p);
@@ -171,7 +171,7 @@ inline conclude() {
   fi
 }
 
-/* A controller's word ends only what a living source would not need. */
+/* A controller's verdict ends only what a living source would not need. */
 inline heed_source_dead() {
   cancelled = cancelled || destination.phase == PREPARED;
   refuse();
@@ -203,10 +203,10 @@ inline destination_step() {
      (!HYBRID || destination.provisional == ALL) ->
      destination.channel = READY;
      send(to_source, destination.connection, Ready, 0, 0)
-  :: pulls_final_pages && is_agreed && !destination.reviewed && !destination.reviewing &&
+  :: pulls_final_pages && is_agreed && !destination.synced && !destination.syncing &&
      (destination.asked_provisional | destination.installing_provisional) == 0 ->
-     destination.reviewing = true;
-     send(to_source, destination.connection, Review, 0, 0)
+     destination.syncing = true;
+     send(to_source, destination.connection, DirtySync, 0, 0)
   :: is_loading && destination.guest == LOADED ->
      destination.phase = STARTED;
      destination.has_state = false;
@@ -226,7 +226,7 @@ inline destination_step() {
 inline restart_destination_agent() {
   close_destination_channel();
   destination.has_state = false;
-  destination.reviewed = !HYBRID;
+  destination.synced = !HYBRID;
   destination.source_gone = false;
   destination.source_called_dead = false;
   destination.install[0] = 0;

@@ -9,7 +9,7 @@ mtype = { NONE, OFFERED, COMMITTED, KEPT, PREPARED, STARTED, FINISHED, REFUSED, 
 mtype = { GONE, EMPTY, LOADING, LOADED, RUNNING, STOPPED };     /* a guest's process */
 mtype = { DOWN, DIALING, AGREED, PROCEEDING, READY };           /* a channel */
 mtype = { CLAIMED, WRITTEN };                                   /* an install */
-mtype = { Hello, Status, Ready, FetchPrecopy, FetchFinal, Review,    /* to the source */
+mtype = { Hello, Status, Ready, FetchPrecopy, FetchFinal, DirtySync,    /* to the source */
           Unread,                                               /* a hybrid page, yet to be read */
           Welcome, Proceed, Start, Hybrid, Final, Good, SourceGone }; /* to the destination */
 

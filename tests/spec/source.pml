@@ -73,7 +73,7 @@ inline copy_provisional(p) {
   fi
 }
 
-/* A hello that would be turned away without a word stays put, and stands for endless redials. */
+/* A hello that would be ignored stays put, and stands for endless redials. */
 #define is_stranger(n) (source.receiver != 0 && source.receiver != receiver_of[n])
 #define keeps_silent(n) !source_host_answers
 #define pick_hello(n) holds(hellos, Hello, n) && !(keeps_silent(n)) -> kind = Hello; page = n
@@ -115,7 +115,7 @@ inline source_takes_a_message() {
   if
   :: pick(to_source, Status, 0)
   :: pick(to_source, Ready, 0)
-  :: pick(to_source, Review, 0)
+  :: pick(to_source, DirtySync, 0)
   :: pick(to_source, FetchPrecopy, 0)
   :: pick(to_source, FetchPrecopy, 1)
   :: pick(to_source, Unread, 0)
@@ -127,7 +127,7 @@ inline source_takes_a_message() {
   if
   :: kind == Status -> hear_status(value)
   :: kind == Ready -> source.channel = READY
-  :: kind == Review -> send(to_destination, c, Good, 0, source.copied & ~source.dirty)
+  :: kind == DirtySync -> send(to_destination, c, Good, 0, source.copied & ~source.dirty)
   :: kind == FetchPrecopy -> copy_provisional(page)
   :: kind == Unread -> send(to_destination, c, Hybrid, page, source.memory[page])
   :: kind == FetchFinal -> send(to_destination, c, Final, page, source.memory[page])

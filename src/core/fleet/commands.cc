@@ -24,7 +24,7 @@ using google::protobuf::util::MessageDifferencer;
 constexpr uint32_t kMaxMemoryMib = 4096 * 1024;
 constexpr uint32_t kMaxVcpus = 256;
 
-// Says why not, unless `found` is exactly one guest.
+// An error reply, unless `found` is exactly one guest.
 std::optional<Reply> check_unique(const Members<Vm>& found, const std::string& name) {
   if (found.empty()) return refuse(Error::not_found, "there is no VM '{}'", name);
   if (found.size() == 1) return std::nullopt;
@@ -94,7 +94,8 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
     return refuse(Error::invalid, "the kind or the mode is unknown");
   }
-  // A repeat's rehearsal may come just after the first request, and must not clash with it.
+  // The dry run of a repeated request may come just after the first was accepted, and must not
+  // conflict with it.
   if (request.dry_run() && model.jobs().contains(command.id())) return {};
   if (!request.dry_run()) {
     if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
@@ -179,7 +180,7 @@ const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
   return best;
 }
 
-// Of the first host that is in service, in brackets.
+// Why the first host that is in service can't take the guest, in brackets.
 std::string example_objection(const Model& model, const wire::VmSpec& spec) {
   for (const auto& [id, host] : model.hosts()) {
     if (!host.status->reachable || !host.status->takes_guests) continue;
@@ -264,7 +265,7 @@ Reply destroy(Model& model, const Vm& vm) {
   if (vm.status->moving && !vm.status->vanished) {
     return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.name());
   }
-  // It may be gone as soon as its status is worked out.
+  // Take the view first: the guest may be erased as soon as its status is worked out.
   Reply reply = show(model, vm);
   reply.mutable_vm()->set_state(api::Vm::deleting);
   reply.mutable_vm()->clear_reason();

@@ -16,7 +16,7 @@ class DeadEnds : public ::testing::Test {
   void move_to(const std::string& host, const std::string& job) {
     rig.submit("kind: migrate vm: 'vm' destination: '" + host + "'", job);
   }
-  // Leaves the guest split, with the store's word on its life as given, and then kills both halves.
+  // Leaves the guest split, with its stored life as given, and then kills both halves.
   void lose_under_a_new_leader(records::Vm::Life life) {
     move_to("r0h1", "job");
     rig.await("vm", Guest::SPLIT);

@@ -83,15 +83,16 @@ bool is_movable(const Model& model, const Vm& vm) {
          std::ranges::none_of(vm.host().report->migrations(), still_offered);
 }
 
-// One more than it has been seen to serve at full speed: that one either raises the peak, or shows
-// that the uplink is full.
+// How many moves an uplink of unknown speed may carry: one more than it has been seen to serve at
+// full speed. That one either raises the peak, or shows that the uplink is full.
 uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   const double* peak = find(peaks.uplinks, rack);
   if (peak == nullptr || peaks.flow == 0) return 2;
   return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
 }
 
-// It is forgotten after a while, or a host that was slow once would never be tried again.
+// A measured speed is forgotten after a while, or a host that was slow once would never be tried
+// again.
 uint32_t recent_mbit(const Table<Peaks::Recent>& table, const std::string& host, Time now) {
   constexpr Duration kRemembered = 10min;
   const Peaks::Recent* recent = find(table, host);
@@ -252,7 +253,7 @@ class Survey {
   void add_guests_of(Index index) {
     const Layout::Host& host = layout.hosts[index];
     by_name_.assign(hosts[index]->vms->begin(), hosts[index]->vms->end());
-    // The order counts only once it is their turn.
+    // The guests' order matters only once it is their host's turn.
     if (host.stage != HostStage::kWaiting) std::ranges::stable_sort(by_name_, {}, &Vm::name);
     for (const Vm* vm : by_name_) {
       if (vm->status->can_be_planned() && !migrants_.contains(vm)) add_guest(*vm, index, host.job);
@@ -314,7 +315,7 @@ void release(Model& model, const Migration& migration) {
   if (intent.awaits_approval) return;
   // One adopted from another leader goes on only if both of its sides are there.
   if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
-  // If that leader never let it go, it may have called it aborted, and the store have forgotten.
+  // If that leader never released it, it may have called it aborted, and the store have forgotten.
   if (!intent.ours() && !sides.source->released() && !migration.status->committed &&
       sides.figures.bytes_done() == 0) {
     return abort_migration(model, migration, "its leader left before letting it go");
@@ -349,8 +350,8 @@ void dispatch(Model& model, Scope scope) {
   for (Index index = 0; index < survey.flows.size(); ++index) {
     const Layout::Flow& flow = survey.layout.flows[index];
     const Migration& migration = *survey.flows[index];
-    // An adopted pre-copy phase was let go by another leader, and a restarted agent must hear so
-    // again.
+    // Another leader released an adopted pre-copy phase. Release it again, in case its agent
+    // restarts.
     if (migration.progress->figures.bytes_done() > 0) release(model, migration);
     if (flow.stage == FlowStage::kParked && !migration.intent->released &&
         !migration.destination->status->takes_guests) {

@@ -1,4 +1,4 @@
-// Between the status and the planner.
+// Lays out the status for the planner, and turns the planner's answer into intent.
 #pragma once
 
 #include "core/fleet/model.h"

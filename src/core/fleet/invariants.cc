@@ -15,7 +15,7 @@ void check_counts(std::map<State, uint32_t> kept, const std::map<State, uint32_t
 void check_guests(const Model& model) {
   std::map<api::Vm::State, uint32_t> counts;
   for (const auto& [id, vm] : model.vms()) {
-    // No input that bears on a status went unnoticed.
+    // Every status is up to date: judging it again changes nothing.
     const Judge::Verdict verdict = Judge(model).status_of(vm);
     FERRY_CHECK(verdict.vm == *vm.status);
     for (const auto& [migration, status] : verdict.migrations) {

@@ -95,7 +95,8 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   if (phase >= Phase::DONE || !status.reachable || status.recorded.quarantined) return;
 
   if (host.intent->patch == PatchStep::kDone) {
-    // It stays down in the record until it is back, so that a new leader would finish the step.
+    // The record says that the host is being patched until it is back, so that a new leader would
+    // finish the step.
     if (!status.reopening) end_patch(model, job, host);
   } else if (shows_patch(job.request(), host) && !report.safe_to_reboot()) {
     if (phase == Phase::WAITING) return set_phase(model, host, Phase::DONE);
@@ -151,7 +152,7 @@ void finish(Model& model, const Job& job, api::Job::State state, const std::stri
       // A host that was called safe may be about to lose power, so only an operator reopens it.
       return_to_service(model, *host);
     } else if (host->phase() != Phase::WAITING && !host->status->reopening) {
-      keep_empty(model, *host);  // whichever of our orders it has yet to receive
+      keep_empty(model, *host);  // even if an order to cordon it has yet to arrive
     }
   }
   *model.edit(job).mutable_view() = std::move(view);
@@ -192,11 +193,12 @@ double gib_being_reserved(const Host& destination) {
     if (migration->destination != &destination || migration->status->committed) continue;
     gib += to_bytes(migration->spec.vm().pages()) / kGiB;
   }
-  // Sizes are a host's word, and may be too large to count in nanoseconds.
+  // A host reports the size, which may be so large that the time would overflow.
   return std::min(gib, 1e4);
 }
 
-// Before the commit, giving up costs only what was prepared. Empty while it is worth waiting.
+// Why to abort a move that has not committed, which costs only its preparation. Empty while it is
+// still worth waiting for.
 std::string why_stuck(const Model& model, const Migration& migration) {
   const Progress& progress = *migration.progress;
   Migration::Patience& patience = migration.patience;
@@ -220,7 +222,7 @@ std::string why_stuck(const Model& model, const Migration& migration) {
   double& gib = patience.most_gib_being_reserved;
   gib = std::max(gib, gib_being_reserved(*migration.destination));
   const Duration allowance = model.settings.stuck_prepare + from_seconds(3 * gib);
-  // Patience grows, so that hosts which are merely slow get there in the end.
+  // The limit grows with each attempt, so that hosts which are merely slow succeed in the end.
   if (stuck <= allowance * (1 + (*migration.vm)->attempts->failed)) return "";
   return "the hosts did not reach each other in time" +
          (waits_in_vain ? ": " + progress.destination->obstacle() : "");
@@ -229,7 +231,7 @@ std::string why_stuck(const Model& model, const Migration& migration) {
 }  // namespace
 
 bool covers(const Request& request, const Host& host) {
-  // Only its own report tells a host's labels.
+  // A host's labels are known only once it has reported.
   if (!request.selector().empty() &&
       (host.report->host().empty() || !wire::selects(request.selector(), labelled(*host.report)))) {
     return false;

@@ -1,4 +1,5 @@
-// A job's life, and its hosts' way through it. This reads status, and changes only intent.
+// Takes a job, and each of its hosts, through their phases. It reads status, and changes only
+// intent.
 #pragma once
 
 #include <string>
@@ -11,8 +12,8 @@ bool covers(const api::JobRequest& request, const Host& host);
 
 // Takes the host into the job. An urgent evacuation may take it from a rolling job, for good.
 void join(Model& model, const Job& job, const Host& host);
-// An evacuation takes in the hosts that it names as they appear. A rolling job, which reboots its
-// hosts, does so only while an emptied store is relearning them.
+// Adds hosts that have just appeared to the jobs that name them. A rolling job reboots its hosts,
+// so it takes new ones only while a leader with an emptied store is relearning the fleet.
 void join_covering_job(Model& model, const Host& host);
 Phase::Phase first_phase(const api::JobRequest& request, const Host& host);
 
@@ -31,7 +32,7 @@ void set_state(Model& model, const Job& job, api::Job::State state, const std::s
 
 // Asks both sides to give up. It has no effect once they are committed.
 void abort_migration(Model& model, const Migration& migration, std::string reason);
-// The same, when that is nothing to hold against either host.
+// The same, but the abort does not count as a failure of either host.
 void withdraw_migration(Model& model, const Migration& migration, std::string reason);
 // Agents never time a migration out, so the leader does, for those that have not committed.
 void abort_stuck_migrations(Model& model);

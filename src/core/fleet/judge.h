@@ -8,9 +8,9 @@
 
 namespace ferry::fleet {
 
-// Works out a status from what is observed, what is intended, and the status before, since a
-// verdict stands until there is evidence against it. It changes nothing. Silence proves nothing,
-// and neither does the store.
+// Works out a status from what is observed, what is intended, and the previous status, since a
+// verdict stands until there is evidence against it. It changes nothing. Neither a host's silence
+// nor a stored record is ever taken as proof.
 class Judge {
  public:
   struct Verdict {
@@ -22,7 +22,7 @@ class Judge {
 
   // judge_guests.cc
   Verdict status_of(const Vm& vm) const;
-  // For one that has ended, and has no guest.
+  // For a migration that has ended, and is no longer attached to its guest.
   MigrationStatus status_of(const Migration& migration) const;
 
   // judge_hosts.cc. A host's status depends on those of its guests and migrations.
@@ -37,7 +37,7 @@ class Judge {
   static bool is_in_store(const Entity& entity) {
     return observed(entity).in_store;
   }
-  // By this leader or an earlier one. Any other move may be a host's invention.
+  // Whether this leader or an earlier one ordered it. Any other move may be a host's invention.
   static bool was_ordered(const Migration& migration);
 
  private:

@@ -29,7 +29,7 @@ api::Vm::State state_with(wire::GuestCondition::Trouble trouble) {
   return trouble == wire::GuestCondition::SHUT_DOWN ? api::Vm::shut_down : api::Vm::running;
 }
 
-// A verdict that has been given keeps its time and its words.
+// A verdict that has already been given keeps its time and its reason.
 void end(MigrationStatus& status, const MigrationStatus& before, View::State state,
          const std::string& reason, double now) {
   const bool is_new = before.state != state;
@@ -87,11 +87,13 @@ bool Judge::destination_gone(const Migration& migration, const Vm* vm) {
   const Host& host = *migration.destination;
   if (boot_is_over(host, migration.spec.destination_incarnation())) return true;
   const Copy* copy = vm ? observed(*vm).copy_on(&host, migration.spec.generation() + 1) : nullptr;
-  // An orphan carries on as soon as it reaches its source.
+  // An orphaned image resumes as soon as it reaches its source, so it counts until the source is
+  // gone.
   const bool given_up = copy && copy->state == Guest::ORPHANED && source_gone(migration, vm);
   if (migration.progress->destination || (copy && !given_up)) return false;
   const MigrationIntent& intent = *migration.intent;
-  if (intent.ours() && intent.destination_ordered_at == 0) {  // and so it never will be
+  // The destination has not been told to prepare.
+  if (intent.ours() && intent.destination_ordered_at == 0) {
     return migration.status->ended() || !migration.status->abort_reason.empty() ||
            source_gone(migration, vm);
   }
@@ -99,7 +101,8 @@ bool Judge::destination_gone(const Migration& migration, const Vm* vm) {
   return is<Heard>(observed(host).liveness) && observed(host).as_of >= asked;
 }
 
-// Or nobody would care if it had gone elsewhere.
+// Whether the guest can't have moved to a host that we don't know of. For a guest that is being
+// deleted or is already lost, that no longer matters.
 bool Judge::is_accounted_for(const Vm& vm) const {
   return is<Tracked>(observed(vm).whereabouts) || vm.intent->deletes() ||
          vm.status->recorded.life == Life::LOST ||
@@ -143,7 +146,7 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
     moving |= status.in_flight();
     const bool is_denied = status.one_sided && is_elsewhere(migration->destination);
     expected |= status.in_flight() && !status.destination_gone && !is_denied;
-    // A refusal gives the guest back, so the source must have its say.
+    // When the destination refuses, the source resumes the guest, so wait for the source's report.
     const HostObserved& source = observed(*migration->source);
     expected |= status.in_flight() && is<Heard>(source.liveness) &&
                 source.as_of < observed(*migration).refused_at;
@@ -275,7 +278,7 @@ View::State Judge::state_in_flight(const Migration& migration) {
   const HostObserved& destination = observed(*migration.destination);
   // Most likely they share a switch, and it is down.
   if (std::min(source.silence, destination.silence) >= Silence::kUnreachable) return View::paused;
-  // The destination knows best, unless it has not started the guest or can't be heard.
+  // Go by the destination's report, unless it has not started the guest or can't be heard.
   const Progress& sides = *migration.progress;
   const bool started = sides.destination && sides.destination->committed();
   const bool source_heard = sides.source && is_reachable(source);
@@ -313,8 +316,8 @@ Judge::Verdict Judge::status_of(const Vm& vm, bool reopen) const {
   };
   for (auto& [migration, status] : verdict.migrations) {
     if (!status.in_flight() || !is_beyond_hope(facts)) continue;
-    // A host ends a guest that shut down only at rest, so a move can have been no more than
-    // planned.
+    // A host removes a guest that has shut down only while it is not moving. So a later move of it
+    // was only planned, and is aborted rather than lost.
     const bool was_planned =
         seen.shut_down && migration->spec.generation() >= seen.place.generation;
     end(status, *migration->status, was_planned ? View::aborted : View::lost, cause(),
@@ -337,7 +340,7 @@ Judge::Verdict Judge::status_of(const Vm& vm, bool reopen) const {
   return verdict;
 }
 
-// Those that were moving it, or had yet to.
+// The jobs that were moving the guest, or had yet to move it.
 std::vector<std::string> Judge::jobs_concerned(const Vm& vm) const {
   const Host& host = *observed(vm).place.host;
   std::vector<std::string> concerned;
@@ -366,8 +369,9 @@ void Judge::describe(const Vm& vm, Facts facts, Verdict& verdict) const {
     if (copy.host != seen.place.host) status.other_images.push_back(copy.host);
   }
   status.verification = verification_of(vm, seen.verification, status.runs_whole);
-  // Only until the host has answered: a guest that died since must not be made again. And only on
-  // the boot that was meant, for a later one may answer orders that lacked it.
+  // The order to create is repeated only until the host has answered, since a guest that has died
+  // since must not be created again. It goes only to the boot that was chosen, since a later boot
+  // may answer orders that did not include it.
   status.awaits_creation = life == Life::CREATING && vm.intent->wish == VmIntent::Wish::kCreate &&
                            host.as_of < seen.place.learned_at &&
                            host.incarnation == seen.place.incarnation;
@@ -389,11 +393,12 @@ void Judge::describe(const Vm& vm, Facts facts, Verdict& verdict) const {
                        "; the guest will carry on if it returns";
   }
 
-  // The source's word that a move has completed can overtake the destination's report.
+  // The source's report that a move has completed can arrive before the destination's.
   const Copy* copy = seen.latest_copy();
   const bool just_arrived = copy && seen.whole_generation >= seen.place.generation &&
                             (copy->state == Guest::SPLIT || copy->state == Guest::INCOMING);
-  // Until its birth is recorded, the next leader could say that it was never created.
+  // Show it as creating until the store records that it has run: until then the next leader could
+  // say that it was never created.
   const bool unborn = life == Life::CREATING || model_.recorded_batch < status.born_batch;
   status.state =
       !status.suspicion.empty() ? api::Vm::presumed_lost

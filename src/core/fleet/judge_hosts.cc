@@ -9,7 +9,8 @@ namespace {
 
 using wire::Orders;
 
-// The agents normally finish by themselves; a relay is only for when they can't.
+// The two agents normally finish a move by themselves. The leader relays the completion proof only
+// if they have not done so after this long.
 constexpr double kRelayDelayS = 1;
 
 Orders::Verdict verdict(const std::string& migration, Orders::Verdict::Kind kind,
@@ -102,7 +103,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
 }
 
 api::HostState Judge::state_of(const Host& host, const HostStatus& status) const {
-  // Only the store calls it dead. If anything waits on it, an operator must look again.
+  // Only the store says that it is dead. If anything waits on it, an operator must confirm that.
   if (const auto* dead = std::get_if<RememberedDead>(&observed(host).liveness)) {
     const auto waits = [](const Vm* vm) { return !vm->status->is_settled(); };
     const bool is_awaited =
@@ -201,15 +202,15 @@ std::optional<Orders::Verdict> Judge::verdict_for(const Migration& migration,
                  why_gone(*migration.destination, spec.destination_incarnation()));
 }
 
-// A quarantined host gives up nothing until an operator has looked.
+// A quarantined host is told to free no image until an operator has looked at it.
 std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   const HostObserved& seen = observed(host);
   std::vector<Orders::Verdict> verdicts;
   for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
     const Vm* vm = seen.images[index++];
     if (vm == nullptr || seen.quarantined) continue;
-    // Its source took the guest back and sent it elsewhere. An orphan that has started ignores
-    // this.
+    // The source took the guest back and sent it elsewhere, so this image is useless. The host
+    // ignores the verdict if the image has ever run.
     if (image.state() == wire::GuestReport::ORPHANED && vm->status->runs_whole &&
         vm->status->recorded.generation >= image.generation()) {
       verdicts.push_back(verdict(image.arrived_by(), Orders::Verdict::SUPERSEDED, ""));

@@ -1,4 +1,4 @@
-// Ids are dear to look up in a large cell, so whatever is visited often is held by address.
+// Looking up an id is slow in a large cell, so whatever is visited often is held by address.
 #pragma once
 
 #include <algorithm>

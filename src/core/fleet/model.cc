@@ -88,12 +88,12 @@ Job Model::propose(const records::Job& record) {
   return job;
 }
 
-void Model::review_orders(const Host& host) {
+void Model::recheck_orders(const Host& host) {
   if (!std::exchange(host.mail.due, true)) orders_due.push_back(&host);
 }
 
 Stamp Model::ask(const Host& host) {
-  review_orders(host);
+  recheck_orders(host);
   return host.mail.echo_wanted = stamp;
 }
 

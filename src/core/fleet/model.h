@@ -214,7 +214,7 @@ class Model {
   Part<Totals, Reconciler> totals;
 
   Effects outbox;                       // what Cell::poll has yet to hand out
-  std::vector<const Host*> orders_due;  // see review_orders()
+  std::vector<const Host*> orders_due;  // see recheck_orders()
   std::vector<const Host*> newcomers;   // first heard since the jobs last looked
   std::vector<EndedMove> ended_moves;   // likewise
   bool plan_due = true;
@@ -256,7 +256,7 @@ class Model {
   // A job that is in no table, for a dry run.
   static Job propose(const records::Job& record);
 
-  void review_orders(const Host& host);
+  void recheck_orders(const Host& host);
   // Has the host answer with a report that is later than the stamp returned.
   Stamp ask(const Host& host);
   api::Event& announce(std::string_view kind, std::string_view state, std::string message);

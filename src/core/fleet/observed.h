@@ -27,21 +27,21 @@ struct Vm;
 struct Migration;
 struct Job;
 
-// A place in the order of this leader's orders: their sequence numbers come from one counter.
+// A point in this leader's sequence of orders. One counter numbers the orders to all hosts.
 using Stamp = uint64_t;
 
 // A host's liveness, in this term.
 struct Unheard {};
 struct Heard {
   Time outage_ended_at = Time::min();
-  Time unsteady_until;  // it must be heard after this, since it may be down again unnoticed
+  Time unsteady_until;  // it counts as steady only once it has been heard after this
 };
 // The store says that it was declared dead. That is no proof: it may have come back since.
 struct RememberedDead {
-  bool is_named = false;  // by a migration that another host lists
+  bool is_named = false;  // another host lists a migration to or from it
 };
-struct PoweredOff {};    // by the power probe
-struct DeclaredDead {};  // to this leader
+struct PoweredOff {};    // so the power probe says
+struct DeclaredDead {};  // an operator told this leader so
 using Liveness = std::variant<Unheard, Heard, RememberedDead, PoweredOff, DeclaredDead>;
 
 template <typename... States, typename Variant>
@@ -65,18 +65,18 @@ struct HostObserved {
   uint64_t memory_pages = 0;
   std::string rack;
   bool quarantined = false;  // it has reported since it was called dead
-  bool in_store = false;     // when this term began
+  bool in_store = false;     // the store had a record of it when this term began
   bool listed = false;       // in the hosts file
 
   bool connected = false;
-  uint64_t claimed_incarnation = 0;  // by the latest report, believed or not
+  uint64_t claimed_incarnation = 0;  // as its latest report says, believed or not
   Stamp believe_from = 1;
   Stamp as_of = 0;             // the orders that its last believed report echoed
   Stamp uncordoned_as_of = 0;  // the same, for the last one that showed no cordon
   Time next_probe_at;
 
   std::vector<const Vm*> images;    // for each guest of its report; null if that was refused
-  std::set<std::string> inherited;  // the guests that it had when we could not see it
+  std::set<std::string> inherited;  // the guests in its first report of the term
   std::set<std::string> refused;    // the guests that it has claimed without being party to them
   size_t introduced = 0;            // guests that this leader first heard of from it
 };
@@ -92,8 +92,8 @@ struct Place {
 
 // How far that place can be trusted.
 struct Unconfirmed {};  // it is from the store or a frozen image, so the guest may have moved on
-struct Unproven {       // it is the claim of a host to which the store's record does not lead
-  std::vector<const Host*> overruled;  // those to which it does, and which may yet say otherwise
+struct Unproven {       // a host claims it, and the store's record names other hosts
+  std::vector<const Host*> overruled;  // those hosts, which may yet contradict the claim
 };
 struct Tracked {};  // the guest was seen in this term, and goes nowhere without our knowing
 using Whereabouts = std::variant<Unconfirmed, Unproven, Tracked>;
@@ -105,7 +105,7 @@ struct Copy {
   uint64_t generation;
   wire::GuestReport::State state;
   wire::GuestCondition::Trouble trouble;
-  bool is_live;  // it runs, and its host lists no move of it
+  bool is_live;  // it runs, and its host lists no move of it away
 };
 
 struct VmObserved {
@@ -137,7 +137,7 @@ struct MigrationObserved {
   Side source;
   Side destination;
   Stamp refused_at = 0;    // when we learned that its destination will never start the guest
-  Stamp committed_at = 0;  // when we learned so
+  Stamp committed_at = 0;  // when we learned that it had committed
   bool in_store = false;
   bool ordered_before = false;  // by an earlier leader, as the store says
   // A host first told of it after that host's first report of the term. An earlier leader's move
@@ -149,7 +149,7 @@ struct CellObserved {
   bool ready = false;             // the hosts have reported, or we have waited long enough
   bool hosts_are_listed = false;  // so there is none that we don't know of
   bool resynced = false;          // every host has been heard in this term, or proven dead
-  std::string awaited;            // why not, for one that has not
+  std::string awaited;            // for people: one host that the resync still waits for
   bool resync_overdue = false;
   bool store_forgot = false;  // a host that earlier leaders knew is not in it
   bool isolated = false;      // most hosts have had gaps lately, so the fault is likely ours
@@ -167,7 +167,7 @@ struct Progress {
   double sampled_bytes = 0;
 };
 
-// The most that has been seen, in bytes a second.
+// The highest speeds that have been seen, in bytes a second.
 struct Peaks {
   double flow = 0;
   Table<double> uplinks;  // by rack

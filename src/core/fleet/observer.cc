@@ -1,4 +1,4 @@
-// The store, the hosts' liveness, and time.
+// Loading the store, following the hosts' liveness, and the timers.
 #include "core/fleet/observer.h"
 
 #include <cmath>
@@ -17,7 +17,7 @@ Silence classify(Duration silence, const Settings& settings) {
   return silence < settings.presume_lost_after ? Silence::kUnreachable : Silence::kOverdue;
 }
 
-// A link that has just come back may be flapping, above all if it was down only briefly.
+// A link that has just come back may be flapping, especially if it was down only briefly.
 void note_outage(Heard& heard, Time since, Time now, const Settings& settings) {
   if (now - since < settings.quiet_limit) return;
   const bool again = heard.outage_ended_at > since - 2 * settings.flap_memory;
@@ -150,7 +150,8 @@ void Observer::report(wire::Report& report) {
     model_.outbox.superseded_by = term;
     return;
   }
-  // A reboot wipes its term, but its disk may still tell of an earlier leader's work.
+  // Notice a store that has forgotten this host. A reboot wipes the host's term, but its saved
+  // outcomes may still tell of an earlier leader's jobs.
   const auto of_a_job = [](const wire::Outcome& one) { return !one.migration().job().empty(); };
   model_.cell.value_.store_forgot |=
       !seen.in_store && seen.as_of == 0 &&
@@ -193,7 +194,7 @@ void Observer::note_boot(const Host& host, const wire::Report& report) {
 
 void Observer::probed(const Probe& probe, Power power) {
   const Host* host = find(model_.hosts(), probe.host.value);
-  // If it has spoken since, it may have been off only before the boot that we now know.
+  // If the host has reported since the probe was sent, the answer may be about an earlier boot.
   if (host == nullptr || power != Power::kOff || *host->heard_at != probe.last_heard) return;
   const Liveness& liveness = observed(*host).liveness;
   if (is<RememberedDead>(liveness)) note_death(*host, DeclaredDead{});
@@ -210,7 +211,7 @@ void Observer::note_death(const Host& host, Liveness death) {
   for (const Migration* migration : *host.migrations) {
     observed(host).inherited.insert(migration->spec.vm().vm());
   }
-  // Whatever it said before is not enough to bring it back.
+  // Only a report that answers later orders can show that the host is alive after all.
   observed(host).believe_from = model_.ask(host);
   touch_with_guests(host);
   wire::Report nothing;
@@ -243,7 +244,7 @@ void Observer::tick() {
                        heard->outage_ended_at > model_.awake() - settings.flap_memory;
       with_gaps_less_without += gap ? 1 : -1;
     }
-    // While a new fleet's hosts are being started, there is nothing to prove.
+    // A new fleet has no guest to account for, so don't probe hosts that have yet to start.
     const bool may_matter = seen.incarnation != 0 || !model_.vms().empty();
     if (settings.power_probe && may_matter && seen.silence != Silence::kNone &&
         !is<PoweredOff, DeclaredDead>(seen.liveness) && model_.now() >= seen.next_probe_at) {
@@ -259,8 +260,9 @@ void Observer::tick() {
   measure_links();
 }
 
-// No memory can say which hosts could have a guest: the store may be older than a host, and all who
-// met that host may have rebooted. So only the hosts file makes a resync a proof.
+// Neither the store nor the hosts can say which hosts might have a guest: the store may be older
+// than a host, and every host that met it may have rebooted. So a resync proves that a guest is
+// gone only if there is a hosts file.
 void Observer::note_resync() {
   CellObserved& cell = model_.cell.value_;
   const CellObserved before = cell;

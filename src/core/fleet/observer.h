@@ -19,8 +19,9 @@ class Observer {
   void list_hosts(const std::vector<ListedHost>& hosts);
   void connected(const Host& host);
   void disconnected(const Host& host);
-  // If it is believed, it is exchanged for the one before.
+  // Whether the host has obeyed a later leader, or another one in this term.
   bool is_superseded_in(const wire::Report& report) const;
+  // A report that is believed is exchanged for the host's previous one.
   void report(wire::Report& report);
   void probed(const Probe& probe, Power power);
   void declare_dead(const Host& host);

@@ -53,7 +53,7 @@ bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
          !is_leaving(host, vm);
 }
 
-// A move of ours has started it, so two hosts agree on where it was.
+// A move that this leader ordered has started the guest, so two hosts agree on where it was.
 void corroborate(VmObserved& guest) {
   guest.is_corroborated = true;
   guest.whereabouts = Tracked{};
@@ -67,9 +67,9 @@ Place arrival_by(const Migration& migration) {
 
 }  // namespace
 
-// A host can come by a guest without our knowing only before its first report of the term, or while
-// we take it for dead. So only those guests, and only while it goes on listing them, can be its own
-// without its being a party.
+// Notes the guests that a host may have been given by an earlier leader: those in its first report
+// of the term, or its first since it was called dead. Only those, and only while it goes on listing
+// them, may be its own without a migration that we know of.
 void Observer::note_inherited(const Host& host, const wire::Report& report) {
   HostObserved& seen = observed(host);
   if (seen.as_of > 0 && seen.inherited.empty()) return;
@@ -110,7 +110,8 @@ void Observer::replace_report(const Host& host, wire::Report& other) {
   }
 }
 
-// Returns the images that are news. Most are of guests that run on as they did.
+// Updates each guest's copies, and returns the indices of the images that have changed. Most images
+// are of guests that run on as before, and are skipped.
 std::vector<int> Observer::list_images(const Host& host, const wire::Report& before) {
   const auto& guests = host.report->guests();
   std::vector<const Vm*>& images = observed(host).images;
@@ -157,13 +158,14 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
   return changed;
 }
 
-// A host that has run a guest since its first report may only have been slower than a liar, unless
-// we have ourselves created the guest or seen it arrive.
+// Whether a host may contest a guest that we place elsewhere. It may if the guest was in its first
+// report, since a liar may merely have reported sooner; but not once a move that we ordered has
+// confirmed the guest's place.
 bool Observer::may_dispute(const Host& host, const Vm& vm) const {
   return observed(host).inherited.contains(vm.spec->vm()) && !observed(vm).is_corroborated;
 }
 
-// Such a host is believed once the other has answered without the guest.
+// Moves a contested guest to this host, once the host where we place it has reported without it.
 bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
   VmObserved& seen = observed(vm);
   const HostObserved& other = observed(*seen.place.host);
@@ -270,7 +272,7 @@ void Observer::note_started(const Vm& vm, Place place) {
   }
 }
 
-// The guest can't have moved on from its place.
+// Marks the guest as tracked, unless a host that the store names for it may yet object.
 void Observer::confirm(const Vm& vm) {
   VmObserved& seen = observed(vm);
   const auto may_object = [&](const Host* host) {

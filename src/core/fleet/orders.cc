@@ -71,7 +71,7 @@ void add_bandwidth(const Model& model, const Migration& migration, Orders& order
   order.set_mbit(mbit);
 }
 
-// Until we know what this boot of the host has, we ask only for an echo.
+// Until we know what this boot of the host has, the orders ask only for a report.
 bool is_known(const Host& host) {
   const HostStatus& status = *host.status;
   return status.as_of > 0 && !status.dead() && status.addressee == status.recorded.incarnation;
@@ -102,7 +102,8 @@ Orders orders_for(const Model& model, const Host& host) {
 
 }  // namespace
 
-// A source answers "gone" about a migration that it doesn't know, so it must have it first.
+// Prepare the destination only once the source lists the migration: a source that doesn't know it
+// would tell the destination that it is gone.
 void call_on_destinations(Model& model) {
   for (size_t index = 0; index < model.orders_due.size(); ++index) {
     const Host& host = *model.orders_due[index];
@@ -125,7 +126,7 @@ void route_migrations(Model& model) {
     auto planned = routes.extract(id);
     if (!planned && host.mail.routes.empty()) continue;
     host.mail.routes = planned ? std::move(planned.mapped()) : std::vector<wire::Orders::Route>();
-    model.review_orders(host);
+    model.recheck_orders(host);
   }
 }
 
@@ -136,8 +137,8 @@ void issue_orders(Model& model) {
     if (host->status->addressee == 0) continue;
     Orders orders = orders_for(model, *host);
     std::string content = orders.SerializeAsString();
-    // An echo is not enough: an agent that has just restarted drops what it is told about a guest
-    // that has yet to answer it.
+    // Orders are repeated even after the host has echoed them: an agent that has just restarted
+    // drops the orders for a guest to which it has yet to reconnect.
     const bool unfinished = host->status->as_of < mail.sent || orders.migrate_size() > 0 ||
                             orders.verdicts_size() > 0 || orders.routes_size() > 0 ||
                             orders.remove_size() > 0 || orders.acknowledged_outcomes_size() > 0 ||

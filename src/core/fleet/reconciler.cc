@@ -125,13 +125,13 @@ void Reconciler::load(const std::vector<records::Record>& records) {
       model_.add_job(record.job()).status.value_.state = record.job().view().state();
     }
   }
-  while (model_.edited_jobs_.pop()) {  // they are as the store has them
+  while (model_.edited_jobs_.pop()) {  // nothing to write: they were just loaded
   }
   run();
 }
 
 // Hosts come last, since their status sums up their guests'. A guest whose status has changed is
-// judged again, until it stands.
+// judged again, until it no longer changes.
 void Reconciler::run() {
   while (const Migration* migration = model_.touched_migrations_.pop()) {
     if (*migration->vm == nullptr) update(*migration, Judge(model_).status_of(*migration));
@@ -237,12 +237,12 @@ void Reconciler::announce(const Vm& vm, const VmStatus& before) {
 }
 
 void Reconciler::update(const Migration& migration, MigrationStatus next) {
-  model_.review_orders(*migration.source);
-  model_.review_orders(*migration.destination);
+  model_.recheck_orders(*migration.source);
+  model_.recheck_orders(*migration.destination);
   if (next == *migration.status && next.listed) return;
   const MigrationStatus before = std::exchange(migration.status.value_, std::move(next));
   const MigrationStatus& status = *migration.status;
-  // Only a loss can be taken back.
+  // Of the ways in which a migration can end, only `lost` can be retracted.
   FERRY_CHECK(!before.ended() || before.state == View::lost || status.state == before.state);
 
   recount(totals_.migrations, shown(before), shown(status));
@@ -256,7 +256,7 @@ void Reconciler::update(const Migration& migration, MigrationStatus next) {
   }
   model_.plan_due |= status.state != before.state || status.listed != before.listed;
 
-  // Its record is as at its start, and then as at its end.
+  // A migration's record is written when it starts and when it ends, and not in between.
   const bool is_new = !before.listed && !Judge::is_in_store(migration);
   const bool has_new_end = (status.ended() || before.ended()) &&
                            (status.state != before.state || status.stall_s != before.stall_s ||
@@ -288,7 +288,7 @@ void Reconciler::count_for_job(const Migration& migration, const MigrationStatus
   view.set_stall_s(std::max(0.0, view.stall_s() + more_s));
   if (same_end || status.state != View::completed) return;
   view.set_bytes_done(view.bytes_done() + migration.progress->figures.bytes_total());
-  // A guest that must move again has not moved yet.
+  // A guest that the job must move again is not yet counted as moved.
   const Host& destination = *migration.destination;
   if (model_.job_of(destination) != job || destination.phase() > Phase::LATCHING) {
     view.mutable_vms()->set_moved(view.vms().moved() + 1);
@@ -334,7 +334,7 @@ void Reconciler::announce(const Migration& migration) {
 }
 
 void Reconciler::update(const Host& host) {
-  model_.review_orders(host);
+  model_.recheck_orders(host);
   HostStatus next = Judge(model_).status_of(host);
   if (next == *host.status) return;
   const HostStatus before = std::exchange(host.status.value_, std::move(next));
@@ -343,7 +343,7 @@ void Reconciler::update(const Host& host) {
 
   model_.plan_due = true;
   recount(totals_.hosts, before.state, status.state);
-  // A host that is only a name so far is not worth a record.
+  // A host that has only been named, and has never reported, gets no record.
   const bool is_known = status.as_of > 0 || status.recorded.declared_dead;
   if (status.recorded != before.recorded && is_known) totals_.unsaved_hosts.insert(host.name());
   count_for_job(before, -1);
@@ -354,7 +354,7 @@ void Reconciler::update(const Host& host) {
   }
   if (before.as_of == 0 && status.as_of > 0) model_.newcomers.push_back(&host);
 
-  // A new leader doesn't announce what it has yet to find out, or what it merely finds in order.
+  // A new leader announces neither a host that it has yet to hear from, nor one that is in service.
   const auto is_told = [&](const HostStatus& one) {
     return one.as_of > 0 || one.missed || (one.dead() && one.state == api::dead && before.state);
   };

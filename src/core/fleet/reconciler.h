@@ -20,9 +20,9 @@ class Reconciler {
   void run();
   void forget_old_records();
 
-  // In an order that is safe to cut short.
+  // The records to write, ordered so that the store is consistent after any prefix of them.
   std::vector<Write> take_writes();
-  // Some of a status waits for its own record to be durable.
+  // Parts of a status, such as safe to reboot, are shown only once their record is durable.
   void note_written(const std::vector<std::string>& keys);
 
  private:

@@ -40,7 +40,8 @@ std::string fallback_address(const wire::Report& source, const wire::Report& des
   return destination.fallback_address().empty() ? "" : source.fallback_address();
 }
 
-// A stuck move is told even the addresses of its spec, for it may have been told others since.
+// A stuck move is sent the addresses even if they are those of its spec, since it may have been
+// sent others in between.
 bool needs_route(const Move& move) {
   const wire::MigrationSpec& spec = move.report.spec();
   return move.report.fallback() || move.report.stuck_for_ms() > 0 ||

@@ -44,7 +44,7 @@ struct HostStatus {
   bool steady = false;  // reachable, and not flapping
   bool takes_guests = false;
   bool reopening = false;  // it has yet to obey an order to lift its cordon
-  bool says_safe = false;  // and no order that would take that back can be on its way
+  bool says_safe = false;  // it reports safe to reboot, and no uncordon can be on its way
   bool safe_to_reboot = false;
   bool rebooted_for_patch = false;
   bool keeps_only_lost_images = false;
@@ -55,8 +55,8 @@ struct HostStatus {
   uint64_t addressee = 0;  // the boot that orders go to; 0 while there is no connection
   Stamp as_of = 0;         // the orders that it has answered; 0 = not heard in this term
 
-  uint64_t used_pages = 0;    // counting what is on its way there
-  std::vector<Label> labels;  // likewise
+  uint64_t used_pages = 0;    // including the guests that are on their way there
+  std::vector<Label> labels;  // anti-affinity labels, of the same guests
 
   // What it adds to the figures of its unfinished job.
   const Job* job = nullptr;
@@ -98,7 +98,7 @@ struct VmStatus {
   bool runs_whole = false;
   bool awaits_creation = false;
   std::vector<const Host*> other_images;  // the hosts besides its own that have one
-  uint64_t born_batch = 0;                // the writes that record that it has run
+  uint64_t born_batch = 0;                // the batch of writes that records that it has run
   Verification verification;
 
   bool is_alive() const { return recorded.life <= Life::CREATING; }
@@ -125,7 +125,8 @@ struct MigrationStatus {
   bool needs_room = false;  // on its destination, which does not list it yet
   bool one_sided = false;   // one host's claim, which the other denies: it holds nothing up
 
-  // It is long over, and only one host tells of it. That host gets its verdict, but nobody is told.
+  // It had already ended when this leader first heard of it, and only one host tells of it. That
+  // host gets its verdict, but the API shows nothing.
   bool unconfirmed = false;
 
   bool is_shown() const { return listed && !unconfirmed; }

@@ -67,7 +67,7 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
   if (change.has_not_before()) request.set_not_before(change.not_before());
   if (change.has_not_after()) request.set_not_after(change.not_after());
   for (const Migration* migration : model.totals->in_flight) {
-    model.review_orders(*migration->destination);
+    model.recheck_orders(*migration->destination);
   }
   return show(model, job);
 }

@@ -12,7 +12,7 @@
 namespace ferry::fleet {
 namespace {
 
-// The destination knows best, while it can be heard.
+// Go by the destination's report, while it can be heard.
 const wire::MigrationReport* freshest_report(const Migration& migration) {
   const Progress& progress = *migration.progress;
   if (progress.destination && migration.destination->status->reachable) return progress.destination;
@@ -23,7 +23,7 @@ bool is_on_fallback(const Host& host) {
   return host.report->over_fallback() && host.status->reachable;
 }
 
-// What the host of its present copy says of its process.
+// What the guest's host reports of the guest's process.
 const wire::GuestCondition& condition_of(const Vm& vm) {
   for (const wire::GuestReport& image : vm.host().report->guests()) {
     if (image.generation() == vm.status->recorded.generation && image.spec().vm() == vm.id) {
@@ -156,7 +156,7 @@ void offer(const Model& model, const Query& query, std::string_view name, const 
   views.emplace_back().set_id(std::string(name));
 }
 
-// Guests of one name are never parted, even by the limit.
+// Guests of one name stay on one page, even beyond the limit.
 void offer(const Model& model, const Query& query, std::string_view, const Members<Vm>& named,
            std::vector<api::Vm>& views) {
   for (const Vm* vm : named) offer(model, query, vm->name(), *vm, views);

@@ -21,7 +21,7 @@ std::vector<api::Job> list_jobs(const Model& model, const Query& query);
 
 api::CellStatus status_of(const Model& model);
 
-// Those that a job has yet to start moving.
+// The guests that a job has yet to start moving.
 std::vector<const Vm*> waiting_guests(const Model& model, const Job& job);
 
 }  // namespace ferry::fleet

@@ -6,8 +6,8 @@
 
 namespace ferry::forecast {
 
-// What the cores can't tell us: how the links and the guests behave. The defaults are measured, and
-// docs/guides/planning.md says where.
+// How the links and the guests behave, which the protocol's code can't tell us. The defaults are
+// measured, and docs/guides/planning.md says where.
 struct Figures {
   double link_efficiency = 0.94;
   double prepare_s_per_gib = 0.04;

@@ -9,10 +9,10 @@ using migration::PageSet;
 
 constexpr uint64_t kMostCoarsePages = 4096;
 constexpr char kDestination[] = "destination";
-// After a heal, by when either side has noticed all that it will.
+// By this long after a heal, both sides have noticed all that they will.
 constexpr Duration kTimeToSettle = 4 * migration::Settings().silence_limit;
 
-// As net/lane_dialer.cc behaves.
+// The redial times of src/io/net/lane_dialer.cc.
 constexpr Duration kHandshakeTime = 2ms;
 constexpr Duration kSynInterval = 150ms;
 
@@ -94,8 +94,8 @@ bool Move::only_heartbeats_are_due(Time now) const {
          (path_.carries_bulk() || !released_);
 }
 
-// It never passes their next deadline: whatever was slept through beyond that didn't happen to
-// them.
+// The two sides' clock never passes their next deadline, so no timeout fires for time that was
+// skipped.
 void Move::set_cores_clock(Time now) {
   cores_now_ = std::max(cores_now_, std::min(now - skipped_, cores_deadline()));
   skipped_ = now - cores_now_;
@@ -182,8 +182,8 @@ void Move::poll_destination(Time now) {
   poll_destination(now);
 }
 
-// The cores see a clean image after the first pass. The others are charged by arithmetic, at its
-// speed, as time that the guest takes to stop.
+// The two sides see a clean image after the first pass. The later passes are worked out by
+// arithmetic, at the first's speed, and added to the time that the guest takes to stop.
 void Move::begin_later_passes(Time now) {
   stop_at_ = now;
   if (mode_ != api::hybrid || stale_share_) return;

@@ -19,8 +19,8 @@ class Move {
   struct Order {
     uint64_t pages = 0;
     api::Mode mode = api::postcopy;
-    // Unless set, the cores see a large image as fewer, larger pages. Their maps are then small.
-    // And they sleep through stretches in which nothing but heartbeats would pass.
+    // Unless set, the two sides see a large image as fewer, larger pages, so that their maps are
+    // small.
     bool exact = false;
     uint64_t seed = 0;
   };
@@ -36,7 +36,7 @@ class Move {
 
   Move(const Order& order, const Figures& figures, Time now);
 
-  // It prepares at once, but moves nothing until this.
+  // The move is prepared from the start, but sends nothing until this is called.
   void release();
   void cut(Time now, Duration length);
   void set_speed(double bytes_per_s, Time now) {
@@ -89,7 +89,7 @@ class Move {
   Path path_;
 
   Time cores_now_;
-  Duration skipped_{};  // how far that is behind
+  Duration skipped_{};  // how far that clock is behind the forecast's
   Time prepared_at_;
   bool released_ = false;
   std::multimap<Time, migration::LaneId> dials_;  // by when each next tries

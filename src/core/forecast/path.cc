@@ -66,7 +66,7 @@ void Path::cut(Time now, Time until) {
 }
 
 void Path::set_speed(double pages_per_s, Duration ramp, Time now) {
-  // A sweep that had no speed yet has not paid for finding it.
+  // A sweep that is given its first speed is charged the time that the pacer takes to find it.
   if (sweeping_ && pages_per_s_ == 0) position_at_ = std::max(position_at_, now + ramp);
   ramp_ = ramp;
   note_position(now);

@@ -61,7 +61,7 @@ class Path {
   Duration ramp_{};
   bool after_precopy_ = false;
   double position_ = 0;
-  Time position_at_;  // it is still until then
+  Time position_at_;  // the sweep does not advance before this
 };
 
 }  // namespace ferry::forecast

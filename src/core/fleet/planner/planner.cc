@@ -24,7 +24,7 @@ constexpr double kCriticalShare = 0.7;
 constexpr double kCriticalOverMean = 1.25;
 constexpr uint32_t kUsualLinkMbit = 10'000;  // for hosts that haven't said
 
-// Unfinished flows, however they are doing: what the ceilings are about.
+// Counts of unfinished flows, paused ones included. The ceilings apply to these.
 struct Count {
   uint32_t out = 0;
   uint32_t in = 0;
@@ -239,7 +239,8 @@ class Planner {
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
     if (!job.fill && !links.can_send(guest.host)) return Wait::kSourceLink;
 
-    // Room and links only shrink within a pass, so what one guest was refused, so are its likes.
+    // Room and links only shrink within a pass, so once a guest is refused, so are all that are
+    // like it.
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           guest.shunned.empty() && !layout_.hosts[guest.host].open;
     const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label,

@@ -34,7 +34,7 @@ Room::Room(const Layout& layout) {
     if (kinds_.size() == kMaxKinds) break;
     Kind kind{key.first, key.second, 0};
     for (Index host = 0; host < free_.size(); ++host) kind.spare += places(kind, host, free_[host]);
-    if (kind.spare == 0) continue;  // nothing is kept back for a guest that fits nowhere
+    if (kind.spare == 0) continue;  // no room is reserved for a guest that fits nowhere
     kinds_.push_back(kind);
     counts.push_back(count);
   }

@@ -36,7 +36,7 @@ class Packing {
   uint64_t patched_room(Index rack) const { return rack_room_[rack]; }
   bool is_needed(Index host) const { return taken_[host] > 0; }
 
-  // All of a host's guests, the largest first, or none.
+  // Places all of a host's guests, the largest first, or else none of them.
   bool empty(Index source, Guests guests, bool onto_unpatched) {
     std::ranges::stable_sort(guests, std::greater<>(), &Layout::Guest::pages);
     const size_t before = placed_.size();
@@ -189,8 +189,9 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
-  // Least first: empty hosts, unless canaries need guests; those whose guests can stay in their
-  // rack; those of idle racks; and light ones, which add most to the patched room.
+  // The host with the least rank is emptied next. First come empty hosts, unless canaries need
+  // guests; then those whose guests can stay in their rack; then those of idle racks; then lightly
+  // loaded ones, which add most to the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
     const bool wants_guests = layout_.jobs[job_].feeding_canaries;

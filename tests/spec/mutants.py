@@ -1,4 +1,4 @@
-"""Bugs to plant in the model. Each replaces one piece of text, and must fail in the named way."""
+"""Mutants of the models. Each replaces one piece of text, and must fail in the named way."""
 
 from typing import NamedTuple
 
@@ -115,13 +115,13 @@ BUGS = [
         "frees_only_what_has_arrived",
     ),
     Bug(
-        "a split guest is ended on a controller's word that its source is dead",
+        "a split guest is ended because a controller says that its source is dead",
         ":: destination.phase == FINISHED || (destination.phase == REFUSED",
         ":: destination.phase != REFUSED || (destination.phase == REFUSED",
         "lost_only_with_cause",
     ),
     Bug(
-        "a refusal is dropped on a controller's word that the source is dead",
+        "a refusal is dropped because a controller says that the source is dead",
         "(!destination.may_be_committed || destination.guest == GONE)",
         "true",
         "destroys_nothing_needed",
@@ -152,7 +152,7 @@ BUGS = [
         faults=0,
     ),
     Bug(
-        "the review misses a dirty page",
+        "the dirty sync misses a dirty page",
         "source.copied & ~source.dirty",
         "source.copied",
         "sees_only_its_last_write",
