@@ -1,6 +1,6 @@
 """A cut, and a kill of either agent, at each phase of moving a busy 1 GiB guest.
 
-In hybrid mode, `postcopy`, `paused` and `reconcile` lie between the commit and the final dirty sync.
+In hybrid mode, `postcopy`, `paused` and `reconcile` come before the final dirty sync.
 """
 
 import time

@@ -30,6 +30,7 @@ wire::MigrationSpec Record::spec() const {
 
 std::string DestinationRecord::proofs() const {
   const DestinationPhase now = phase;
+  if (now == DestinationPhase::kPrepared) return {};  // a Welcome may be writing them
   // A guest stays on its host with no phase only if its migration has completed.
   const bool finished = now == DestinationPhase::kFinished || now == DestinationPhase::kCompleted ||
                         now == DestinationPhase::kNone;

@@ -1,5 +1,8 @@
 // What a migration keeps in its guest's control block. It is all that survives an agent's crash,
 // which may fall between any two stores: a record is filled in first, and its phase changed last.
+//
+// A migration writes its record under its own lock, and the Host reads some fields without that
+// lock. Each of those is atomic, or is read only in phases in which it is no longer written.
 #pragma once
 
 #include <array>
@@ -24,9 +27,11 @@ constexpr size_t kMaxReasonBytes = 256;
 // An image whose proof is dropped past this limit stays until its guest is deleted.
 constexpr size_t kMaxEarlierProofBytes = 16 * wire::kProofBytes;
 
+// A reader on another thread may overlap with clearing this, which writes only `size`, but not with
+// any other assignment.
 template <size_t kCapacity>
 struct StoredBytes {
-  uint32_t size;
+  std::atomic<uint32_t> size;
   std::array<char, kCapacity> bytes;
 
   std::string_view view() const { return {bytes.data(), std::min<size_t>(size, kCapacity)}; }
@@ -105,7 +110,9 @@ struct DestinationRecord : Record {
   // controller may be wrong, so everything is kept in case the source returns.
   std::atomic<uint32_t> orphaned;
 
-  // The earlier proofs, and this migration's own once it has finished, end to end.
+  // The earlier proofs, and this migration's own once it has finished, concatenated. Empty
+  // while kPrepared, when the source's copy of the guest still reports the earlier ones.
+  // Thread-safe.
   std::string proofs() const;
 };
 

@@ -58,8 +58,10 @@ Result<LaneId> Source::on_hello(const HostId& peer, Epoch hello_epoch, const wir
     // Promise 3: a higher epoch displaces even a channel that looks healthy.
     hello.planned() ? retire_channel(now) : close_channel("the destination dialled again", now);
     resuming_ = record_.receiver != 0;
-    if (!resuming_) record_.lock.assign(hello.lock());
-    record_.receiver = hello.receiver();
+    if (!resuming_) {
+      record_.lock.assign(hello.lock());
+      record_.receiver = hello.receiver();
+    }
     open_channel(hello_epoch);
     lanes_ = hello.lanes();
   } else if (!is_current(lane)) {

@@ -109,7 +109,9 @@ class Rig : public testing::Test, public Machine {
   // Makes the current Host adopt a source guest that an earlier one left. It has not answered yet.
   std::shared_ptr<FakeGuest> find(const FakeGuest& left) {
     const auto guest = std::make_shared<FakeGuest>(actions, left.spec(), left.generation());
-    static_cast<migration::Record&>(guest->outbound_block) = left.outbound_block;
+    guest->outbound_block.stored_spec.assign(left.outbound_block.stored_spec.view());
+    guest->outbound_block.ticket.assign(left.outbound_block.ticket.view());
+    guest->outbound_block.receiver = left.outbound_block.receiver;
     guest->outbound_block.phase = left.outbound_block.phase.load();
     host->adopt(guest, left.saved_tombstone);
     return guest;
