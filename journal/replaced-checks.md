@@ -316,3 +316,8 @@ The step now demands that exactly one host goes down, and that it is the job's c
 round trip in eight should be under that limit. But the test used TCP, whose ACKs draw delays too and hold up the data behind them. In three runs exactly one round
 trip was under 10 ms, and the next quickest took 10.2 to 12.1, so one late wake-up failed the test. It now sends one datagram each way, and six of 60 are under 10 ms.
 The count, the jitter, the seed and both limits are unchanged.
+
+## The audit's patching drill resumes a halted roll
+A failed patch used to end its job, and the drill waited for that. It now halts the job on purpose, so the drill waited for ever. It now does what the runbook says: it leaves the halt
+alone for 2 s, as it did the failed job, retries the host and resumes. `a_failed_patch_keeps_its_host_out` therefore ends at the operator's `retry`, as it did at `uncordon`. The first job of
+each level now completes, so it must also have patched every host. The faults, the seed and the length of the run are unchanged.

@@ -102,6 +102,7 @@ def a_failed_patch_keeps_its_host_out(record):
     hosts = record.sightings("hosts")
     for patch in (patch for patch in record.patch_calls if patch.failed):
         reopenings = record.writes("POST", "hosts", patch.host, "uncordon")
+        reopenings += record.writes("POST", "hosts", patch.host, "retry")
         until = min((c.sent for c in reopenings if c.settled > patch.asked), default=math.inf)
         for call, item in hosts[patch.host]:
             if patch.time < call.sent and call.got < until and record.era(call) is not None:

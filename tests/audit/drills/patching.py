@@ -7,9 +7,9 @@ from tests.audit.drills.operator import Operator
 from tests.lab import sandbox
 from tests.lab.run.runbook import UNGUARDED_ROLL
 
-_DESK = sandbox.ROOT / "patch-worker"
+_NOTES = sandbox.ROOT / "patch-notes"
 # Leaves a note for `attend`, and exits as the answer says.
-_SCRIPT = f"""note={_DESK}/$$
+_SCRIPT = f"""note={_NOTES}/$$
 echo "$(date +%s.%N) $1 $FERRY_HOST $FERRY_RACK $FERRY_CELL" >$note.draft
 mv $note.draft $note.asked
 until [ -e $note.answer ]; do sleep 0.1; done
@@ -18,13 +18,13 @@ exit $(cat $note.answer)
 
 
 def install_patch_command():
-    _DESK.mkdir()
-    (_DESK / "patch.sh").write_text(_SCRIPT)
-    return f"sh {_DESK / 'patch.sh'}"
+    _NOTES.mkdir()
+    (_NOTES / "patch.sh").write_text(_SCRIPT)
+    return f"sh {_NOTES / 'patch.sh'}"
 
 
 class Roller(Operator):
-    """Rolls each level twice, the first time perhaps with a host whose patch fails."""
+    """Rolls each level twice. The first time a host's patch may fail, which halts the roll."""
 
     def prepare(self):
         self._levels = itertools.count(1)
@@ -46,8 +46,26 @@ class Roller(Operator):
             for host in self.hosts:
                 self.reopen(host)
 
+    def expect(self, what, condition):
+        """Whatever it waits for, a halted job may be in the way, even one that a backup revived."""
+        return super().expect(what, lambda: condition() or self._deal_with_halts())
+
+    def _deal_with_halts(self):
+        """As the runbook says: mend and retry each failed host, and resume."""
+        for job in self.client.items("/v1/jobs?limit=10000"):
+            if job["state"] != "paused" or job["cells"] != [self.cell]:
+                continue
+            time.sleep(2)  # the failed host must stay out of service meanwhile
+            if job["request"]["patch_level"] != self._level:
+                self.client.call("POST", f"/v1/jobs/{job['id']}/cancel")
+                continue
+            self._broken = None
+            for failure in job.get("failures", []):
+                self.client.call("POST", f"/v1/hosts/{failure['host']}/retry")
+            self.client.call("POST", f"/v1/jobs/{job['id']}/resume")
+
     def attend(self):
-        for note in _DESK.glob("*.asked"):
+        for note in _NOTES.glob("*.asked"):
             asked, name, *told = note.read_text().split()
             note.unlink()
             host, failed = self.fleet.hosts[name], name == self._broken
