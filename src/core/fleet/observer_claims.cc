@@ -292,6 +292,9 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
   const bool runs = image.state() == Guest::RUNNING || image.state() == Guest::SPLIT;
 
   // A guest that runs here and is not leaving has no later generation, whoever has claimed one.
+  // That includes a later generation on this same host, which a liar can claim by inventing a move.
+  const bool may_correct =
+      !is<Tracked>(seen.whereabouts) || (seen.place.host == &host && may_dispute(host, vm));
   const Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
   if (unproven && contains(unproven->overruled, &host) && is_live_claim(host, vm, image)) {
     if (seen.place.host != &host && seen.place.generation >= here.generation) {
@@ -300,7 +303,7 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
     seen.place = here;
     seen.whole_generation = 0;
     seen.whereabouts = Tracked{};
-  } else if (!is<Tracked>(seen.whereabouts) && here.generation < seen.place.generation &&
+  } else if (may_correct && here.generation < seen.place.generation &&
              is_live_claim(host, vm, image)) {
     seen.place = here;
     seen.whole_generation = 0;

@@ -341,6 +341,33 @@ TEST_F(VerdictsOnALie, WithNoRecordAGuestIsStillNotLostWhenTheLiarDropsIt) {
   EXPECT_EQ(rig.vm("vm").host(), "r0h0");
 }
 
+TEST_F(VerdictsOnALie, AHostWronglyDeclaredDeadOverrulesAGenerationThatALiarGaveIt) {
+  source.cut = third.cut = true;
+  rig.elect();
+  rig.run(10s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  rig.command("declare_dead { host: 'r0h2' }");
+  lie();
+  third.cut = false;
+  rig.run(1s);
+  wire::Report report = rig.hosts.report(third);
+  wire::MigrationReport& side = *report.add_migrations();
+  side.set_role(wire::DESTINATION);
+  wire::MigrationSpec& spec = *side.mutable_spec();
+  spec.set_id("invented");
+  *spec.mutable_vm() = report.guests(0).spec();
+  spec.set_generation(10);
+  spec.set_source("r0h0");
+  spec.set_destination("r0h2");
+  rig.cell->handle_report(report, rig.now);
+  third.images.clear();
+  rig.run(1s);
+  ASSERT_EQ(rig.vm("vm").generation(), 10u);
+  source.cut = false;
+  EXPECT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.vm("vm").generation(), 1u);
+}
+
 TEST_F(VerdictsOnALie, AClaimThatWasNotInAHostsFirstReportIsRefused) {
   source.cut = true;
   rig.elect();
