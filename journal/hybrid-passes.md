@@ -26,7 +26,9 @@ One run of each at d8a21c4, on 32 quiet cores, in hybrid mode:
 | 32 GiB on 25 Gbit/s | 0.38 | 0.39 | 1.8 | 1.25 | 1.61 |
 | the same, on memory never touched before | 0.49 | 0.54 | 2.1 | 1.28 | 2.11 |
 
-The big guest misses its targets of 0.1 s and 1.4, and we have not yet found out why its passes stop so early. **Lost work is several times the
+The big guest misses its targets of 0.1 s and 1.4. Its later passes are of scattered single pages, and those move far below the link's speed:
+in one run on a busy machine, 210,000 and then 100,000 pages a second, against 500,000 in the first pass. The guest writes 200,000 a second, so
+the passes stop shrinking. We have not profiled where those pages lose their time. **Lost work is several times the
 stall that remains.** It comes in faults of about a microsecond, and not in one wait, but a guest that runs flat out pays all of it.
 
 **Wrong guess:** that a fetch arrives once. The simulator repeats packets, and the repeat cleared a bit for an answer that was thrown away.
