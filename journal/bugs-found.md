@@ -85,6 +85,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A move that one host invented kept another host's evacuation open for ever | an independent check | a move that no leader ordered, and that its other end denies, belongs to no job, also after an election (`lying_hosts: a_move_that_a_host_invents…`) |
 | A host that knew a guest's id hid its loss, by claiming to wait for it | an independent check | only a move that the guest's own host has listed can keep it alive (`lying_hosts: a_host_that_claims_to_wait…`) |
 | A real VM whose QEMU hung was reported as running for ever | a check from outside | `ferry-qemu` pings QEMU (`real_vm_hosts: a_qemu_that_hangs…`) |
+| A real VM whose storage was full was reported as running: each `Run` succeeded, and QEMU stopped it again at once | a new test | after a disk error, `Run` waits to see whether the request fails again (`real_vms: full_storage…`) |
 | A real VM never had huge mappings | a new test | its RAM is aligned (`real_vms: huge_mappings…`) |
 | **A real VM moved to a host where its disk's path named another file,** and ran on that one | an independent check | the destination must see the source's lock on each writable disk (`real_vm_hosts: a_host_that_cannot_run_the_vm…`) |
 | A new agent called a live guest dead if its socket had been removed. Its host became safe to reboot, and its split half was destroyed | an independent check | a process that still has the guest's output file open is the guest (`disobedient_guests: a_guest_whose_socket_is_missing…`) |

@@ -321,3 +321,7 @@ The count, the jitter, the seed and both limits are unchanged.
 A failed patch used to end its job, and the drill waited for that. It now halts the job on purpose, so the drill waited for ever. It now does what the runbook says: it leaves the halt
 alone for 2 s, as it did the failed job, retries the host and resumes. `a_failed_patch_keeps_its_host_out` therefore ends at the operator's `retry`, as it did at `uncordon`. The first job of
 each level now completes, so it must also have patched every host. The faults, the seed and the length of the run are unchanged.
+
+## A draft of the test of full storage
+The draft of `real_vms: full_storage…` waited for the VM to finish booting, which a VM that its full disk stops may never do. It now waits only for the VM's creation,
+and demands the error's text in the report, where the draft took any trouble. The stop went unreported all the same, which was [a real fault](bugs-found.md).

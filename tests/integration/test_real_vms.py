@@ -112,6 +112,19 @@ def test_huge_mappings_get_dirty_a_page_at_a_time_and_come_back():
 
 
 @with_linux
+def test_full_storage_stops_the_vm_until_there_is_room():
+    bed = LinuxAgents()
+    system.mount("tmpfs", STORAGE / "small", "size=4m")
+    address, machine = bed.describe(disk=bed.make_disk("small/disk"), loads=["disk"])
+    vm = bed.create(machine, address)  # it may stop before it has finished booting
+    reason = lambda: vm.report().get("condition", {}).get("reason", "")
+    until(lambda: "No space left" in reason(), "the stop to be reported")
+    system.run("mount", "-o", "remount,size=64m", STORAGE / "small")
+    vm.runs_on()
+    bed.move(vm).completes()
+
+
+@with_linux
 def test_device_state_of_megabytes_travels():
     bed = LinuxAgents()
     vm = bed.boot_linux(loads=["video"], change={"vga_pci_slot": 9, "type": "pc"})

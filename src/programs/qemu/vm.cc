@@ -19,6 +19,7 @@ using Status = wire::GuestStatus;
 
 constexpr Duration kIdleInterval = 200ms;
 constexpr Duration kPingInterval = 1s;
+constexpr Duration kTimeToFailAgain = 100ms;
 constexpr Duration kHungAfter = 2s;
 constexpr Duration kBusyInterval = 20ms;
 // The firmware resets the machine once or twice more on its way back up.
@@ -155,6 +156,8 @@ void Vm::on_event(const Json& event) {
     for (FrameRelay& relay : relays_) relay.on_stopped(time);
     record_.on_stop(time);
     if (status().run() == Status::RUNNING) set_run(Status::STOPPED);
+  } else if (name == "BLOCK_IO_ERROR") {
+    disk_error_ = text_at(event, "/data/reason");
   } else if (name == "SHUTDOWN") {
     set_run(Status::SHUT_DOWN);
   } else if (name == "RESET") {
@@ -229,8 +232,7 @@ Result<> Vm::run() {
   const Run before = status().run();
   if (before == Status::SHUT_DOWN) return fail("the VM has shut down");
   if (before == Status::STOPPED || before == Status::LOADED) {
-    // This takes the disks' locks back, so it fails while another host still has them.
-    if (const Result<Json> resumed = qmp_.call("cont"); !resumed) return fail(resumed.error());
+    if (const Result<> resumed = resume(); !resumed) return resumed;
   } else if (before != Status::RUNNING) {
     return fail("the VM has no state to run from");
   }
@@ -241,6 +243,18 @@ Result<> Vm::run() {
     relays_.clear();
   }
   return {};
+}
+
+Result<> Vm::resume() {
+  const bool after_disk_error = !std::exchange(disk_error_, "").empty();
+  // This takes the disks' locks back, so it fails while another host still has them.
+  if (const Result<Json> resumed = qmp_.call("cont"); !resumed) return fail(resumed.error());
+  if (!after_disk_error) return {};
+  // QEMU now repeats the request that failed. If we answered at once, the agent would hear that the
+  // VM runs, though it stops again a moment later, and would never report it.
+  std::this_thread::sleep_for(kTimeToFailAgain);
+  if (const Result<> read = qmp_.read_events(); !read) return read;
+  return disk_error_.empty() ? Result<>() : fail("a disk fails: " + disk_error_);
 }
 
 Result<> Vm::load(std::string_view state) {

@@ -61,6 +61,7 @@ class Vm {
   Result<Fd> save();
   Result<> load_stream(std::string_view stream);
   Result<> wait_for_migration();
+  Result<> resume();
   void ping();
 
   Launched launched_;
@@ -77,6 +78,7 @@ class Vm {
   Fd saved_state_;         // the last Stop's answer, until the VM runs again
   std::string migration_;  // the status of QEMU's own migration, by its last event
   std::string load_failure_;
+  std::string disk_error_;  // why QEMU last stopped the VM by itself
   uint64_t resets_ = 0;
   Duration rebooted_at_{};  // Unix time
   Time ping_at_;
