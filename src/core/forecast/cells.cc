@@ -15,7 +15,7 @@ namespace {
 
 using fleet::Index;
 using fleet::Layout;
-using Cells = std::vector<Layout>;
+using Cells = std::vector<CellLayout>;
 using HostIndex = std::map<std::string, std::pair<Index, Index>>;  // its cell, and its place there
 
 constexpr uint64_t kMaxSketchHosts = 1'000'000;
@@ -58,7 +58,7 @@ Result<> choose_hosts(Cells& cells, const Inventory& inventory, const HostIndex&
 }
 
 // The budgets and selectors of one cell's guests, which are in the order of the layout's.
-void apply_rules(Layout& cell, const Inventory& inventory, const std::string& name,
+void apply_rules(CellLayout& cell, const Inventory& inventory, const std::string& name,
                  const std::vector<const api::Vm*>& guests) {
   fleet::RuleLayout rules(cell);
   std::deque<wire::Report> hosts;
@@ -75,7 +75,9 @@ void apply_rules(Layout& cell, const Inventory& inventory, const std::string& na
     spec.set_name(vm->id());
     *spec.mutable_labels() = vm->labels();
     spec.set_host_selector(vm->host_selector());
-    rules.restrict(cell.guests[index++], spec, fleet::treatment_of(inventory.rules(), spec), {});
+    const fleet::Treatment treatment = fleet::treatment_of(inventory.rules(), spec);
+    if (!treatment.policy.name().empty()) cell.policies[index] = treatment.policy;
+    rules.restrict(cell.guests[index++], spec, treatment, {});
   }
 }
 

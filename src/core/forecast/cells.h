@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <random>
 #include <vector>
 
@@ -9,8 +10,12 @@
 
 namespace ferry::forecast {
 
-// Each cell, with one job that has yet to begin.
-Result<std::vector<fleet::Layout>> lay_out_cells(const Inventory& inventory,
-                                                 std::mt19937_64& random);
+// A cell with one job that has yet to begin.
+struct CellLayout : fleet::Layout {
+  std::map<fleet::Index, api::Rules::Policy> policies;  // of the guests that have one
+  bool has_canary = false;                              // the job's, which other cells wait for
+};
+
+Result<std::vector<CellLayout>> lay_out_cells(const Inventory& inventory, std::mt19937_64& random);
 
 }  // namespace ferry::forecast

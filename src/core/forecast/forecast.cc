@@ -36,17 +36,30 @@ Result<> check(const Inventory& inventory) {
   return fail("times and rates are from 0 to 1,000,000");
 }
 
-// Cells have nothing to do with each other, so each is rolled on whichever core is free.
-std::vector<Tally> roll_all(const std::vector<fleet::Layout>& cells, const Inventory& inventory,
+// Cells try the canary in turn until it has passed in one. The rest are independent of each other,
+// so they are rolled in parallel.
+std::vector<Tally> roll_all(const std::vector<CellLayout>& cells, const Inventory& inventory,
                             const Figures& figures, uint64_t seed) {
   double racks = 0;
   for (const fleet::Layout& cell : cells) racks += cell.racks.size();
   std::vector<Tally> tallies(cells.size());
+  double start_s = 0;
+  const auto roll_one = [&](size_t i, bool has_canary) {
+    CellLayout cell = cells[i];
+    cell.has_canary = has_canary;
+    tallies[i] = roll(std::move(cell), inventory, figures, cells[i].racks.size() / racks, seed + i);
+    tallies[i].seconds += start_s;
+  };
   std::atomic<size_t> next = 0;
+  bool on_trial = inventory.canary_hosts() > 0 && inventory.evacuate().empty();
+  for (; on_trial && next < cells.size(); ++next) {
+    roll_one(next, true);
+    const Tally& tally = tallies[next];
+    on_trial = !tally.canary_passed_s;
+    start_s = on_trial ? tally.seconds : start_s + *tally.canary_passed_s;
+  }
   const auto work = [&] {
-    for (size_t i = next++; i < cells.size(); i = next++) {
-      tallies[i] = roll(cells[i], inventory, figures, cells[i].racks.size() / racks, seed + i);
-    }
+    for (size_t i = next++; i < cells.size(); i = next++) roll_one(i, false);
   };
   std::vector<std::jthread> threads;
   while (threads.size() + 1 < std::min<size_t>(cells.size(), std::thread::hardware_concurrency())) {
@@ -97,7 +110,7 @@ Result<Forecast> simulate(const Inventory& inventory) {
   std::vector<double> hours(runs);
   for (uint32_t run = 0; run < runs; ++run) {
     std::mt19937_64 random(inventory.seed() + run);
-    const Result<std::vector<fleet::Layout>> cells = lay_out_cells(inventory, random);
+    const Result<std::vector<CellLayout>> cells = lay_out_cells(inventory, random);
     if (!cells) return fail(cells.error());
     uint32_t hosts = 0, guests = 0, in_flight = 0, hosts_down = 0;
     for (const fleet::Layout& cell : *cells) hosts += cell.hosts.size();

@@ -50,6 +50,25 @@ TEST(Forecast, KeepsToTheRules) {
   EXPECT_FALSE(predict_text(kTwoRacks + policy)->fits());
 }
 
+TEST(Forecast, APolicySetsAGuestsModeAndBandwidth) {
+  const std::string capped = "rules { policies { name: 'p' bandwidth_mbit: 200 } }";
+  EXPECT_NEAR(predict_text(kTwoRacks + capped)->hours().mean() * 3600, 400, 4);
+  const std::string hybrid = "rules { policies { name: 'p' mode: hybrid } }";
+  EXPECT_EQ(predict_text(kTwoRacks + hybrid)->split_s().mean(),
+            predict_text(kTwoRacks + "mode: hybrid")->split_s().mean());
+}
+
+TEST(Forecast, EveryCellWaitsForTheCanarysSoak) {
+  // The second cell needs three patches in a row. A canary adds the first cell's patch, and a soak.
+  const std::string fleet = R"(
+      hosts { id: "a" cell: "first" memory_mib: 1 }
+      hosts { id: "b" cell: "second" memory_mib: 1 } hosts { id: "c" cell: "second" memory_mib: 1 }
+      hosts { id: "d" cell: "second" memory_mib: 1 }
+      host_link_mbit: 800 patch_s: 1000 max_hosts_down: 2 )";
+  EXPECT_NEAR(predict_text(fleet)->hours().mean() * 3600, 3000, 1);
+  EXPECT_NEAR(predict_text(fleet + "canary_hosts: 1 soak_s: 600")->hours().mean() * 3600, 4600, 35);
+}
+
 TEST(Forecast, StreamsShareAnUplink) {
   EXPECT_NEAR(predict_text(kTwoRacks)->hours().mean() * 3600, 100, 1);
   const Forecast shared = predict_text(kTwoRacks + "rack_uplink_mbit: 800 fill: true").value();

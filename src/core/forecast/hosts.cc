@@ -24,6 +24,7 @@ fleet::Settings settings() {
           .settle_time = 0s,
           .stuck_prepare = kNever,
           .stuck_precopy = kNever,
+          .stuck_job = kNever,
           .ended_migrations_kept = 0};
 }
 
@@ -33,8 +34,8 @@ Index index_of(const std::string& name) { return std::stoul(name.substr(1)); }
 
 }  // namespace
 
-Hosts::Hosts(const fleet::Layout& cell, const Inventory& inventory, Listener listener,
-             uint64_t seed, Time now)
+Hosts::Hosts(const CellLayout& cell, const Inventory& inventory, Listener listener, uint64_t seed,
+             Time now)
     : listener_(std::move(listener)),
       leader_({CellId("plan"), Term(1), now, 0, std::mt19937_64(seed)}, settings(), {}) {
   std::vector<fleet::ListedHost> listed;
@@ -77,7 +78,7 @@ Hosts::Hosts(const fleet::Layout& cell, const Inventory& inventory, Listener lis
   submit(cell, inventory, now);
 }
 
-void Hosts::submit(const fleet::Layout& cell, const Inventory& inventory, Time now) {
+void Hosts::submit(const CellLayout& cell, const Inventory& inventory, Time now) {
   const fleet::Layout::Job& rules = cell.jobs[0];
   api::Command command;
   command.mutable_submit_job()->set_id(kJob);
@@ -91,7 +92,19 @@ void Hosts::submit(const fleet::Layout& cell, const Inventory& inventory, Time n
   for (Index index = 0; index < cell.hosts.size(); ++index) {
     if (cell.hosts[index].job == 0) request.add_hosts(name_of('h', index));
   }
+  if (rules.rolling) {
+    request.set_canary_hosts(inventory.canary_hosts());
+    request.set_soak_s(inventory.soak_s());
+  }
+  const bool follows_canary = request.canary_hosts() > 0 && !cell.has_canary;
+  command.mutable_submit_job()->set_wait_for_canary(follows_canary);
   leader_.handle_command(fleet::CommandId(), command, now);
+  if (follows_canary) {
+    // This cell's time begins when the canary has passed. The caller adds the wait.
+    command.mutable_canary_ended()->set_job(kJob);
+    command.mutable_canary_ended()->set_passed(true);
+    leader_.handle_command(fleet::CommandId(), command, now);
+  }
   job_has_ended_ = !leader_.job(JobId(kJob), {.limit = 0});  // it has no part in this cell
 }
 
@@ -220,8 +233,10 @@ Time Hosts::exchange(Time now) {
     for (const auto& [host, orders] : effects.orders) obey(index_of(host.value), orders);
     for (const fleet::Patch& patch : effects.patches) listener_.patch(index_of(patch.host.value));
     for (const api::Event& event : effects.events) {
+      if (event.kind() != "job") continue;
+      canary_has_passed_ |= event.state() == "canary_passed";
       // Nobody is there to resume a job that has paused itself.
-      job_has_ended_ |= event.kind() == "job" && event.state() != "running";
+      job_has_ended_ |= event.state() != "running" && !event.state().starts_with("canary_");
     }
     busy = !effects.writes.empty() || !with_news_.empty();
   }

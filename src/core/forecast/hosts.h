@@ -7,8 +7,7 @@
 #include <vector>
 
 #include "core/fleet/cell.h"
-#include "core/fleet/planner/layout.h"
-#include "core/forecast/forecast.pb.h"
+#include "core/forecast/cells.h"
 
 namespace ferry::forecast {
 
@@ -32,7 +31,7 @@ class Hosts {
   };
 
   // Submits the job.
-  Hosts(const fleet::Layout& cell, const Inventory& inventory, Listener listener, uint64_t seed,
+  Hosts(const CellLayout& cell, const Inventory& inventory, Listener listener, uint64_t seed,
         Time now);
 
   void note_progress(Index guest, const Progress& progress);
@@ -44,6 +43,7 @@ class Hosts {
   Time exchange(Time now);
 
   bool job_has_ended() const { return job_has_ended_; }
+  bool canary_has_passed() const { return canary_has_passed_; }
   api::Job job() const;
 
  private:
@@ -63,7 +63,7 @@ class Hosts {
     Progress progress;
   };
 
-  void submit(const fleet::Layout& cell, const Inventory& inventory, Time now);
+  void submit(const CellLayout& cell, const Inventory& inventory, Time now);
   wire::Report report(Index index);
   void obey(Index index, const wire::Orders& orders);
   void migrate(Index index, const wire::Orders::Migrate& order);
@@ -74,6 +74,7 @@ class Hosts {
   std::set<Index> with_news_;
   fleet::Cell leader_;
   bool job_has_ended_ = false;
+  bool canary_has_passed_ = false;
 };
 
 }  // namespace ferry::forecast

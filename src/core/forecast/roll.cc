@@ -32,7 +32,8 @@ struct Flight {
 
 class Roll {
  public:
-  Roll(Layout cell, const Inventory& inventory, const Figures& figures, double share, uint64_t seed)
+  Roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
+       uint64_t seed)
       : cell_(std::move(cell)),
         inventory_(inventory),
         figures_(figures),
@@ -53,7 +54,12 @@ class Roll {
 
   Tally run() && {
     call_leader(now());
-    while (!hosts_.job_has_ended() && scheduler_.elapsed() < kLongestRoll) scheduler_.run_next();
+    while (!hosts_.job_has_ended() && scheduler_.elapsed() < kLongestRoll) {
+      scheduler_.run_next();
+      if (hosts_.canary_has_passed() && !tally_.canary_passed_s) {
+        tally_.canary_passed_s = to_seconds(scheduler_.elapsed());
+      }
+    }
     tally_.seconds = to_seconds(scheduler_.elapsed());
     const api::Job::Hosts hosts = hosts_.job().hosts();
     tally_.hosts_unpatched = hosts.total() - hosts.done();
@@ -76,6 +82,11 @@ class Roll {
   Time now() const { return scheduler_.now(); }
   Index rack_of(Index host) const { return cell_.hosts[host].rack; }
   bool is_in_job(const Layout::Guest& guest) const { return cell_.hosts[guest.host].job == 0; }
+
+  const api::Rules::Policy& policy_of(Index guest) const {
+    const auto found = cell_.policies.find(guest);
+    return found == cell_.policies.end() ? api::Rules::Policy::default_instance() : found->second;
+  }
 
   // Faults.
 
@@ -165,8 +176,10 @@ class Roll {
   // The migrations.
 
   void start(Index guest, Index source, Index destination) {
-    const Move::Order order{cell_.guests[guest].pages, inventory_.mode(), inventory_.exact(),
-                            random_()};
+    const api::Rules::Policy& policy = policy_of(guest);
+    const Move::Order order{cell_.guests[guest].pages,
+                            policy.has_mode() ? policy.mode() : inventory_.mode(),
+                            inventory_.exact(), random_()};
     const Index id = flight_of_[guest] = next_flight_++;
     flights_[id] = {guest, source, destination, std::make_unique<Move>(order, figures_, now())};
     wake(id, now());
@@ -234,7 +247,10 @@ class Roll {
     for (auto& [id, flight] : flights_) {
       in_flight += flight.move->has_begun();
       if (!flight.flowing) continue;
-      const double mbit = traffic_.mbit(flight.source, flight.destination);
+      double mbit = traffic_.mbit(flight.source, flight.destination);
+      if (const uint32_t cap = policy_of(flight.guest).bandwidth_mbit()) {
+        mbit = std::min(mbit, cap / figures_.link_efficiency);  // a cap counts page bytes
+      }
       if (std::exchange(flight.mbit, mbit) == mbit) continue;
       flight.move->set_speed(figures_.bytes_per_s(mbit), now());
       wake(id, now());
@@ -258,7 +274,7 @@ class Roll {
     hosts_.end_move(flight.guest, wire::Outcome::COMPLETED);
   }
 
-  const Layout cell_;  // as it was at the start
+  const CellLayout cell_;  // as it was at the start
   const Inventory& inventory_;
   const Figures& figures_;
   std::mt19937_64 weather_;  // only for reboots, so that every variant of a job meets the same
@@ -281,7 +297,7 @@ class Roll {
 
 }  // namespace
 
-Tally roll(Layout cell, const Inventory& inventory, const Figures& figures, double share,
+Tally roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
            uint64_t seed) {
   return Roll(std::move(cell), inventory, figures, share, seed).run();
 }

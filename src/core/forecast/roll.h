@@ -1,8 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "core/fleet/planner/layout.h"
+#include "core/forecast/cells.h"
 #include "core/forecast/figures.h"
 
 namespace ferry::forecast {
@@ -10,7 +11,8 @@ namespace ferry::forecast {
 // What happened in one cell.
 struct Tally {
   double seconds = 0;
-  std::vector<double> moves;  // for each guest
+  std::optional<double> canary_passed_s;  // if it was in this cell, and passed
+  std::vector<double> moves;              // for each guest
   std::vector<double> stall_s;
   std::vector<double> calm_stall_s;
   std::vector<double> split_s;   // for each move
@@ -27,7 +29,7 @@ struct Tally {
 
 // Runs a cell's job to its end under fake time, with the real leader, and the real protocol for
 // each move. `share` is the cell's part of the fleet's racks.
-Tally roll(fleet::Layout cell, const Inventory& inventory, const Figures& figures, double share,
+Tally roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
            uint64_t seed);
 
 }  // namespace ferry::forecast

@@ -71,6 +71,8 @@ struct InventoryOptions {
   uint32_t rack_uplink_mbit = 0;
   double patch_s = 0;
   double window_hours = 0;
+  uint32_t canary_hosts = 1;  // the defaults of a roll
+  uint32_t soak_s = 600;
 };
 
 Exit print_inventory(Client& client, const InventoryOptions& options) {
@@ -86,13 +88,15 @@ Exit print_inventory(Client& client, const InventoryOptions& options) {
     }
     return kept;
   };
-  const Json inventory{
-      {"host_link_mbit", options.host_link_mbit},
-      {"rack_uplink_mbit", options.rack_uplink_mbit},
-      {"patch_s", options.patch_s},
-      {"window_hours", options.window_hours},
-      {"hosts", list("/v1/hosts", {"id", "rack", "cell", "memory_mib"})},
-      {"vms", list("/v1/vms", {"id", "host", "memory_mib", "priority", "anti_affinity"})}};
+  const Json inventory{{"host_link_mbit", options.host_link_mbit},
+                       {"rack_uplink_mbit", options.rack_uplink_mbit},
+                       {"patch_s", options.patch_s},
+                       {"window_hours", options.window_hours},
+                       {"canary_hosts", options.canary_hosts},
+                       {"soak_s", options.soak_s},
+                       {"hosts", list("/v1/hosts", {"id", "rack", "cell", "memory_mib", "labels"})},
+                       {"vms", list("/v1/vms", {"id", "host", "memory_mib", "priority",
+                                                "anti_affinity", "labels", "host_selector"})}};
   fmt::print("{}\n", indented(inventory));
   return Exit::kOk;
 }
@@ -107,10 +111,14 @@ void add_inventory_command(CLI::App& program, Client& client) {
       ->required()
       ->check(at_least(1));
   command.add_option("--rack-uplink-mbit", options->rack_uplink_mbit,
-                     "Of a rack's; by default no limit");
+                     "The speed of a rack's uplink; by default no limit");
   command.add_option("--patch-s", options->patch_s, "How long a patch takes")->check(at_least(0));
-  command.add_option("--window-hours", options->window_hours, "The time that there is")
+  command
+      .add_option("--window-hours", options->window_hours, "The length of the maintenance window")
       ->check(at_least(0));
+  command.add_option("--canary-hosts", options->canary_hosts, "As for 'ferry roll'")
+      ->capture_default_str();
+  command.add_option("--soak-s", options->soak_s, "As for 'ferry roll'")->capture_default_str();
   on_run(command, [&client, options] { return print_inventory(client, *options); });
 }
 
