@@ -25,6 +25,20 @@ host was the canary, and was held back until the store had confirmed a write. Me
 it confirms each patch just before running it. But its confirmation did not look at the job, so a patch that was waiting for the store or for the host's lock was still run after the job had
 halted. The state machine now confirms each order as it releases it, the confirmation needs a running job, and the simulator checks both.
 
+**There could be a canary in every cell.** A test of the forecast showed that a cell's part can end before any canary has passed, as when a roll is submitted again and its first cell is
+patched already. Every other cell then chose a canary of its own, all at once. They now try it in turn. And a canary passed with no guests if every host that had some was silent for the
+length of the soak. It now waits for them.
+
+## Budgets across cells
+Replicas are spread over racks on purpose, so a budget that counts within one cell fails the very groups that need it. The options were argued, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| give each cell a fixed share, as with a job's ceilings | the usual budget is 1, which can't be shared |
+| a key in the store for each place | a lost or restored store frees places that are in use, and a dead leader's keys need clearing |
+| break ties between claims by their age | unsafe: the younger claim may have been granted before the older one was visible |
+| claim first, then ask every cell, and retry after a random delay | (kept) it stores nothing, but needs every cell to have a leader |
+
 ## Time left
 The aim was an error within 20% from a quarter of the way through the main job without its faults. It is narrowly missed. Each row is one run on a busy machine; "an eighth" has an eighth of
 the memory and of the links' speed.

@@ -35,6 +35,17 @@ void let_go(Effects& held, Effects& effects) {
   append(effects.events, held.events);
 }
 
+Places moving_guests(const Model& model) {
+  Places moving;
+  for (const Migration* migration : model.totals->in_flight) {
+    if (migration->status->one_sided) continue;
+    for (const Treatment::Group& group : model.treatment_of(**migration->vm).groups) {
+      ++moving[group.name];
+    }
+  }
+  return moving;
+}
+
 template <typename Item, typename... Options>
 auto show(const Model& model, const Item* item, Options... options) {
   return item ? std::optional(view_of(model, *item, options...)) : std::nullopt;
@@ -176,7 +187,7 @@ void Cell::handle_approval(const MigrationId& id, const std::string& failure, Ti
     model.edit(*migration).awaits_approval = false;
     model.plan_due = true;
   } else {
-    abort_migration(model, *migration, "the command before the move failed: " + failure);
+    abort_migration(model, *migration, std::string(kApprovalRefused) + failure);
   }
   parts_->settle();
 }
@@ -204,6 +215,20 @@ Effects Cell::poll(Time now) {
   // While an order waited for the store, its host may have left the wave, or its job have halted.
   std::erase_if(effects.patches, [&](const Patch& patch) { return !confirm_patch(patch, now); });
   return effects;
+}
+
+api::BudgetPlaces Cell::claim_budgets() {
+  Model& model = parts_->model;
+  return model.budget_claims.claim(model.leadership.random(), moving_guests(model));
+}
+
+api::BudgetPlaces Cell::held_budgets() const {
+  return parts_->model.budget_claims.held(moving_guests(parts_->model));
+}
+
+void Cell::settle_budgets(const api::BudgetPlaces& elsewhere) {
+  Model& model = parts_->model;
+  model.plan_due |= model.budget_claims.settle(elsewhere, moving_guests(model));
 }
 
 Time Cell::next_plan_at() const {

@@ -43,6 +43,10 @@ class Cell {
   void handle_patched(const Patch& patch, const std::string& failure, Time now);
   // Likewise, for the command that runs before a move.
   void handle_approval(const MigrationId& id, const std::string& failure, Time now);
+  // See budget_claims.h. Settle each claim that has places, after asking the other cells.
+  api::BudgetPlaces claim_budgets();
+  api::BudgetPlaces held_budgets() const;
+  void settle_budgets(const api::BudgetPlaces& elsewhere);
 
   // Also runs the timers and the planner. Call it after each input or run of inputs, and every 10
   // to 50 ms besides; it costs next to nothing when nothing is due.

@@ -152,6 +152,8 @@ class Survey {
     return selector.empty() ? "" : "it may go only to hosts that match " + selector;
   }
 
+  void limit_budgets(const Places& granted) { rules_.limit_budgets(granted); }
+
   Layout layout;
   std::vector<const Job*> jobs;
   std::vector<const Host*> hosts;
@@ -335,9 +337,11 @@ void dispatch(Model& model, Scope scope) {
     reconcile(model);
     any_job |= job.active();
   }
+  const Places granted = model.budget_claims.take_grants();
   if (!any_job && model.totals->in_flight.empty()) return;
 
   Survey survey(model, scope);
+  if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
   std::vector<bool> stuck(survey.jobs.size());
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const Layout::Job& rules = survey.layout.jobs[job];
@@ -364,6 +368,9 @@ void dispatch(Model& model, Scope scope) {
     Vm::Plan& plan = survey.guests[index]->plan;
     plan.wait = no_turn_will_come ? Wait::kNoRoom : moves.waits[index];
     plan.misfit = survey.misfit(index, plan.wait);
+    if (plan.wait == Wait::kBudget) {
+      model.budget_claims.note_waiting(model.treatment_of(*survey.guests[index]));
+    }
   }
   for (const auto& [index, destination, parked] : moves.starts) {
     const Layout::Guest& guest = survey.layout.guests[index];

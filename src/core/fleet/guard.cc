@@ -136,6 +136,9 @@ RollCounts count_hosts(const Model& model, const Job& job) {
       ++counts.waiting;
       counts.waiting_loaded += status.waiting_guests > 0;
     }
+    counts.silent_loaded += host->phase() <= Phase::EMPTYING && !status.reachable &&
+                            !is_written_off(model, job, *host) &&
+                            std::ranges::any_of(*host->vms, may_come);
     if (!takes_part(model, job, *host)) continue;
     counts.patched += done;
     // A host that falls silent before its patch does not hold up the others.
@@ -192,14 +195,18 @@ void note_progress(const Model& model, const Job& job) {
   }
 }
 
-// Time on trial or paused says nothing of the pace of the moves. The store hears now and then.
+// Adds up the time from which a roll's pace is worked out. It leaves out pauses, and the waits for
+// the canary and for the first patches, which do not recur. While the roll is still narrow, its
+// time counts only in part. The sum is stored only now and then.
 void note_work(Model& model, const Job& job) {
   constexpr Duration kRecordEvery = 30s;
   Job::Watch& watch = job.watch;
   const Time since = std::exchange(watch.worked_at, model.awake()).value_or(model.awake());
-  const bool on_trial = watch.allowance.only_canaries_go_down && model.totals->in_flight.empty();
-  if (!job.is(api::JobRequest::rolling) || !job.may_start_moves() || on_trial) return;
-  watch.unrecorded_work += model.awake() - since;
+  const bool is_starting = watch.allowance.only_canaries_go_down || job.record->patches() == 0;
+  if (!job.is(api::JobRequest::rolling) || !job.may_start_moves()) return;
+  if (is_starting && model.totals->in_flight.empty()) return;
+  const double share = share_of_full_width(job.status->hosts_done, full_width(job));
+  watch.unrecorded_work += from_seconds(to_seconds(model.awake() - since) * share);
   if (watch.unrecorded_work < kRecordEvery) return;
   model.edit(job).set_working_s(job.record->working_s() +
                                 to_seconds(std::exchange(watch.unrecorded_work, {})));
@@ -226,6 +233,7 @@ void weigh_ended_moves(Model& model) {
     }
     ++watch.failed_moves;
     watch.last_move_failure = move.failure;
+    if (move.failure.starts_with(kApprovalRefused)) continue;  // no host is to blame
     // A refusal is the destination's doing, unless the guest is odd. Anything else may be the
     // source's.
     const bool refused = move.failure.starts_with("the destination refused");

@@ -32,14 +32,17 @@ double usual_patch_s(const Model& model, const Job& job) {
   return to_seconds(longest);
 }
 
-// The moves go at the pace that they have kept so far, but no faster than the fullest host can send
-// over its link. The last host's patch comes after the last move. A ceiling on hosts down may make
-// the patches the slower part.
-double time_left_of_roll_s(const Model& model, const Job& job, const api::Job& view) {
-  const double patch_s = usual_patch_s(model, job);
-  double patches_left_s = 0;
-  double last_patch_s = 0;
+// What a roll has yet to do in this cell.
+struct Backlog {
+  double hosts = 0;
+  double patches_s = 0;     // all of them, end to end
+  double last_patch_s = 0;  // the one with the most time to go
   double most_bytes_on_a_host = 0;
+  double link_bytes_per_s = 0;  // the fastest that a host declares
+};
+
+Backlog backlog_of(const Model& model, const Job& job, double patch_s) {
+  Backlog backlog;
   for (const Host* host : job.status->hosts) {
     if (host->phase() > Phase::PATCHING) continue;
     const Time since = std::max(host->intent->phase_since, model.leadership.start);
@@ -51,21 +54,47 @@ double time_left_of_roll_s(const Model& model, const Job& job, const api::Job& v
       const double total = figures.bytes_total();
       bytes += total > 0 ? total - figures.bytes_done() : to_bytes(move->spec.vm().pages());
     }
-    most_bytes_on_a_host = std::max(most_bytes_on_a_host, bytes);
-    patches_left_s += std::max(0.0, patch_s - spent_s);
-    last_patch_s = std::max(last_patch_s, patch_s - spent_s);
+    ++backlog.hosts;
+    backlog.patches_s += std::max(0.0, patch_s - spent_s);
+    backlog.last_patch_s = std::max(backlog.last_patch_s, patch_s - spent_s);
+    backlog.most_bytes_on_a_host = std::max(backlog.most_bytes_on_a_host, bytes);
+    backlog.link_bytes_per_s =
+        std::max(backlog.link_bytes_per_s, host->report->link_mbit() * 1e6 / 8);
   }
+  return backlog;
+}
+
+// Returns 0 if there is nothing to go by yet.
+double time_left_of_roll_s(const Model& model, const Job& job, const api::Job& view) {
+  const double patch_s = usual_patch_s(model, job);
+  const Backlog backlog = backlog_of(model, job, patch_s);
   const double bytes_left = view.bytes_total() - view.bytes_done();
-  if (bytes_left > 0 && view.bytes_done() == 0) return 0;  // there is no pace to go by
+  if (bytes_left > 0 && view.bytes_done() == 0) return 0;
+  const bool at_link_speed = !job.request().fill() && job.request().bandwidth_mbit() == 0;
+  const double flow = model.peaks->flow > 0 ? model.peaks->flow : backlog.link_bytes_per_s;
+  const double fullest_s = flow > 0 ? backlog.most_bytes_on_a_host / flow : 0;
+
+  // Until a roll has widened, its pace is far below what it will reach, so count waves instead.
+  const double width = full_width(job);
+  if (job.request().canary_hosts() > 0 && job.status->hosts_done < 2 * width) {
+    const double waves =
+        backlog.hosts / width + waves_lost_to_widening(job.status->hosts_done, width);
+    return std::max(waves, 1.0) * (fullest_s + patch_s) + view.canary().soak_left_s();
+  }
+
+  // The moves keep the pace that they have had so far, but the end is slower, as fewer hosts are
+  // left to send. Graham's bound for list scheduling limits that tail by the fullest host's own
+  // time, and half of the bound is expected.
   const double working_s = job.record->working_s() + to_seconds(job.watch.unrecorded_work);
-  const double flow = model.peaks->flow;
-  const double moves_s =
-      std::max(bytes_left > 0 ? bytes_left / view.bytes_done() * working_s : 0,
-               flow > 0 && !job.request().fill() && job.request().bandwidth_mbit() == 0
-                   ? most_bytes_on_a_host / flow
-                   : 0);
+  double moves_s = bytes_left > 0 ? bytes_left / view.bytes_done() * working_s : 0;
+  if (at_link_speed && moves_s > 0 && flow > 0) {
+    const double senders = std::max(bytes_left / moves_s / flow, 1.0);
+    moves_s = std::max(moves_s + fullest_s * (1 - 1 / senders) / 2, fullest_s);
+  }
+  // The last patch follows the last move. A ceiling on hosts down may make the patches the slower
+  // part.
   const uint32_t at_once = job.record->max_hosts_down();
-  return std::max(moves_s + last_patch_s, at_once > 0 ? patches_left_s / at_once : 0) +
+  return std::max(moves_s + backlog.last_patch_s, at_once > 0 ? backlog.patches_s / at_once : 0) +
          view.canary().soak_left_s();
 }
 
@@ -79,6 +108,17 @@ std::vector<std::string> unresolved_failures(const Job& job) {
     failures.push_back(host->name() + ": " + record.patch_failure());
   }
   return failures;
+}
+
+double full_width(const Job& job) {
+  if (job.request().canary_hosts() == 0) return 1;
+  double width = 0;
+  for (const Host* host : job.status->hosts) {
+    const double pages = host->status->recorded.memory_pages;
+    if (pages > 0) width += std::max(0.0, 1 - host->status->used_pages / pages);
+  }
+  const uint32_t ceiling = job.record->max_hosts_down();
+  return std::max(1.0, ceiling > 0 ? std::min<double>(width, ceiling) : width);
 }
 
 std::string why_not_resumable(const Model& model, const Job& job) {

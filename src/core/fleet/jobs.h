@@ -8,6 +8,9 @@
 
 namespace ferry::fleet {
 
+// Begins the reason of a move that the operator's own command stopped.
+constexpr std::string_view kApprovalRefused = "the command before the move failed: ";
+
 bool covers(const api::JobRequest& request, const Host& host);
 
 // Takes the host into the job. An urgent evacuation may take it from a rolling job, for good.

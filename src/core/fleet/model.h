@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "core/fleet/budget_claims.h"
 #include "core/fleet/compatibility.h"
 #include "core/fleet/effects.h"
 #include "core/fleet/planner/planner.h"
@@ -217,6 +218,7 @@ class Model {
   std::vector<const Host*> orders_due;  // see recheck_orders()
   std::vector<const Host*> newcomers;   // first heard since the jobs last looked
   std::vector<EndedMove> ended_moves;   // likewise
+  BudgetClaims budget_claims;
   bool plan_due = true;
   Stamp stamp = 1;              // of the next orders
   uint64_t batch = 1;           // the number of the writes being gathered

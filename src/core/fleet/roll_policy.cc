@@ -69,7 +69,7 @@ Canary::State Canaries::step(const Request& request, const RollCounts& counts, T
     soaking_since_.reset();
     return Canary::patching;
   }
-  const bool more_may_come = counts.feeders_sending > 0 ||
+  const bool more_may_come = counts.feeders_sending > 0 || counts.silent_loaded > 0 ||
                              (counts.feeders < std::min(counts.canaries, counts.most_feeders) &&
                               counts.waiting_loaded > 0);
   if (request.soak_s() > 0 && counts.canaries_loaded < counts.canaries && more_may_come) {
@@ -99,6 +99,18 @@ Allowance allowance_for(const Request& request, Canary::State state, const RollC
           .only_canaries_go_down = true,
           .feeding_canaries = true};
   }
+}
+
+double share_of_full_width(uint32_t patched, double widest) {
+  return std::min(1.0, std::max(1U, kGrowth * patched) / widest);
+}
+
+double waves_lost_to_widening(uint32_t patched, double widest) {
+  double lost = 0;
+  for (; share_of_full_width(patched, widest) < 1; patched += std::max(1U, kGrowth * patched)) {
+    lost += 1 - share_of_full_width(patched, widest);
+  }
+  return lost;
 }
 
 void Strikes::note_failure(const std::string& host, const std::string& cause) {

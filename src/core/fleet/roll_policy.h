@@ -45,6 +45,7 @@ struct RollCounts {
   // Other hosts that were begun to give the canaries guests, and those that still have some.
   uint32_t feeders = 0;
   uint32_t feeders_sending = 0;
+  uint32_t silent_loaded = 0;          // hosts that could feed the canaries, if they were in touch
   uint32_t most_feeders = UINT32_MAX;  // they stay emptied, and the job's ceiling counts them
 };
 
@@ -68,6 +69,12 @@ class Canaries {
 
 Allowance allowance_for(const api::JobRequest& request, api::Canary::State state,
                         const RollCounts& counts);
+
+// After its canary a roll is narrow for some waves, so its pace says little until it has widened.
+// `widest` is the most hosts that it could have under way. This gives the share of those that it
+// may have now; and how many more waves it will need because the next ones are narrow.
+double share_of_full_width(uint32_t patched, double widest);
+double waves_lost_to_widening(uint32_t patched, double widest);
 
 // Tells a bad host from a bad guest or a bad source: a host is blamed only for failures that have
 // nothing but the host in common.

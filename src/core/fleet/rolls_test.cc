@@ -48,6 +48,18 @@ TEST(Rolls, NoOtherHostGoesDownUntilTheCanaryHasCarriedGuestsForTheWholeSoak) {
   EXPECT_EQ(patched_hosts(rig), 8U);
 }
 
+TEST(Rolls, ACanaryDoesNotPassEmptyWhileTheHostsWithGuestsAreSilent) {
+  Rig rig(1, 3, 2048);
+  rig.create("vm", "r0h2", 512);
+  rig.hosts["r0h2"].cut = true;
+  rig.run(5s);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 10");
+  rig.run(60s);
+  EXPECT_EQ(patched_hosts(rig), 1U);
+  rig.hosts["r0h2"].cut = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   Rig rig(2, 4, 2048);
   populate(rig, 2);
@@ -154,6 +166,59 @@ TEST(Rules, ABudgetHoldsAcrossAChangeOfLeader) {
   rig.elect();
   set_rules(rig, rules);
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(most, 2U);
+}
+
+// The steps of the cells' claims interleave at random, and leaders change between any two.
+TEST(Rules, ABudgetHoldsAcrossCells) {
+  struct Claimant {
+    Rig rig{2, 3, 4096, {.budgets_span_cells = true}};
+    std::optional<api::BudgetPlaces> elsewhere;
+    size_t next_to_ask = 0;
+  };
+  const std::string rules = "budgets { name: 'all' max_moving: 2 }";
+  std::array<Claimant, 3> cells;
+  for (Claimant& cell : cells) {
+    populate(cell.rig, 2);
+    set_rules(cell.rig, rules);
+    cell.rig.submit("hosts: 'r0' fill: true");
+  }
+  const auto take_a_step = [&](Claimant& cell) {
+    if (!cell.elsewhere) {
+      const api::BudgetPlaces claim = cell.rig.cell->claim_budgets();
+      if (!claim.places().empty()) cell.elsewhere.emplace().set_claim(claim.claim());
+      cell.next_to_ask = 0;
+    } else if (cell.next_to_ask == cells.size()) {
+      cell.rig.cell->settle_budgets(*std::exchange(cell.elsewhere, std::nullopt));
+    } else if (const Claimant& other = cells[cell.next_to_ask++]; &other != &cell) {
+      if (!other.rig.cell->ready()) cell.elsewhere->set_incomplete(true);
+      const api::BudgetPlaces held = other.rig.cell->held_budgets();
+      for (const auto& [group, places] : held.places()) {
+        (*cell.elsewhere->mutable_places())[group] += places;
+      }
+    }
+  };
+  const auto has_ended = [](const Claimant& cell) { return cell.rig.job().ended_at() > 0; };
+  std::mt19937_64 random(1);
+  size_t most = 0;
+  for (int step = 0; step < 20'000 && !std::ranges::all_of(cells, has_ended); ++step) {
+    size_t moving = 0;
+    for (Claimant& cell : cells) {
+      if (random() % (cell.elsewhere ? 2 : 20) == 0) take_a_step(cell);
+      if (random() % 200 == 0) {
+        cell.rig.elect();
+        set_rules(cell.rig, rules);
+      }
+      cell.rig.step();
+      for (const auto& [name, host] : cell.rig.hosts.hosts) {
+        for (const auto& [vm, image] : host.images) {
+          moving += image.guest.state() == wire::GuestReport::SPLIT;
+        }
+      }
+    }
+    most = std::max(most, moving);
+  }
+  for (const Claimant& cell : cells) EXPECT_EQ(cell.rig.job().state(), api::Job::completed);
   EXPECT_EQ(most, 2U);
 }
 

@@ -101,6 +101,14 @@ void RuleLayout::add_moving(const Treatment& treatment) {
   }
 }
 
+void RuleLayout::limit_budgets(const Places& granted) {
+  for (const auto& [group, budget] : budgets_) {
+    const auto places = granted.find(group);
+    layout_.budgets[budget] =
+        places == granted.end() ? 0 : std::min(layout_.budgets[budget], places->second);
+  }
+}
+
 void RuleLayout::restrict(Layout::Guest& guest, const wire::VmSpec& spec,
                           const Treatment& treatment, const api::JobRequest& request) {
   const bool forbidden = !treatment.why_forbidden().empty();

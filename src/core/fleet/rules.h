@@ -19,6 +19,9 @@ Result<> check_rules(const api::Rules& rules);
 wire::Labelled labelled(const wire::Report& host);
 wire::Labelled labelled(const wire::VmSpec& guest);
 
+// For each group of guests that has a budget, a number of moves.
+using Places = std::map<std::string, uint32_t>;
+
 // What the rules say of one guest.
 struct Treatment {
   struct Group {
@@ -49,6 +52,8 @@ class RuleLayout {
   void add_moving(const Treatment& treatment);
   void restrict(Layout::Guest& guest, const wire::VmSpec& spec, const Treatment& treatment,
                 const api::JobRequest& request);
+  // Call it last. No group may then start more moves than it has places here.
+  void limit_budgets(const Places& granted);
 
  private:
   Index budget_of(const Treatment::Group& group);

@@ -17,7 +17,7 @@ ferry_library(ferry_controller
   services/event_log.cc services/host_command.cc services/host_keys.cc services/hosts_file.cc services/rules_file.cc
   services/metrics.cc services/patch_locks.cc
   cells/answers.cc cells/cell_worker.cc cells/workers.cc cells/fleet_port.cc cells/job_sampler.cc
-  cells/leaders.cc cells/paging.cc cells/cell_leader.cc cells/turns.cc
+  cells/leaders.cc cells/paging.cc cells/cell_leader.cc cells/turns.cc cells/budget_broker.cc
   api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc
   api/jobs.cc api/router.cc api/submit_job.cc api/tokens.cc api/views.cc api/webhooks.cc
   LINKS ferry_controller_messages ferry_control_net ferry_dashboard ferry_fleet ferry_requests

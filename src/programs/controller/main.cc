@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "programs/controller/api/router.h"
 #include "programs/controller/api/webhooks.h"
+#include "programs/controller/cells/budget_broker.h"
 #include "programs/controller/cells/fleet_port.h"
 #include "programs/controller/cells/job_sampler.h"
 #include "programs/controller/cells/turns.h"
@@ -133,6 +134,7 @@ net::Monitoring monitoring_of(const Services& services) {
   net::EventLoop api_store_loop;
   Leaders leaders(services, workers, api_loop);
   Turns turns(election, leaders, api_loop);
+  BudgetBroker budget_broker(services, leaders, api_loop);
   JobSampler sampler(leaders, api_loop);
   const ApiParts api_parts{services, leaders, sampler.history(), api_loop, api_store_loop};
   const Router router(api_parts, tokens, monitoring_of(services));

@@ -59,6 +59,9 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
                  "Silence after which a guest is reported presumed_lost")
       ->check(CLI::Range(0.1, 1e9));
+  app.add_option("--stuck-after-s", options.stuck_after_s,
+                 "Time without progress after which a job needs attention")
+      ->check(CLI::Range(1.0, 1e9));
   // A batch of events is dropped whole, and may hold thousands.
   app.add_option("--events-kept", options.events_kept, "How many of the newest events are kept")
       ->check(CLI::Range(10'000, 10'000'000));

@@ -32,6 +32,7 @@ struct Options {
   uint32_t max_in_flight = 2000;
   api::Mode default_mode = api::postcopy;
   double presume_lost_after_s = 300;
+  double stuck_after_s = 300;
   size_t events_kept = 100'000;
   size_t migrations_kept = 5000;
 };

@@ -230,10 +230,17 @@ class Planner {
 
   using Choice = std::variant<Index, Wait>;
 
+  // The budget is looked at last, so that the cell claims places only for guests that could start.
   Choice choose(const Guest& guest, const Links& links) {
-    const Layout::Job& job = layout_.jobs[guest.job];
+    const Choice choice = choose_destination(guest, links);
     const auto is_spent = [&](Index budget) { return budgets_[budget] == 0; };
-    if (std::ranges::any_of(guest.budgets, is_spent)) return Wait::kBudget;
+    const bool held_back =
+        std::holds_alternative<Index>(choice) && std::ranges::any_of(guest.budgets, is_spent);
+    return held_back ? Wait::kBudget : choice;
+  }
+
+  Choice choose_destination(const Guest& guest, const Links& links) {
+    const Layout::Job& job = layout_.jobs[guest.job];
     if (!below(all_flows_, layout_.max_in_flight)) return Wait::kJobCeiling;
     if (!below(job_flows_[guest.job], job.max_in_flight)) return Wait::kJobCeiling;
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
@@ -390,7 +397,7 @@ std::string_view describe(Wait wait) {
     case Wait::kGuestBusy:
       return "it is starting, being verified, or just out of a failed move";
     case Wait::kBudget:
-      return "as many of its group are moving as its disruption budget allows";
+      return "it waits for a place in its disruption budget";
     case Wait::kJobCeiling:
       return "as many are in flight as the ceiling allows";
     case Wait::kHostCeiling:

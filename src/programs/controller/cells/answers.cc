@@ -120,6 +120,11 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::kSurvey:
       survey(cell, question.survey(), answer);
       break;
+    case Question::kHeldBudgets:
+      *answer.mutable_budgets() = cell.held_budgets();
+      break;
+    case Question::kClaimBudgets:
+    case Question::kSettleBudgets:
     case Question::kCommand:
     case Question::kConsole:
     case Question::QUESTION_NOT_SET:

@@ -66,8 +66,10 @@ void CellLeader::begin(const Result<std::vector<store::Entry>>& entries) {
       .power_probe = services_.power_probe.exists(),
       .health_command = services_.health_command.exists(),
       .before_move_command = services_.before_move_command.exists(),
+      .budgets_span_cells = true,
       .max_in_flight = max_in_flight_,
       .presume_lost_after = from_seconds(services_.options.presume_lost_after_s),
+      .stuck_job = from_seconds(services_.options.stuck_after_s),
       .ended_migrations_kept = services_.options.migrations_kept};
   state_machine_.emplace(fleet::Leadership{cell_, term_, now(), unix_seconds(), random_number},
                          settings, records);
@@ -131,6 +133,13 @@ void CellLeader::answer(const Question& question, OnAnswer on_answer) {
     ++last_command_.value;
     commands_.emplace(last_command_, std::move(on_answer));
     state_machine_->handle_command(last_command_, question.command(), now());
+  } else if (question.has_claim_budgets()) {
+    Answer answer;
+    *answer.mutable_budgets() = state_machine_->claim_budgets();
+    return on_answer(std::move(answer));
+  } else if (question.has_settle_budgets()) {
+    state_machine_->settle_budgets(question.settle_budgets());
+    on_answer({});
   } else {
     Answer answer = look_up(*state_machine_, question);
     if (answer.has_status()) services_.host_keys.add_concerns(*answer.mutable_status());

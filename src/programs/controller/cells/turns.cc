@@ -31,18 +31,23 @@ void Turns::look_for_waiting_parts() {
   }
 }
 
-// A first cell that ends with no verdict on the patch had no host to try it on.
-void Turns::follow_canary(const std::string& cell, const api::Job& part) {
-  Question question;
-  question.set_job(part.id());
-  leaders_.ask(part.cells(0), question, [=, this, job = part.id()](const Answer& answer) {
-    if (answer.jobs().empty()) return;
-    const bool passed = answer.jobs(0).canary().state() == api::Canary::passed;
-    if (!passed && !has_ended(answer.jobs(0))) return;
+// The canary is in the job's first cell. That cell's part may end before any canary has passed, as
+// when its hosts were all patched already. The next cell then has the canary, and so on, so that
+// the patch is never on trial in two cells at once.
+void Turns::follow_canary(const std::string& cell, const api::Job& part, int index) {
+  const auto stop_waiting = [=, this, job = part.id()](bool passed) {
     Question news;
     news.mutable_command()->mutable_canary_ended()->set_job(job);
     news.mutable_command()->mutable_canary_ended()->set_passed(passed);
     leaders_.ask(cell, news, [](const Answer&) {});
+  };
+  if (index == part.cells_size() || part.cells(index) == cell) return stop_waiting(false);
+  Question question;
+  question.set_job(part.id());
+  leaders_.ask(part.cells(index), question, [=, this](const Answer& answer) {
+    if (answer.jobs().empty()) return;
+    if (answer.jobs(0).canary().state() == api::Canary::passed) return stop_waiting(true);
+    if (has_ended(answer.jobs(0))) follow_canary(cell, part, index + 1);
   });
 }
 

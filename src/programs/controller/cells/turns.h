@@ -17,7 +17,7 @@ class Turns {
   void look_for_waiting_parts();
   void release_after(const std::string& earlier_cell, const std::string& cell,
                      const std::string& job);
-  void follow_canary(const std::string& cell, const api::Job& part);
+  void follow_canary(const std::string& cell, const api::Job& part, int index = 0);
   void spread_halt(const std::string& cell, const api::Job& part);
 
   const Election& election_;
