@@ -62,6 +62,10 @@ class Fleet(Agents, Deployment):
         assert "No: it has halted itself" in page and "A job has halted itself" in page
         return job
 
+    def needs_attention(self, title):
+        until(lambda: title in self.ferry("status").stdout, f"the CLI to say '{title}'")
+        assert title in self.dashboard()
+
     def ends(self, state="completed"):
         assert self.await_job(lambda job: "ended_at" in job)["state"] == state
 
@@ -228,3 +232,139 @@ def test_rules_and_the_commands_around_moves_hold_across_a_change_of_leader():
     assert len(spans) == 4 and all(a[1] < b[0] for a, b in zip(spans, spans[1:]))
     assert all(end - start > 0.5 for start, end in spans)  # 8 MiB at 80 Mbit/s
     assert {move.destination for move in moves} == {fleet.a.name}
+
+
+def with_rules(**rules):
+    path = sandbox.ROOT / "rules.json"
+    path.write_text(json.dumps(rules))
+    return {"rules-file": path}
+
+
+def most_split_at_once(fleet, since=0):
+    moves = [move for move in fleet.migrations.all() if move.has("finished")]
+    spans = [(move.first("committed"), move.first("finished")) for move in moves]
+    starts = [start for start, _ in spans if start > since]
+    return max(sum(start <= moment < end for start, end in spans) for moment in starts)
+
+
+@sandboxed
+def test_a_budget_holds_across_cells_and_a_change_of_leader():
+    flags = with_rules(budgets=[{"name": "one", "max_moving": 1}])
+    fleet = Fleet(guests=0, flags=flags, racks=2, racks_per_cell=1)
+    sources = [fleet.hosts[hosts[0]] for hosts in fleet.topology.racks.values()]
+    for number in range(6):
+        fleet.create(f"db{number}", sources[number % 2])
+    hosts = [host.name for host in sources]
+    fleet.submit({"kind": "evacuate", "hosts": hosts, "fill": True, "bandwidth_mbit": 60})
+    until(lambda: "disruption budget" in fleet.must(f"job show {fleet.job_id}"), "a guest to wait")
+    until(lambda: fleet.moves("&state=postcopy"), "a move")
+    fleet.heal(fleet.fault("crash", "c0"))
+    fleet.ends()
+    assert len(fleet.moves("&state=completed")) == 6 and most_split_at_once(fleet) == 1
+
+
+@sandboxed
+def test_a_running_jobs_ceiling_is_raised_and_lowered():
+    fleet = Fleet(guests=0)
+    for number in range(6):
+        fleet.create(f"vm{number}", fleet.a)
+    slowly = {"fill": True, "max_in_flight": 1, "bandwidth_mbit": 1}  # over a minute for each
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]} | slowly)
+    until(lambda: fleet.moves("&state=postcopy"), "the first move")
+    assert len(fleet.moves()) == 1
+    fleet.must(f"job change {fleet.job_id} --max-in-flight 3")
+    until(lambda: len(fleet.moves("&state=postcopy")) == 3, "three moves at once")
+    assert len(fleet.moves()) == 3
+    fleet.must(f"job change {fleet.job_id} --max-in-flight 1 --bandwidth-mbit 100")
+    lowered = time.time()
+    fleet.ends()
+    assert most_split_at_once(fleet) == 3 and most_split_at_once(fleet, since=lowered) == 1
+
+
+@sandboxed
+def test_failing_moves_make_one_job_stuck_and_halt_another():
+    gate = sandbox.ROOT / "gate"
+    fleet = Fleet(flags={"before-move-command": f"test -e {gate} && true", "stuck-after-s": 2})
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
+    assert "time_left_s" not in fleet.await_job(lambda job: job.get("stuck"))
+    fleet.needs_attention("A job is stuck")
+    fleet.needs_attention("Guests keep failing to move")
+    fleet.must(f"job cancel {fleet.job_id}")
+    fleet.ends("cancelled")
+
+    fleet.submit(ROLL | {"soak_s": 0, "max_failed_moves": 2})
+    fleet.halts("moves keep failing")
+    assert "no more guests" not in fleet.ferry("status").stdout  # the fault is the command's
+    gate.touch()
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.ends()
+
+
+@sandboxed
+def test_a_host_on_which_guests_die_is_barred_until_it_is_uncordoned():
+    fleet = Fleet(guests=3)
+    fleet.submit(ROLL | {"max_lost_guests": 9, "not_before": time.time() + 3600})
+    fleet.b.kill_guest()
+    fleet.needs_attention("Hosts are given no more guests")
+    assert "3 guests died on it" in fleet.must(f"host show {fleet.b.name}")
+    fleet.must(f"evacuate {fleet.a.name} --urgent")
+    assert {move["destination"] for move in fleet.moves()} == {fleet.c.name}
+    fleet.must(f"host uncordon {fleet.b.name}")
+    until(
+        lambda: "Hosts are given no more guests" not in fleet.ferry("status").stdout,
+        "the bar to be lifted",
+    )
+
+
+@sandboxed
+def test_a_host_that_refuses_guest_after_guest_is_barred():
+    fleet = Fleet(guests=0)
+    for number in range(4):
+        fleet.create(f"vm{number}", fleet.a)
+    fleet.create("ballast", fleet.c, mib=64)  # so that the planner prefers the other host
+    fault = fleet.fault("crash", fleet.b.name)
+    fleet.b.flags["guest-program"] = "/bin/false"
+    fleet.heal(fault)
+    until(lambda: fleet.api.get(f"/v1/hosts/{fleet.b.name}")["reachable"], "the host's return")
+    request = {"kind": "evacuate", "hosts": [fleet.a.name], "max_host_failures": 3}
+    fleet.submit(request | {"destination_selector": "disk=hdd"})
+    fleet.needs_attention("Hosts are given no more guests")
+    assert "3 moves to it failed in a row" in fleet.must(f"host show {fleet.b.name}")
+
+
+class GrowingFleet(Fleet):
+    """Starts without its last host, which is not in the hosts file either."""
+
+    def start(self):
+        self._listed = credentials.HOSTS_FILE.read_text()
+        credentials.HOSTS_FILE.write_text("".join(self._listed.splitlines(keepends=True)[:-1]))
+        _, self._newcomer = self.hosts.popitem()
+        super().start()
+
+    def grow(self):
+        credentials.HOSTS_FILE.write_text(self._listed)
+        self.heal(self.fault("crash", "c0"))
+        self.hosts[self._newcomer.name] = self._newcomer
+        self._newcomer.start()
+        until(self._all_hosts_known, "the new host to report")
+
+
+@sandboxed
+def test_a_roll_leaves_alone_a_host_that_turns_up_later():
+    fleet = GrowingFleet()
+    fleet.submit(ROLL | {"soak_s": 0, "not_before": time.time() + 3600})
+    fleet.grow()
+    fleet.api.insist("POST", f"{fleet.job_path}/change", {"not_before": 0})
+    fleet.ends()
+    assert sorted(fleet.patched()) == [fleet.a.name, fleet.b.name]
+
+
+@sandboxed
+def test_there_is_still_one_canary_when_the_first_cell_is_patched_already():
+    fleet = Fleet(racks=3, racks_per_cell=1, hosts_per_rack=2, guests=1)
+    fleet.submit(ROLL | {"hosts": ["r0"], "soak_s": 0})
+    fleet.ends()
+    fleet.firmware = "kills_guests"
+    fleet.submit(ROLL | {"soak_s": 60})
+    fleet.halts("guests were lost")
+    assert len(fleet.patched()) == 2 + 1
