@@ -54,10 +54,10 @@ paths:
       responses: *host
   /v1/hosts/{id}/retry:
     parameters: [{$ref: "#/components/parameters/id"}]
-    post: {summary: Have its rolling job patch it again after a failure, responses: *host}
+    post: {summary: Have the rolling job patch this failed host again, responses: *host}
   /v1/hosts/{id}/skip:
     parameters: [{$ref: "#/components/parameters/id"}]
-    post: {summary: Have its rolling job go on without it, responses: *host}
+    post: {summary: Have the rolling job go on without this host, responses: *host}
   /v1/hosts/{id}/uncordon:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: "Put the host back in service, also after a drain or a declared death", responses: *host}
@@ -67,7 +67,7 @@ paths:
   /v1/hosts/{id}/declare-dead:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: Swear that the host's memory is gone. Guests that depend on it become lost.
+      summary: Declare that the host's memory is gone for good. Guests that depend on it become lost.
       requestBody:
         content:
           application/json:
@@ -178,7 +178,7 @@ paths:
   /v1/migrations/{id}/abort:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
-      summary: Give a move up. It is a 409 once the guest is handed over, and a handover may still win the race
+      summary: Abort a move. It is a 409 once the guest is handed over, and a handover under way may still complete
       responses:
         "202": {description: Asked for, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -371,7 +371,7 @@ components:
         cell: {type: string}
         state: {type: string, enum: [in_service, cordoned, draining, safe_to_reboot, patching, unreachable, dead, quarantined]}
         reachable: {type: boolean}
-        safe_to_reboot: {type: boolean, description: "The latched verdict of its own agent, on this `incarnation`"}
+        safe_to_reboot: {type: boolean, description: "Its own agent says that no guest needs it, and admits none until it reboots or is uncordoned"}
         patched: {type: boolean, description: A rolling job has finished with it}
         hypervisor: {type: string, description: "What runs real VMs here, or why nothing can. Absent if they are not turned on"}
         patch_level: {type: string}
@@ -468,7 +468,7 @@ components:
         budgets: {type: array, items: {type: string}}
         machine: {$ref: "#/components/schemas/Machine"}
         reboots: {type: integer, description: How often a real VM has rebooted itself}
-        migration: {type: string, description: "The one that moves it, or lost it"}
+        migration: {type: string, description: "The migration that is moving it, or that lost it"}
         reason: {type: string}
         verification:
           type: object
@@ -500,7 +500,7 @@ components:
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}
-        network: {type: string, enum: [main, fallback], description: The one that it is on now}
+        network: {type: string, enum: [main, fallback], description: The network that carries it now}
         small_segments: {type: boolean, description: Large packets vanish on its path}
         stuck_for_s: {type: number, description: 0 unless it has made no progress for 3 s}
         likely_cause: {type: string, description: Why it is stuck}
@@ -533,7 +533,7 @@ components:
         max_hosts_down: {type: integer, minimum: 1}
         bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
         over_fallback: {type: boolean, description: Its moves may start over the fallback network}
-        fill: {type: boolean, description: Start as many as the ceilings allow}
+        fill: {type: boolean, description: Start as many moves as the ceilings allow}
         dry_run: {type: boolean}
         selector: {type: string, description: Only those of `hosts` whose labels match}
         destination_selector: {type: string}
@@ -547,7 +547,7 @@ components:
         max_lost_guests: {type: integer, default: 0}
         max_failed_patches: {type: integer, default: 0}
         max_failed_moves: {type: integer, default: 20}
-        max_host_failures: {type: integer, default: 3, description: An evacuation may have it too}
+        max_host_failures: {type: integer, default: 3, description: A host is cordoned once this many guests have died on it or failed to arrive. An evacuation may set it too}
     Waiting:
       type: array
       items:
@@ -604,7 +604,7 @@ components:
         first_request: {$ref: "#/components/schemas/JobRequest"}
         halted: {type: boolean, description: "It paused itself, for `reason`"}
         resume_after: {type: string, description: What must be dealt with before it can be resumed}
-        stuck: {type: boolean, description: It has made no progress for five minutes}
+        stuck: {type: boolean, description: It has made no progress for the controller's --stuck-after-s}
         canary:
           type: object
           properties:
@@ -663,7 +663,7 @@ components:
         job: {type: string}
         migration: {type: string}
         epoch: {type: integer}
-        stale_frames: {type: integer, description: Those that the migration had rejected by then}
+        stale_frames: {type: integer, description: Frames of an old epoch that the migration had rejected by then}
         controller: {type: string}
         term: {type: integer}
         user: {type: string, description: "For audit: the token's name"}

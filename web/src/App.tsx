@@ -15,7 +15,7 @@ import { Icon, Problem } from "./parts/basics";
 import { Header } from "./parts/Header";
 import { type Route, useRoute } from "./route";
 
-// A frozen controller, or a cut, gives no error for a long while: only silence.
+// A request to a frozen or cut-off controller takes long to fail, so silence counts as failure.
 const SILENCE_LIMIT_S = 5;
 
 function Page({ route, status, offline }: { route: Route; status: Status; offline: boolean }) {

@@ -1,5 +1,5 @@
-// One night in a real browser, on a real fleet. Each step begins where the last one ended, and
-// leaves a picture in build/screenshots.
+// Takes a real browser through a roll with faults, on a real fleet. Each step begins where the last
+// one ended, and leaves a picture in build/screenshots.
 
 import { readFileSync } from "node:fs";
 import { dirname } from "node:path";

@@ -19,7 +19,7 @@ Concern& concern_of(api::CellStatus& status, Concern::Kind kind, std::string_vie
   return added;
 }
 
-// A job has a part in each of its cells, and is still one job.
+// A subject is listed once, although a job is reported by each of its cells.
 bool add_subject(Concern& concern, std::string_view subject) {
   if (std::ranges::count(concern.subjects(), subject) > 0) return false;
   if (concern.subjects_size() < kMostSubjects) concern.add_subjects(std::string(subject));

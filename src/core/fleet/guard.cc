@@ -27,7 +27,7 @@ void bar_if_bad(Model& model, const Job& job, const Host& host) {
   model.edit(host).record.set_barred(true);
 }
 
-// One death is enough on a host that has just been patched.
+// A host that has just been patched fails at the first death. Any other host gets a strike.
 void blame_its_host(Model& model, const Job& job, const Vm& vm) {
   const Host& host = vm.host();
   const bool went_with_its_source = !vm.migrations->empty() && vm.status->other_images.empty();
@@ -96,7 +96,7 @@ void halt_if_harmed(Model& model, const Job& job) {
   view.set_halt_id(model.random_id("h"));
 }
 
-// It has been begun, and the job has not given it up.
+// Whether the job has started on this host, and has not given it up.
 bool takes_part(const Model& model, const Job& job, const Host& host) {
   return host.phase() != Phase::WAITING && host.phase() != Phase::FAILED &&
          !is_written_off(model, job, host) && !host.status->recorded.quarantined &&
@@ -106,7 +106,9 @@ bool takes_part(const Model& model, const Job& job, const Host& host) {
 void appoint_canaries(Model& model, const Job& job) {
   uint32_t count = 0;
   for (const Host* host : job.status->hosts) {
-    // An old record may leave another host down, and so holding a place that the canary needs.
+    // After the store has been restored, a host that is not the canary may be down, and take up the
+    // only place under max_hosts_down. It becomes a canary too, or the real one would wait for
+    // ever.
     const bool is_down = host->phase() == Phase::LATCHING || host->phase() == Phase::PATCHING;
     if (is_down && !host->intent->record.canary()) model.edit(*host).record.set_canary(true);
     count += host->intent->record.canary() && takes_part(model, job, *host);
@@ -177,7 +179,8 @@ void work_out_allowance(Model& model, const Job& job) {
   job.watch.allowance = allowance_for(job.request(), state, counts);
 }
 
-// A job that waits for a time, a patch, a soak or another cell is not stuck: each has its own end.
+// Waiting for a window, a patch, a soak or another cell counts as progress, since each of those
+// waits has its own end.
 void note_progress(const Model& model, const Job& job) {
   const auto is_being_patched = [&](const Host* host) {
     return (host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING) &&
@@ -234,8 +237,8 @@ void weigh_ended_moves(Model& model) {
     ++watch.failed_moves;
     watch.last_move_failure = move.failure;
     if (move.failure.starts_with(kApprovalRefused)) continue;  // no host is to blame
-    // A refusal is the destination's doing, unless the guest is odd. Anything else may be the
-    // source's.
+    // Strikes count only if their causes differ. A refusal could be due to this one guest, and any
+    // other failure to this one source.
     const bool refused = move.failure.starts_with("the destination refused");
     watch.strikes.note_failure(move.destination->name(), refused ? move.vm : move.source->name());
     bar_if_bad(model, *job, *move.destination);

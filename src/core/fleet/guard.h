@@ -11,7 +11,8 @@ void note_earlier_losses(const Model& model, records::Job& record);
 // Counts the moves that have ended since the last call for or against their jobs and hosts.
 void weigh_ended_moves(Model& model);
 
-// Fails overdue hosts, bars bad ones, halts the job if it must, and works out its allowance.
+// Fails overdue hosts, bars bad ones, halts the job if it must, and works out how many more hosts
+// it may start on.
 void guard(Model& model, const Job& job);
 
 }  // namespace ferry::fleet

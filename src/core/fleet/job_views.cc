@@ -20,7 +20,8 @@ bool is_stuck(const Model& model, const Job& job) {
          model.awake() - *job.watch.progress_at >= model.settings.stuck_job;
 }
 
-// The patches that have ended, or else the longest of those under way, which is a lower bound.
+// The mean time of the patches that have ended. Until one has, the longest under way is a lower
+// bound.
 double usual_patch_s(const Model& model, const Job& job) {
   if (job.record->patches() > 0) return job.record->patching_s() / job.record->patches();
   Duration longest{};

@@ -18,14 +18,14 @@ namespace ferry::fleet {
 // that is absent is no limit.
 void add_default_limits(api::JobRequest& request);
 
-// Why the job may start nothing at this Unix time, as its window has yet to open; else empty.
+// If the job's window has yet to open at this Unix time, a sentence that says so; else empty.
 std::string why_too_early(const api::JobRequest& request, double unix_s);
 
 // What has gone wrong since the job began, or was last resumed.
 struct Harm {
   std::vector<std::string> lost_guests;
   std::vector<std::string> failed_hosts;  // "HOST: WHY", of those neither retried nor skipped
-  uint32_t failed_moves = 0;              // less one for each that has completed since
+  uint32_t failed_moves = 0;              // each completed move cancels one
   std::string last_move_failure;
 };
 
@@ -42,11 +42,12 @@ struct RollCounts {
   uint32_t canaries = 0;          // begun, and not failed or given up
   uint32_t canaries_healthy = 0;  // patched, checked, and reporting now
   uint32_t canaries_loaded = 0;   // those of them that run a guest
-  // Other hosts that were begun to give the canaries guests, and those that still have some.
+  // Feeders are the hosts that are being emptied onto the canaries. Those sending still have
+  // guests.
   uint32_t feeders = 0;
   uint32_t feeders_sending = 0;
   uint32_t silent_loaded = 0;          // hosts that could feed the canaries, if they were in touch
-  uint32_t most_feeders = UINT32_MAX;  // they stay emptied, and the job's ceiling counts them
+  uint32_t most_feeders = UINT32_MAX;  // feeders stay empty, and so count against max_hosts_down
 };
 
 // What the roll may do now.
@@ -56,8 +57,8 @@ struct Allowance {
   bool feeding_canaries = false;  // begin hosts that have guests, and send those to the canaries
 };
 
-// The canaries are patched, given guests, and left to soak. A canary that falls silent starts its
-// soak again, and so does a new leader, which did not watch the last one's.
+// The canaries are patched, given guests, and left to soak. The soak starts again if a canary falls
+// silent, or if the leader changes, since the new one did not watch it.
 class Canaries {
  public:
   api::Canary::State step(const api::JobRequest& request, const RollCounts& counts, Time now);
@@ -84,7 +85,8 @@ class Strikes {
   void note_failure(const std::string& host, const std::string& cause);
   void note_arrival(const std::string& host);
   void note_death(const std::string& host, const std::string& vm);
-  // Why the host should get no more guests, once; else empty.
+  // If the host has reached the limit, returns why it should get no more guests, and clears its
+  // strikes.
   std::string take_verdict(const std::string& host, uint32_t limit);
 
  private:

@@ -8,7 +8,7 @@
 namespace ferry::fleet {
 namespace {
 
-// No host lacks a name.
+// A selector that matches no host, since every host has a name.
 constexpr std::string_view kNoHost = "!name";
 
 }  // namespace

@@ -36,13 +36,13 @@ struct Treatment {
   std::string why_forbidden() const;
   wire::Mode mode(const api::JobRequest& request) const;
   uint32_t bandwidth_mbit(const api::JobRequest& request) const;
-  // Picks the hosts that it may be put on. `more` is a job's selector, if any.
+  // The selector for the hosts that the guest may be put on. `more` is a job's selector, if any.
   std::string host_selector(const wire::VmSpec& guest, const std::string& more = "") const;
 };
 
 Treatment treatment_of(const api::Rules& rules, const wire::VmSpec& guest);
 
-// Writes the rules into one Layout. It and the reports must outlive this.
+// Writes the rules into one Layout. The layout and the hosts' reports must outlive this object.
 class RuleLayout {
  public:
   explicit RuleLayout(Layout& layout) : layout_(layout) {}

@@ -10,7 +10,7 @@ namespace {
 using api::Reply;
 using Error = Reply::Error;
 
-// More than there can be cells that halt between two resumptions.
+// Enough for every cell to halt once between two resumptions.
 constexpr int kHaltsRemembered = 256;
 
 Reply refuse_in_its_state(const Job& job) {
@@ -33,7 +33,7 @@ Reply steer(Model& model, const Job& job, api::Job::State state) {
       state == api::Job::running && !why.empty()) {
     return refuse(Error::conflict, "job {} would halt again, as {}", job.id, why);
   }
-  // The operator has seen what went wrong so far.
+  // Resuming acknowledges the harm so far, so the counts start again.
   if (job.record->view().halted()) {
     records::Job& record = model.edit(job);
     record.clear_lost_guests();
@@ -81,7 +81,7 @@ Reply retry_host(Model& model, const Host& host) {
   record.clear_patch_failure();
   record.clear_skipped();
   record.set_cordoned(!record.cordon_reason().empty());
-  // One that is still away gets another deadline.
+  // A host that is still away from its patch gets another deadline, and is not emptied again.
   const bool away = !host.status->reachable && host.vms->empty();
   set_phase(model, host, away ? Phase::PATCHING : Phase::EMPTYING);
   return show(model, host);
@@ -116,7 +116,7 @@ Reply abort_move(Model& model, const std::string& id) {
       return refuse(Error::conflict, "{} has handed its guest over, and can only go on", id);
     }
     withdraw_migration(model, *migration, "an operator aborted it");
-    // Such a job has no other purpose, and would try again at once.
+    // Cancel a job that moves just this guest, or it would try again at once.
     const Job* job = model.job_of(*migration);
     if (job && job->is(api::JobRequest::migrate)) set_state(model, *job, api::Job::cancelling);
   }
@@ -139,7 +139,8 @@ Reply end_wait_for_canary(Model& model, const Job& job, bool passed) {
   return show(model, job);
 }
 
-// A repeat must not undo the operator's resumption, so each halt is heeded once.
+// Other cells repeat a halt. Each halt's id is obeyed only once, so that a late repeat can't undo
+// the operator's resumption.
 Reply halt_with_other_cell(Model& model, const Job& job, const api::Command::HaltJob& command) {
   if (job.state() <= api::Job::paused &&
       std::ranges::count(job.record->heeded_halts(), command.id()) == 0) {

@@ -5,7 +5,7 @@
 
 namespace ferry::fleet {
 
-// To paused, running or cancelling.
+// Pauses, resumes or cancels a job.
 api::Reply steer(Model& model, const Job& job, api::Job::State state);
 api::Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& command);
 api::Reply retry_host(Model& model, const Host& host);

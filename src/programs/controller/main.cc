@@ -38,7 +38,8 @@ Value or_exit(Result<Value> result) {
   if constexpr (!std::is_void_v<Value>) return std::move(*result);
 }
 
-// Before any thread starts, so that all of them inherit it.
+// Blocks the signals that we wait for. Call it before any thread starts, so that all inherit the
+// mask.
 sigset_t hold_signals() {
   sigset_t signals;
   sigemptyset(&signals);

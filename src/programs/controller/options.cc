@@ -62,7 +62,8 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--stuck-after-s", options.stuck_after_s,
                  "Time without progress after which a job needs attention")
       ->check(CLI::Range(1.0, 1e9));
-  // A batch of events is dropped whole, and may hold thousands.
+  // The minimum is high because events are dropped a batch at a time, and a batch may hold
+  // thousands.
   app.add_option("--events-kept", options.events_kept, "How many of the newest events are kept")
       ->check(CLI::Range(10'000, 10'000'000));
   app.add_option("--migrations-kept", options.migrations_kept, "Ended migrations, in each cell")

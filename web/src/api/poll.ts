@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import type { ApiError } from "./client";
 
-// A long list is dear to the controllers, so it is asked for less often.
+// A long list is costly for the controllers, so it is polled less often.
 const REST_MS_FOR_EACH_ITEM = 0.3;
 const LONGEST_REST_MS = 10_000;
 

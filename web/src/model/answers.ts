@@ -1,4 +1,5 @@
-// The three questions of the night. No answer is better than a reassuring guess.
+// Answers the overview's three questions. Where the data is missing, an answer says so and never
+// guesses.
 
 import type { Host, Job, Migration, Status } from "../api/types";
 import { count, duration, moment, number, percent, sentence, share, some } from "./format";

@@ -102,7 +102,7 @@ function describeSilence(silent: Host[], hosts: Host[]) {
     : { title: `${silent.length} of ${size} hosts in rack ${rack} are silent`, ...place };
 }
 
-/** Takes the migrations that it explains out of `held`. */
+/** Makes incidents of silent hosts, and removes the migrations that they explain from `held`. */
 function* silences(hosts: Host[], silent: Host[], held: Set<Migration>): Iterable<Incident> {
   const groups = [...groupBy(silent, ({ cell }) => cell).values()].flatMap((ofCell) => {
     const racks = [...groupBy(ofCell, ({ rack }) => rack).values()];
@@ -139,7 +139,7 @@ function* brokenPaths(held: Set<Migration>, flowing: Migration[]): Iterable<Inci
   const crossings = [...held].flatMap((migration) =>
     placesOf(migration).map((place, width) => ({ place, width, migration })),
   );
-  // A few transfers that have not yet noticed a cut must not clear the place of it.
+  // A few transfers may not have noticed a cut yet, so they don't prove that a place is healthy.
   const flows = groupBy(flowing.flatMap(placesOf), (place) => place);
   const suspects = [...groupBy(crossings, ({ place }) => place).values()]
     .filter(
@@ -149,7 +149,7 @@ function* brokenPaths(held: Set<Migration>, flowing: Migration[]): Iterable<Inci
 
   for (const group of suspects) {
     const behind = group.map(({ migration }) => migration).filter((m) => held.has(m));
-    // What is left of a wide suspect is better named by its own narrower places.
+    // If a wide place has few unexplained pauses left, blame their narrower places instead.
     if (behind.length === 0 || (group[0].width > 0 && behind.length < 2)) continue;
     for (const migration of behind) held.delete(migration);
     const [kind, name, other] = group[0].place.split(" ");

@@ -23,7 +23,7 @@ function labelOf(burst: FleetEvent[]) {
 /** One mark for each burst of like events, which come oldest first. */
 export function marksOf(events: FleetEvent[]): Mark[] {
   const bursts: FleetEvent[][] = [];
-  // A lost migration is told of twice: once more as its guest.
+  // A lost migration also has an event for its guest, so mark only that one.
   const told = events.filter(({ kind }) => kind !== "migration");
   for (const alike of groupBy(told, ({ kind, state }) => `${kind} ${state}`).values()) {
     alike.forEach((event, index) => {

@@ -88,7 +88,7 @@ export const Problem = ({ children }: { children: ComponentChildren }) => (
   </p>
 );
 
-/** Shows what was polled, and owns up when that is no longer fresh. */
+/** Shows what was polled, and says so when that is out of date. */
 export function Loaded<Value>({
   from,
   children,

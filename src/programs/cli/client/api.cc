@@ -69,7 +69,8 @@ HttpResponse Api::send(HttpRequest request) {
     if (now() >= deadline) {
       throw CommandError{Exit::kUnreachable, "no controller could answer: " + why};
     }
-    // A frozen controller is passed over quickly, but if all are slow they are given time.
+    // The time limit starts short, to skip a frozen controller quickly, and doubles in case all are
+    // slow.
     request.silence_limit = std::min({request.silence_limit * 2, kLongestSilence,
                                       std::max(request.silence_limit, deadline - now())});
     std::this_thread::sleep_for(kRestBetweenRounds);

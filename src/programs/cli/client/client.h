@@ -32,13 +32,13 @@ class Client {
   bool is_configured() const;
   bool wants_json() const { return options.output == "json"; }
 
-  // One of the two, on standard output.
+  // Prints the JSON or the words on standard output, as --output asks.
   void print(const Json& answer, const std::string& in_words) const;
   void print_list(const boost::json::array& list, const Row& heading,
                   const std::function<Row(const Json&)>& row) const;
 
-  // Fetches `path` until `is_over` likes the answer, which is null once the thing is gone. An
-  // outage of the controllers is waited out, and told to `on_outage`.
+  // Fetches `path` until `is_over` returns true. The answer is null once the object is gone. If no
+  // controller answers, it calls `on_outage` and keeps trying.
   Json wait_for(const std::string& path, const std::function<bool(const Json&)>& is_over,
                 const std::function<void(const std::string&)>& on_outage = {});
 

@@ -33,8 +33,8 @@ constexpr std::string_view kUntrusted = "its certificate is not trusted";
 // Blocks. Fails only if no whole answer arrived.
 Result<HttpResponse> fetch(const HttpRequest& request);
 
-// The TLS handshake, with a server that is known by its authority and not by its address.
-// It then sends `question`, and gives whether at least `answer_bytes` came back.
+// Does a TLS handshake, checking the server's authority but not its address. Then sends `question`,
+// and returns whether at least `answer_bytes` came back.
 Result<bool> shake_hands(const std::string& address, const std::filesystem::path& tls_dir,
                          std::string_view question = "", size_t answer_bytes = 0);
 

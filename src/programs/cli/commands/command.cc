@@ -23,7 +23,7 @@ std::string full_name(const CLI::App& command) {
   return (parent != nullptr ? full_name(*parent) + " " : "") + command.get_name();
 }
 
-// A mistyped word is the likelier cause of whatever else the parser missed.
+// Report an unknown argument first, since a typing mistake probably caused any other error too.
 std::string mistake(const CLI::App& program, const CLI::ParseError& error) {
   const auto unused = program.remaining(true);
   if (unused.empty()) return error.what();

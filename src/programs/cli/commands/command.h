@@ -8,7 +8,7 @@
 
 namespace ferry::cli {
 
-// Says why on standard error, as one line, and hands the code back.
+// Prints `why` on standard error, as one line, and returns `code`.
 Exit complain(Exit code, const std::string& why);
 
 // Makes `action` what the program does when `command` is the one chosen.

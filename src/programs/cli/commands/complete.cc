@@ -5,7 +5,8 @@
 namespace ferry::cli {
 namespace {
 
-// An option's type or, for an argument, its name says what the controllers could offer for it.
+// Asks the controllers for the names that could follow an option. Its type, such as HOST, says
+// which kind; for a positional argument, its name does.
 std::vector<std::string> values_for(const CLI::Option& option, Client& client) {
   static const std::map<std::string, std::string> collections{
       {"HOST", "hosts"}, {"VM", "vms"}, {"JOB", "jobs"}, {"MIGRATION", "migrations"}};

@@ -18,7 +18,8 @@ struct DoctorOptions {
 
 constexpr const char* kUsualAgentConfig = "/etc/ferry/agent.toml";
 
-// By name. Unless the operator chose them, they are a host in each rack of our cell.
+// The peers' addresses, by name. Unless the operator chose them, there is one from each rack of our
+// cell.
 std::map<std::string, std::string> peer_addresses(Client& client, const DoctorOptions& options,
                                                   const ConfigFile& agent) {
   std::map<std::string, std::string> addresses;
@@ -102,8 +103,9 @@ void add_doctor_command(CLI::App& program, Client& client) {
   auto& command = *program.add_subcommand("doctor", "Check that this machine is fit to take part");
   const auto options = std::make_shared<DoctorOptions>();
   command
-      .add_option("--agent-config", options->agent_config,
-                  fmt::format("An agent's; by default {}, if it exists", kUsualAgentConfig))
+      .add_option(
+          "--agent-config", options->agent_config,
+          fmt::format("An agent's configuration; by default {}, if it exists", kUsualAgentConfig))
       ->type_name("FILE");
   command.add_option("--tls-dir", options->tls_dirs, "More certificates to check")
       ->type_name("DIR");

@@ -19,7 +19,8 @@ Row host_row(const Json& host) {
           text(host, "patch_level")};
 }
 
-// An unreachable host may have been rebooted, and filled again, since it gave its verdict.
+// The host must be reachable. Otherwise it may have rebooted and taken guests since it last said
+// that it was safe.
 bool is_safe_to_reboot(const Json& host) {
   return flag(host, "safe_to_reboot") && flag(host, "reachable");
 }
@@ -55,11 +56,12 @@ Exit change(Client& client, const std::string& id, const std::string& verb,
 void add_cordon_command(CLI::App& hosts, Client& client) {
   const auto names = std::make_shared<std::vector<std::string>>();
   const auto reason = std::make_shared<std::string>();
-  auto& command = *hosts.add_subcommand("cordon", "Give them no new guests, even after a reboot");
+  auto& command =
+      *hosts.add_subcommand("cordon", "Place no new guests on these hosts, even after a reboot");
   command.add_option("HOST", *names, "The hosts")->type_name("")->delimiter(',')->required();
   command.add_option("--reason", *reason, "Shown with each of them")->type_name("TEXT");
   on_run(command, [&client, names, reason] {
-    // A mistyped name changes nothing.
+    // Look every name up first, so that one mistyped name cordons no host.
     for (const std::string& name : *names) client.api().get(path_of("hosts", name));
     for (const std::string& name : *names) {
       change(client, name, "cordon", boost::json::object{{"reason", *reason}});
@@ -101,7 +103,7 @@ Exit declare_dead(Client& client, const std::string& id, bool confirmed) {
     std::getline(std::cin, typed);
     if (typed != id) return complain(Exit::kUsage, "nothing was declared");
   }
-  // The boot that the operator looked at, even if the host comes back before a retry.
+  // Name the boot that the operator looked at, so that a retry can't declare a later boot dead.
   boost::json::object body;
   if (const auto boot = text(host, "incarnation"); !boot.empty()) body["incarnation"] = boot;
   return change(client, id, "declare-dead", body);
@@ -123,14 +125,15 @@ void add_host_commands(CLI::App& program, Client& client) {
                    [&client, verb](const auto& id) { return change(client, id, verb); });
   };
   add_cordon_command(hosts, client);
-  add_change("retry", "Have its rolling job patch it again after a failure");
+  add_change("retry", "Have the rolling job patch this failed host again");
   add_change("skip", "Have its rolling job go on without it");
   add_change("uncordon", "Put it back in service");
-  add_change("patched", "Tell a rolling job that its patch is done");
+  add_change("patched", "Tell the rolling job that this host's patch is done");
 
   const auto wait = std::make_shared<bool>();
   auto& safe = add_command_on(
-      "HOST", hosts, "safe-to-reboot", "Succeed only if its agent says that nothing needs it",
+      "HOST", hosts, "safe-to-reboot",
+      "Succeed only if the host's agent says that no guest needs the host",
       [&client, wait](const auto& id) { return check_safe_to_reboot(client, id, *wait); });
   safe.add_flag("--wait", *wait, "Wait until it is");
   add_timeout_flag(safe, client);

@@ -24,7 +24,7 @@ Result<std::vector<std::string>> host_names(const InitOptions& options) {
   if (!options.hosts_file.empty()) {
     const auto text = read_file(options.hosts_file == "-" ? "/dev/stdin" : options.hosts_file);
     if (!text) return fail(text.error());
-    // The controllers' file will do, in which a rack and a cell follow each name.
+    // Only the first column is read, so the controllers' hosts file can be given as it is.
     std::istringstream lines(*text);
     for (std::string line; std::getline(lines, line);) {
       std::istringstream words(line.substr(0, line.find('#')));

@@ -91,7 +91,7 @@ std::string migration_details(const Json& migration) {
          timeline(migration);
 }
 
-// At night one knows the guest's name sooner than its migration's id.
+// Accepts a guest's name for its latest migration, since an operator often knows only that.
 std::string migration_meant_by(Api& api, const std::string& name) {
   if (api.find(path_of("migrations", name))) return name;
   const auto moves = api.list("/v1/migrations", {{"vm", name}});
@@ -125,7 +125,7 @@ void add_migration_commands(CLI::App& program, Client& client) {
                       migration_row,
                       migration_details});
   add_command_on(
-      "MIGRATION", migrations, "abort", "Give it up, unless its guest is handed over",
+      "MIGRATION", migrations, "abort", "Abort a move that has not yet handed its guest over",
       [&client](const auto& id) {
         client.api().post(path_of("migrations", id, "/abort"));
         const Json move = client.wait_for(path_of("migrations", id), [](const Json& now) {
@@ -136,7 +136,7 @@ void add_migration_commands(CLI::App& program, Client& client) {
         return complain(Exit::kFailed, "it was too late: the guest had been handed over");
       });
   add_command_on("MIGRATION", migrations, "explain",
-                 "Tell its story, and what to do next; a guest's name means its latest",
+                 "Explain a move, and what to do next; a guest's name means its latest move",
                  [&client](const auto& name) { return tell_story(client, name); });
 }
 

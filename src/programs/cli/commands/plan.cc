@@ -129,7 +129,8 @@ void add_plan_command(CLI::App& program, Client& client) {
   command.add_option("INVENTORY", *path, "A JSON file of hosts, guests and links")->required();
   on_run(command, [&client, path] {
     const forecast::Inventory inventory = read_inventory(*path);
-    // Page maps are large and mostly untouched. Reused from the heap, all of each would be cleared.
+    // Page maps are large and mostly untouched. From mmap they cost nothing until used, whereas
+    // memory reused from the heap would have to be cleared.
     if (inventory.exact()) ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
     const Result<forecast::Forecast> forecast = forecast::predict(inventory);
     if (!forecast) throw CommandError{Exit::kUsage, *path + ": " + forecast.error()};

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMostRacksNamed = 5;
 
 // "12: 10 in_service, 2 draining"
-std::string resync(const Json& counts) {
+std::string tally(const Json& counts) {
   if (!counts.is_object()) return "";
   std::vector<std::string> states;
   for (const auto& [state, count] : counts.get_object()) {
@@ -35,7 +35,8 @@ std::vector<std::string> cells(const Json& status, bool available) {
   return found;
 }
 
-// Many pauses behind one switch are one problem, so they are told by the rack most involved.
+// Many pauses behind one switch are one problem, so they are grouped by the rack that most of them
+// share.
 std::vector<std::string> pauses_by_rack(boost::json::array paused) {
   std::vector<std::string> lines;
   while (!paused.empty() && lines.size() < kMostRacksNamed) {
@@ -101,7 +102,7 @@ std::vector<std::string> troubles(Api& api, const Json& status) {
   }
   std::ranges::move(pauses_by_rack(in_state("migrations", "paused")), std::back_inserter(lines));
   note("Unreachable", "hosts", "unreachable");
-  note("Back from the dead, and waiting for an operator", "hosts", "quarantined");
+  note("Declared dead but back, and waiting for an operator", "hosts", "quarantined");
   add_concerns(status, false, lines);
   return lines;
 }
@@ -119,9 +120,9 @@ Exit show_status(Client& client) {
   const Json status = client.api().get("/v1/status");
   const bool is_led = flag(status, "store_reachable") && cells(status, false).empty();
   const auto led_cells = cells(status, true);
-  // With no leader at all, zeros would say that the fleet is empty.
+  // When no cell has a leader, print "unknown": zeros would suggest an empty fleet.
   const auto count = [&](const char* kind) {
-    return is_led || !led_cells.empty() ? resync(field(status, kind)) : "unknown";
+    return is_led || !led_cells.empty() ? tally(field(status, kind)) : "unknown";
   };
   std::string words = details({{"Controllers", controllers(status)},
                                {"Cells", some_of(led_cells)},

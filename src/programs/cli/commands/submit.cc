@@ -83,7 +83,7 @@ class JobCommand {
           return std::ranges::all_of(key, ::isgraph) ? "" : "must be printable, without spaces";
         });
     add_timeout_flag(command, client);
-    add_text("--mode", "mode", "hybrid copies some memory before the handover")
+    add_text("--mode", "mode", "hybrid does pre-copy first, and then post-copy")
         ->type_name("MODE")
         ->check(CLI::IsMember({"postcopy", "hybrid"}))
         ->transform([](const std::string& mode) { return mode == "warm" ? "hybrid" : mode; });
@@ -121,16 +121,18 @@ class JobCommand {
         ->type_name("")
         ->delimiter(',')
         ->required();
-    add_text("--selector", "selector", "Only those of the hosts whose labels match")
+    add_text("--selector", "selector", "Cover only the hosts whose labels match")
         ->type_name("SELECTOR");
     add_switch("--best-effort", "must_fit", false, "Start even if some guests would fit nowhere");
-    add_count("--bar-after", "max_host_failures", "Deaths or failed arrivals that bar a host", 0);
+    add_count("--bar-after", "max_host_failures",
+              "Cordon a host after this many guests die on it or fail to arrive", 0);
     add_count("--max-in-flight", "max_in_flight", "A ceiling on the job's migrations");
     add_count("--max-per-host", "max_per_host", "A ceiling on a host's, out and in");
-    add_count("--max-per-rack", "max_per_rack", "A ceiling on a rack uplink's, each way");
+    add_count("--max-per-rack", "max_per_rack",
+              "The most moves at once on a rack's uplink, each way");
     command_.add_flag_callback(
         "--fill", [set = setter("fill")] { set(true); },
-        "Start as many as the ceilings allow, not as the links can serve");
+        "Start as many moves as the ceilings allow, even if they share links");
   }
 
  private:
@@ -157,14 +159,16 @@ void add_submit_commands(CLI::App& program, Client& client) {
   JobCommand evacuate(*program.add_subcommand("evacuate", "Empty hosts onto the others"), client,
                       "evacuate");
   evacuate.add_hosts_and_ceilings();
-  evacuate.add_switch("--urgent", "urgent", true, "Go first, and take the hosts from any roll");
+  evacuate.add_switch("--urgent", "urgent", true,
+                      "Go ahead of other jobs, and take these hosts out of any roll");
 
   JobCommand roll(*program.add_subcommand("roll", "Empty and patch hosts, wave after wave"), client,
                   "rolling");
   roll.add_hosts_and_ceilings();
   roll.add_count("--max-hosts-down", "max_hosts_down", "A ceiling on hosts out of service");
   roll.add_count("--canary-hosts", "canary_hosts", "Hosts to try first; 1 unless given", 0);
-  roll.add_count("--soak-s", "soak_s", "How long they must carry guests; 600 unless given", 0);
+  roll.add_count("--soak-s", "soak_s", "How long the canaries must carry guests; 600 unless given",
+                 0);
   roll.add_count("--patch-deadline-s", "patch_deadline_s", "For each host; 3600 unless given", 0);
   roll.add_count("--max-lost-guests", "max_lost_guests", "Halt after more; 0 unless given", 0);
   roll.add_count("--max-failed-patches", "max_failed_patches", "Likewise; 0 unless given", 0);

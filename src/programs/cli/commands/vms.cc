@@ -248,13 +248,14 @@ void add_vm_commands(CLI::App& program, Client& client) {
   add_timeout_flag(add_create_command(vms, client), client);
   add_timeout_flag(add_adopt_command(vms, client), client);
   add_console_command(vms, client);
-  add_timeout_flag(
-      add_command_on("VM", vms, "verify", "Check its memory against a replay of its run",
-                     [&client](const auto& id) { return verify(client, id); }),
-      client);
-  add_timeout_flag(add_command_on("VM", vms, "delete", "Destroy it, or what is kept of a lost one",
-                                  [&client](const auto& id) { return destroy(client, id); }),
+  add_timeout_flag(add_command_on("VM", vms, "verify",
+                                  "Check a model guest's memory against a replay of its run",
+                                  [&client](const auto& id) { return verify(client, id); }),
                    client);
+  add_timeout_flag(
+      add_command_on("VM", vms, "delete", "Destroy a guest, or what is kept of a lost one",
+                     [&client](const auto& id) { return destroy(client, id); }),
+      client);
 }
 
 }  // namespace ferry::cli

@@ -81,7 +81,7 @@ Exit watch_job(Client& client, const std::string& id) {
         return has_ended(now) || job_state(now) == "halted";
       },
       [&](const std::string& why) {
-        view.show({"Out of touch, and still trying. Moves under way carry on.", "  " + why},
+        view.show({"No controller answers; still trying. Moves under way carry on.", "  " + why},
                   "outage");
       });
   if (job.is_null()) {

@@ -23,7 +23,7 @@ Result<Certificate> open_authority(const fs::path& folder, const Certificate* is
       .lifetime = kAuthorityLifetime};
   const auto made = issuer != nullptr ? issuer->issue(subject) : Certificate::self_signed(subject);
   if (auto saved = save_certificate(folder, made); !saved) return fail(saved.error());
-  // Unlike everything else here, an authority can't be made again.
+  // Sync it to disk, because an authority, unlike the other files, can't be made again.
   const auto synced = sync_to_disk({folder / "key.pem", folder / "cert.pem", folder});
   if (!synced) return fail(synced.error());
   return made;

@@ -54,7 +54,7 @@ Result<> append(const fs::path& file, const std::string& lines, Readers readers)
   return write_file_durably(file, *text + lines, readers);
 }
 
-// Once made, the list is the operator's to edit.
+// Makes the token list only if there is none, since the operator may have edited it.
 Result<> make_tokens(const fs::path& folder) {
   if (fs::exists(folder / "tokens")) return {};
   std::string list = "# For the controllers: role, name in the audit trail, secret, last day.\n";
@@ -155,7 +155,7 @@ Result<> meet(const Request& request) {
     if (!held) return fail(held.error());
     return save_certificate(folder, request.issuer->renew(*held), request.chain);
   }
-  // A key that is replaced stays good wherever a copy of it is, so a revocation must name it too.
+  // A replaced key stays valid wherever a copy of it exists, so record it for a later revocation.
   if (held) done = append(folder / kFormerKeys, held->key_id() + "\n", Readers::kEveryone);
   if (!done) return done;
   return save_certificate(folder, request.issuer->issue(*request.subject), request.chain);

@@ -30,7 +30,8 @@ void LiveView::show(const std::vector<std::string>& lines, const std::string& si
   fmt::print(stderr, "{}\n", lines.front());
 }
 
-// A line that wrapped, or scrolled away, could not be found again, so none may.
+// Lines are cut to the terminal's size, since one that wrapped or scrolled away could not be
+// redrawn.
 void LiveView::redraw(const std::vector<std::string>& lines) {
   winsize size{};
   ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size);

@@ -32,13 +32,13 @@ class Call {
   bool flag(std::string_view name) const { return parameter(name) == "true"; }
   size_t limit() const;
 
-  // Leaves an entry in the audit trail whatever the answer. Refuses a user of a lesser role, and
-  // says whether to go on.
+  // Checks that the user has the role, and refuses the request if not. Either way the request goes
+  // into the audit trail. Returns whether the handler may go on.
   [[nodiscard]] bool may_change(Role needed = Role::kOperator);
 
   void respond(int status, const json::object& body);
   void refuse(int status, const std::string& why);
-  // Each answers with the first error, if there is one, and says whether there was.
+  // If a cell answered with an error, these send it to the client and return true.
   bool failed(const Answer& answer);
   bool failed(const std::vector<Answer>& answers);
   // Refuses with 409, and lists them, if the path's name has found more than one guest.

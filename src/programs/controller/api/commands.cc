@@ -50,7 +50,8 @@ void order_vm(const CallPtr& call, CommandKind kind, Role needed = Role::kOperat
     if (found.empty()) return call->refuse(404, "there is no guest " + call->id);
     api::Command command;
     *(command.*kind)() = found[0].uid();
-    // A request can be held up in the network until its name belongs to another guest.
+    // A deletion must give the uid. A request that gave the name could be delayed in the network
+    // until that name belongs to another guest.
     if (command.has_delete_vm() && call->id != found[0].uid()) {
       return call->refuse(422, "a deletion must give the guest's uid, which is " + found[0].uid());
     }

@@ -5,8 +5,8 @@
 namespace ferry::controller {
 namespace {
 
-// A guest must not be able to drive its operator's terminal. Bytes are replaced one for one, so
-// that offsets still count.
+// Replaces control characters, so that a guest can't drive its operator's terminal. Each byte
+// becomes one byte, which keeps offsets into the console valid.
 std::string harmless(std::string text) {
   const auto is_unsafe = [](char c) {
     return (c < ' ' || c > '~') && c != '\n' && c != '\r' && c != '\t';
@@ -25,7 +25,7 @@ void ask_its_host(const CallPtr& call, const api::Vm& vm) {
     if (call->failed(answer)) return;
     const wire::ConsoleReply& console = answer.console();
     if (!console.error().empty()) {
-      // One that is alive has just moved, or has yet to start, so a retry will find it.
+      // A live guest with no console here has just moved or has yet to start, so a retry will work.
       const bool gone = vm.state() == api::Vm::lost || vm.state() == api::Vm::failed ||
                         vm.state() == api::Vm::shut_down;
       return call->refuse(gone ? 409 : 503, vm.host() + ": " + harmless(console.error()));

@@ -56,13 +56,14 @@ class Creation : public std::enable_shared_from_this<Creation> {
       return call_->refuse(422,
                            wanted.empty() ? "no host has reported" : "there is no cell " + wanted);
     }
-    // Spreads guests over the cells, and sends a repeated request the same way.
+    // Hashing the name spreads guests over the cells, and sends a repeated request to the same
+    // cell.
     const size_t first = std::hash<std::string>{}(vm_.request.id()) % cells_.size();
     std::ranges::rotate(cells_, cells_.begin() + first);
     reserve();
   }
 
-  // Afterwards the key holds our cell, whether or not it did before, unless it holds another.
+  // Reserves the name for our cell, unless another cell has it. Repeating this is harmless.
   void reserve() {
     parts_.store_loop.post([this, self = shared_from_this()] {
       const std::string& cell = cells_.back();
@@ -94,7 +95,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void take_result(const Answer& answer) {
-    // It may yet happen, so the name stays reserved until housekeeping clears it.
+    // The guest may still be created, so its name stays reserved until housekeeping clears it.
     if (is_unavailable(answer)) return call_->refuse(503, answer.error().message());
     finish(answer);
   }
@@ -116,7 +117,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   const ApiParts& parts_;
   const NewVm vm_;
   const std::string key_;
-  std::vector<std::string> cells_;  // to try, the last first
+  std::vector<std::string> cells_;  // still to try, from the back
   store::Revision reserved_at_ = 0;
 };
 

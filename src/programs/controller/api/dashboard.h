@@ -11,7 +11,7 @@ namespace ferry::controller {
 // The files by their paths, such as "/index.html". web/CMakeLists.txt generates this function.
 const std::map<std::string_view, std::string_view>& dashboard_files();
 
-// They hold no secrets, and need no token.
+// The dashboard's files hold no secrets, so they are served without a token.
 std::optional<net::HttpResponse> dashboard_file(const net::HttpRequest& request);
 
 }  // namespace ferry::controller

@@ -47,7 +47,7 @@ void cancel_job(const CallPtr& call);
 // events.cc
 void list_events(const CallPtr& call);
 
-// Shared by them.
+// Helpers for the handlers above.
 std::vector<std::string> states_asked_for(const Call& call);
 
 }  // namespace ferry::controller

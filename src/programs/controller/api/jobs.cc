@@ -41,7 +41,7 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
                    const CommandFor& command_for) {
   std::vector<Question> commands;
   for (const Answer& answer : found) {
-    // A part that has ended would refuse, which is the right answer only if they all have.
+    // A part that has ended would refuse the command, so skip it unless the whole job has ended.
     if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
     Question& question = commands.emplace_back();
     question.set_cell(answer.cell());
@@ -60,7 +60,7 @@ void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
   api::Command command;
   *(command.*kind)() = call->id;
   find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
-    // No cell may go on while another would refuse to.
+    // Resume no cell if any cell would refuse, or the job would run on in only some of them.
     if (command.has_resume_job() && !job.resume_after().empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
     }
@@ -68,7 +68,7 @@ void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
   });
 }
 
-// Sorts by age, and still marks a place in the list once the job is forgotten.
+// A cursor sorts jobs by age, and stays valid after its job has been forgotten.
 std::string cursor_of(const api::Job& job) {
   return fmt::format("{:019.7f}-{}", job.created_at(), job.id());
 }

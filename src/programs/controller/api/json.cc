@@ -67,7 +67,7 @@ json::array repeated(const Message& message, const Field* field) {
   return items;
 }
 
-// Whether an unset field still says something: a count of zero does, a time of zero does not.
+// Whether to print a field that is zero. A count of zero is printed, but a time of zero means none.
 bool shows_when_unset(const Field* field) {
   const std::string& owner = field->containing_type()->name();
   if (field->is_repeated()) return owner == "Plan";
@@ -95,7 +95,7 @@ Result<uint64_t> integer_in_text(const json::value& value) {
   return number;
 }
 
-// A failure says what the value should have been.
+// On failure, the error says what kind of value was expected.
 Result<> set_field(Message& message, const Field* field, const json::value& value) {
   const auto& reflection = *message.GetReflection();
   const auto set = [&](auto parsed, auto setter) -> Result<> {

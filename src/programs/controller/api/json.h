@@ -8,7 +8,8 @@
 
 #include "base/result.h"
 
-// Between the messages of fleet/api.proto and the JSON of docs/reference/openapi.yaml.
+// Converts between the messages of core/fleet/api.proto and the JSON of
+// docs/reference/openapi.yaml.
 namespace ferry::controller {
 
 namespace json = boost::json;

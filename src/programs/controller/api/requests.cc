@@ -19,7 +19,8 @@ Failure not_a_name(const std::string& key) {
   return fail("'" + key + "' must be 1 to 63 letters, digits, '-', '_' or '.'");
 }
 
-// In the messages zero means "not given", which is not what someone who writes 0 intends.
+// Protobuf reads 0 as "not given", which here means no limit. A client that writes 0 means the
+// opposite, so it is refused.
 Result<> refuse_zeros(const json::object& object, std::initializer_list<std::string> keys) {
   for (const std::string& key : keys) {
     const json::value* value = object.if_contains(key);

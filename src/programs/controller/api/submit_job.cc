@@ -102,7 +102,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
       }
       return call_->respond(200, to_json(plan));
     }
-    // Once some cell has begun, the rest must follow.
+    // Skip the fit check if a cell already has its part from an earlier request: the rest must
+    // follow.
     const auto misfit = std::ranges::find_if(plan.unplaced(), &api::Waiting::fits_nowhere);
     if (misfit == plan.unplaced().end() || !whole_.request().must_fit() || !had_it_.empty()) {
       return submit();
@@ -126,7 +127,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
     if (!call_->failed(answers)) respond(job_parts_in(answers));
   }
 
-  // Another request got in between the rehearsal and now.
+  // A cell refused its part, because another request came after the rehearsal. Cancel the other
+  // parts.
   void withdraw(const std::vector<Answer>& answers, const Answer& refusal) {
     std::vector<Question> cancels;
     for (const Answer& answer : answers) {

@@ -11,7 +11,7 @@
 
 namespace ferry::controller {
 
-// Each may do all that those before it may.
+// Each role may do everything that the roles before it may.
 enum class Role { kViewer, kOperator, kAdmin };
 std::string_view name_of(Role role);
 
@@ -27,7 +27,7 @@ class Tokens {
   // A failure changes nothing.
   Result<> load(const std::filesystem::path& file);
 
-  // A failure is for the client to read.
+  // The error is worded for the client.
   Result<User> find(std::string_view secret) const;
 
  private:

@@ -98,7 +98,7 @@ Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>&
 
 }  // namespace
 
-// Each has a thread, so that a URL that hangs holds up no other.
+// Each webhook has its own thread, so a URL that hangs delays no other.
 class Webhooks::Sender {
  public:
   Sender(const Services& services, Webhook webhook)
@@ -121,7 +121,7 @@ class Webhooks::Sender {
     }
   }
 
-  // Gives whether more events wait.
+  // Returns whether more events are waiting.
   Result<bool> send_next() {
     const auto leadership = services_.election.leadership();
     if (leadership->controllers.empty() || leadership->controllers[0] != services_.name) {
@@ -130,7 +130,8 @@ class Webhooks::Sender {
     }
     const std::string key = store::keys::kWebhooks + webhook_.name;
     if (!cursor_) {
-      // The first cursor is stored at once, or a successor would skip what we never sent.
+      // Store the first cursor at once. Otherwise a controller that takes over would start from a
+      // later time, and skip events that were never sent.
       const auto stored = services_.store.commit(
           store::Transaction().if_written_at(key, 0).put(key, first_cursor_).otherwise_read(key));
       if (!stored) return fail(stored.error());
@@ -145,7 +146,7 @@ class Webhooks::Sender {
       }
     }
     if (std::exchange(*cursor_, found.cursor) == found.cursor) return false;
-    // If this is lost or late, the next sender repeats some events, which is allowed.
+    // If this write is lost or late, the next sender repeats some events, which is allowed.
     const auto saved = services_.store.commit(store::Transaction().put(key, *cursor_));
     if (!saved) return fail(saved.error());
     return found.more;
@@ -153,7 +154,7 @@ class Webhooks::Sender {
 
   const Services& services_;
   const Webhook webhook_;
-  // A new webhook is not sent the past.
+  // A new webhook gets only the events from now on.
   const std::string first_cursor_ = EventLog::cursor_at(unix_seconds());
   std::optional<std::string> cursor_;
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(),

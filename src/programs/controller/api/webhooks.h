@@ -15,7 +15,7 @@ class Webhooks {
   explicit Webhooks(const Services& services);
   ~Webhooks();
 
-  // `file` may be empty, for none. A failure changes nothing. One thread at a time.
+  // An empty path means no webhooks. A failure changes nothing. Call it from one thread at a time.
   Result<> load(const std::filesystem::path& file);
 
  private:

@@ -36,7 +36,7 @@ void add(Answer& answer, Items<Item>* items, const Question::List& list, std::ve
   for (Item& item : found) answer.add_names(std::move(*item.mutable_id()));
 }
 
-// Says whether there was one.
+// Returns whether anything was found.
 template <typename Item>
 bool add(Items<Item>* items, std::optional<Item> found) {
   if (found) items->Add(std::move(*found));
@@ -82,7 +82,7 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
 
 Answer look_up(const fleet::Cell& cell, const Question& question) {
   Answer answer;
-  bool stands_alone = false;  // true however many hosts are yet to report
+  bool stands_alone = false;  // whether the answer is right even before all hosts report
   switch (question.question_case()) {
     case Question::kStatus:
       *answer.mutable_status() = cell.status();

@@ -11,7 +11,7 @@ namespace ferry::controller {
 
 using OnAnswer = std::function<void(Answer)>;
 
-// For any question but a command.
+// Answers a question that changes nothing in the cell.
 Answer look_up(const fleet::Cell& cell, const Question& question);
 
 bool asks_only_names(const Question& question);
@@ -19,7 +19,7 @@ Answer to_answer(api::Reply reply);
 
 Answer unavailable(const std::string& why);
 
-// Whether the cell could not say, so that asking again may help.
+// Whether the cell was unable to answer, so that asking again may help.
 bool is_unavailable(const Answer& answer);
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);

@@ -59,7 +59,7 @@ void CellLeader::begin(const Result<std::vector<store::Entry>>& entries) {
   std::vector<records::Record> records;
   for (const store::Entry& entry : *entries) {
     if (records.emplace_back().ParseFromString(entry.value)) continue;
-    records.pop_back();  // the hosts will say what it held
+    records.pop_back();  // the hosts' reports will rebuild it
     log_warning("unreadable_record", {{"key", entry.key}});
   }
   const fleet::Settings settings{
@@ -148,7 +148,7 @@ void CellLeader::answer(const Question& question, OnAnswer on_answer) {
   poll_soon();
 }
 
-// Behind whatever else is queued, so that a busy cell takes many inputs for each poll.
+// The poll is queued behind pending inputs, so a busy cell handles many inputs for each poll.
 void CellLeader::poll_soon() {
   if (!std::exchange(poll_posted_, true)) resuming([this] { poll(); })();
 }
@@ -214,7 +214,8 @@ void CellLeader::patch(const fleet::Patch& patch) {
                              }));
 }
 
-// An earlier leader's run may have held the lock for long, and the host be back in service by now.
+// The patch is confirmed again here. An earlier leader's run may have held the lock for a long
+// time, and the host may be back in service by now.
 void CellLeader::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lock) {
   if (now() >= lease_end_) {
     return hooks_.on_over(term_, "its lease ran out while it waited to patch " + patch.host.value);

@@ -23,7 +23,8 @@ class CellLeader : public std::enable_shared_from_this<CellLeader> {
   struct Hooks {
     std::function<void()> on_loaded;
     std::function<void(const HostId&, wire::Orders)> send_orders;
-    // The owner must drop the reign, and not lead again in `spent` or below.
+    // The term is over. The owner must destroy this object, and not lead again in a term up to
+    // `spent`.
     std::function<void(Term spent, const std::string& reason)> on_over;
   };
 
@@ -32,30 +33,33 @@ class CellLeader : public std::enable_shared_from_this<CellLeader> {
   ~CellLeader();
 
   void load();
-  // Without a lease the reign neither answers nor acts: a frozen leader wakes up harmless.
+  // Once its lease has run out the leader neither answers nor acts, so a controller that was frozen
+  // does no harm when it wakes.
   void renew(Time lease_end, uint32_t max_in_flight);
 
   Term term() const { return term_; }
   bool is_loaded() const { return state_machine_.has_value(); }
 
-  // Only once loaded.
+  // Call these only once is_loaded().
   void handle_connected(const HostId& host);
   void handle_disconnected(const HostId& host);
   bool is_superseded_in(const wire::Report& report) const {
     return state_machine_->is_superseded_in(report);
   }
-  wire::Report handle_report(wire::Report report);  // as fleet::Cell's
+  wire::Report handle_report(wire::Report report);  // see fleet::Cell::handle_report()
 
   void answer(const Question& question, OnAnswer on_answer);
 
  private:
-  // It may show what is not yet stored, which the next leader would contradict. So it waits.
+  // An answer that is held back until all that it shows is stored. Otherwise the next leader could
+  // contradict it.
   struct Read {
     Answer answer;
     OnAnswer on_answer;
   };
 
-  // Wraps `step` as a callback for any thread. It runs on the loop, if the reign still lasts.
+  // Wraps `step` as a callback for any thread. The step runs on the loop, unless the term has
+  // ended.
   template <typename Step>
   auto resuming(Step step);
 
@@ -82,19 +86,19 @@ class CellLeader : public std::enable_shared_from_this<CellLeader> {
   const Hooks hooks_;
   const std::shared_ptr<store::CellRecords> records_;
   std::optional<fleet::Cell> state_machine_;
-  std::shared_ptr<const HostsFile::Cells> listed_;  // as the mind last heard
+  std::shared_ptr<const HostsFile::Cells> listed_;  // as last given to the state machine
   std::shared_ptr<const api::Rules> rules_;         // likewise
   Time lease_end_;
   uint32_t max_in_flight_ = 1;
   net::Timer poll_timer_{loop_};
   net::Timer metrics_timer_{loop_};
   bool poll_posted_ = false;
-  std::set<HostId> probed_;  // and not yet answered
+  std::set<HostId> probed_;  // whose power probe is still running
   fleet::CommandId last_command_;
   std::map<fleet::CommandId, OnAnswer> commands_;
   bool writing_ = false;
-  std::vector<Read> new_reads_;      // until the next poll that can write
-  std::vector<Read> covered_reads_;  // until what that poll wrote is stored
+  std::vector<Read> new_reads_;      // waiting for the next poll that can write
+  std::vector<Read> covered_reads_;  // waiting for that poll's writes to be stored
 };
 
 }  // namespace ferry::controller

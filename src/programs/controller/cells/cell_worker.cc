@@ -10,11 +10,13 @@
 namespace ferry::controller {
 namespace {
 
-constexpr Duration kReviewInterval = 250ms;
-// Without the store we can't guide a host. It should try another controller, but not at once: they
-// may all be waiting for the same store, and handshakes are dear.
-constexpr Duration kBlindStay = 2s;
-// A host that lies about its term must not keep its cell in elections.
+constexpr Duration kFollowInterval = 250ms;
+// A controller that can't reach the store can't tell a host who leads, so it hangs up after this
+// long. It waits first because every controller may be missing the same store, and TLS handshakes
+// are costly.
+constexpr Duration kStayWithoutStore = 2s;
+// A host may end a term only this often, or one that lies could keep its cell in elections for
+// ever.
 constexpr Duration kChallengeInterval = 60s;
 constexpr size_t kMostConsoleReaders = 64;  // of one host
 constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
@@ -29,15 +31,15 @@ uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const Ce
 CellWorker::CellWorker(const Services& services, CellId cell)
     : services_(services), cell_(std::move(cell)), leadership_(services.election.leadership()) {
   loop_.post([this] {
-    review();
-    timer_.every(kReviewInterval, [this] { review(); });
+    follow_leadership();
+    timer_.every(kFollowInterval, [this] { follow_leadership(); });
   });
 }
 
 void CellWorker::follow(std::shared_ptr<const Leadership> leadership) {
   loop_.post([this, leadership = std::move(leadership)] {
     leadership_ = leadership;
-    review();
+    follow_leadership();
   });
 }
 
@@ -66,7 +68,7 @@ void CellWorker::take_report(const Link& link, wire::Report report) {
   link->unread = std::move(report);
 }
 
-// Whoever asks has a deadline of its own, so a request that is never answered is merely forgotten.
+// The caller has its own deadline, so a request that the agent never answers can just be dropped.
 void CellWorker::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
   const auto caller = callers_.find(HostId(question.host()));
   if (caller == callers_.end()) return on_answer(unavailable(question.host() + " is unreachable"));
@@ -98,18 +100,18 @@ void CellWorker::detach(const Link& link) {
   });
 }
 
-void CellWorker::review() {
-  const bool sighted = leadership_->store_reachable(now());
+void CellWorker::follow_leadership() {
+  const bool has_store = leadership_->store_reachable(now());
   const auto found = leadership_->cells.find(cell_);
   const auto leader =
-      sighted && found != leadership_->cells.end() ? found->second : Leadership::Leader();
+      has_store && found != leadership_->cells.end() ? found->second : Leadership::Leader();
   const bool ours = !leader.term_name.empty();
 
   const std::string address = ours ? "" : leader.address;
   const bool moved = std::exchange(leader_address_, address) != address;
   if (leader_ && (!ours || leader.term != leader_->term())) {
     end_leading(leader_->term(),
-                sighted ? "the seat is no longer ours" : "the store is out of reach");
+                has_store ? "it no longer leads the cell" : "the store is out of reach");
   } else if (moved) {
     greet_all();
   }
@@ -119,9 +121,10 @@ void CellWorker::review() {
                    share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
   }
 
-  if (sighted) return;
+  if (has_store) return;
   for (const auto& [host, caller] : callers_) {
-    if (now() - caller.since > kBlindStay) caller.link->channel->close("the store is out of reach");
+    if (now() - caller.since > kStayWithoutStore)
+      caller.link->channel->close("the store is out of reach");
   }
 }
 

@@ -23,8 +23,8 @@ struct HostLink {
   wire::Report spent FERRY_GUARDED_BY(mutex);  // for the connection's thread to free
 };
 
-// All that this controller does for one cell, on a thread of the cell's own: it leads the cell
-// when elected, and otherwise tells the hosts that call who does. Thread-safe.
+// All that this controller does for one cell, on that cell's own thread. It leads the cell when
+// elected, and otherwise tells the cell's hosts who leads. Thread-safe.
 class CellWorker {
  public:
   using Link = std::shared_ptr<HostLink>;
@@ -48,7 +48,7 @@ class CellWorker {
   };
 
   void ask_for_console(const Question::Console& question, const OnAnswer& on_answer);
-  void review();
+  void follow_leadership();
   void begin_leading(const Leadership::Leader& leader);
   void end_leading(Term spent, const std::string& reason);
   void greet(const HostLink& link);
@@ -67,7 +67,7 @@ class CellWorker {
   // The rest belongs to loop_.
   net::Timer timer_{loop_};
   std::shared_ptr<const Leadership> leadership_;
-  std::string leader_address_;  // if elsewhere
+  std::string leader_address_;  // empty unless another controller leads
   std::shared_ptr<CellLeader> leader_;
   Term spent_;
   uint64_t console_requests_ = 0;

@@ -39,11 +39,13 @@ class FleetPort::Call {
     if ((peer.kind != "host" && peer.kind != "controller") || !is_valid_name(peer.name)) {
       return refuse(channel, Refusal::kIdentity, "it is neither a host nor a controller");
     }
-    // A host's dates are checked at its hello, which says whose cell should hear of a refusal.
+    // A host's certificate dates are checked later, at its hello. The hello names its cell, whose
+    // leader must show the refusal.
     if (peer.kind == "controller" && !channel->peer_validity().covers(unix_time())) {
       return refuse(channel, Refusal::kIdentity, "its certificate is out of date");
     }
-    // By key, so that a thief with a revoked one can't use up the allowance of its replacement.
+    // Connections are counted by key, so that whoever stole a revoked key can't use up the
+    // allowance of the host's new one.
     const std::string who = channel->peer_certificate().key_id();
     if (!port_.join(who, kCallsForEachCertificate)) {
       return refuse(channel, Refusal::kCapacity, "it has too many connections");
@@ -95,7 +97,7 @@ class FleetPort::Call {
       return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity,
                     "it reports for another host or cell");
     }
-    const auto offer = port_.services_.host_keys.review(*keys_);
+    const auto offer = port_.services_.host_keys.check_session(*keys_);
     if (!offer) return refuse(net::ChannelPtr(link_->channel), Refusal::kIdentity, offer.error());
     worker_->take_report(link_, std::move(report));
     if (!*offer) return;
@@ -161,8 +163,8 @@ void FleetPort::admit(Fd socket) {
                         .on_close = [call](auto&, auto&) { call->on_close(); }});
 }
 
-// Strangers get half of what known callers leave, so that the store, the API and the operator's
-// commands never go without descriptors.
+// Connections that have shown no certificate get half of the descriptors that are left, so the
+// store, the API and the operator's commands never run out.
 size_t FleetPort::strangers_allowed() {
   static const size_t descriptors = descriptors_allowed();
   const MutexLock lock(mutex_);

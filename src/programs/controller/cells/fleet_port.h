@@ -10,11 +10,11 @@
 
 namespace ferry::controller {
 
-// Where agents and other controllers call. A certificate decides all that its caller may say: a
-// host reports on itself, and a controller asks questions.
+// The port to which agents and other controllers connect. The certificate decides what a caller may
+// send: a host reports on itself, and a controller asks questions.
 class FleetPort {
  public:
-  // Several, because after a leader's death all of its hosts shake hands at once.
+  // The port has several threads, because when a leader dies all of its hosts reconnect at once.
   static size_t thread_count();
 
   FleetPort(const Services& services, Workers& workers);
@@ -26,14 +26,16 @@ class FleetPort {
 
   void admit(Fd socket);
   size_t strangers_allowed();
-  // A call counts against its certificate's allowance, or against the strangers' until it has one.
+  // Counts a connection against its certificate's allowance, or against the strangers' until it has
+  // shown one. Returns false if the allowance is used up.
   bool join(const std::string& who, size_t allowance);
   void leave(const std::string& who);
 
   const Services& services_;
   Workers& workers_;
   std::vector<net::EventLoop> loops_;
-  net::EventLoop accept_loop_;  // apart, so that a flood of calls silences nobody
+  // Its own thread, so that a flood of connections can't delay heartbeats.
+  net::EventLoop accept_loop_;
   size_t next_loop_ = 0;
   Mutex mutex_;
   std::map<std::string, size_t> calls_ FERRY_GUARDED_BY(mutex_);

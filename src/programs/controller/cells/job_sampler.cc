@@ -17,7 +17,8 @@ JobSampler::JobSampler(Leaders& leaders, net::EventLoop& loop) : leaders_(leader
   loop.post([this] { sample(); });
 }
 
-// A job's sum needs its ended parts too, but an idle fleet should not list every old job.
+// A job's totals include its parts that have ended. Those are listed only while some job is active,
+// so that an idle fleet does not list every old job each second.
 void JobSampler::sample() {
   Question question;
   question.mutable_jobs()->set_active(!any_active_);

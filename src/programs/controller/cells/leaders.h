@@ -11,8 +11,9 @@
 
 namespace ferry::controller {
 
-// Puts questions to cells' leaders, here or on other controllers. Each gets one answer within a few
-// seconds, if only "unavailable". It lives on one loop, and no callback runs inside a call.
+// Sends questions to cells' leaders, here or on other controllers. Every question gets exactly one
+// answer within a few seconds, which may be "unavailable". It lives on one loop, and never runs a
+// callback before the call has returned.
 class Leaders {
  public:
   using OnAnswers = std::function<void(std::vector<Answer>)>;
@@ -22,10 +23,11 @@ class Leaders {
   void ask(const std::string& cell, Question question, OnAnswer on_answer);
   // Each question names its cell. The answers come in the same order.
   void ask_each(std::vector<Question> questions, OnAnswers on_answers);
-  // Every cell, by name. If even the cells are unknown, the one answer says so.
+  // Asks every cell, in order of name. If the list of cells is unknown, a single "unavailable"
+  // comes back.
   void ask_all(const Question& question, OnAnswers on_answers);
-  // For one host, guest or migration: the first answer that has it; failing that one that is
-  // unavailable; failing that an empty one.
+  // Looks for one host, guest or migration. Gives the first answer that has it. If none has, gives
+  // an error if any cell failed, and otherwise an empty answer.
   void find(const Question& question, OnAnswer on_answer);
 
   std::vector<Question> for_each_cell(const Question& question) const;

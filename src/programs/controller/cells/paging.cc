@@ -31,7 +31,7 @@ void ask_for_page(Leaders& leaders, Question question, ListIn list_in, OnPage on
   leaders.ask_each(std::move(questions), [=, &leaders](std::vector<Answer> named) {
     const std::string through = end_of_page(named, limit - 1);
     std::vector<Question> again;
-    std::vector<Answer> failures;  // a leader that is away is not waited for twice
+    std::vector<Answer> failures;  // kept, so that a missing leader is not waited for twice
     for (Answer& answer : named) {
       if (answer.has_error()) {
         failures.push_back(std::move(answer));

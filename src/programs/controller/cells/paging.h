@@ -1,5 +1,6 @@
-// One page of a list that is spread over the cells. Any cell could hold all of it, so to ask each
-// for a page would cost a page for each cell. They are first asked for names, to see where it ends.
+// Fetches one page of a list that is spread over the cells. Any cell might hold the whole page, and
+// asking each for a full page would be costly. So the cells are first asked only for names, which
+// show where the page ends.
 #pragma once
 
 #include <functional>
@@ -12,8 +13,8 @@ namespace ferry::controller {
 
 using ListIn = Question::List* (Question::*)();
 
-// Unless `through` is empty, the answers stop at that name, and the list may go on after it. They
-// are whole up to there even if the cells have changed meanwhile, but may then not fill the page.
+// If `through` is not empty, the answers stop at that name, and the list may go on after it. They
+// are complete up to that name even if the cells have changed meanwhile, but may not fill the page.
 using OnPage = std::function<void(const std::vector<Answer>&, const std::string& through)>;
 
 // The question's limit is one more than the page holds.

@@ -51,7 +51,7 @@ void Turns::follow_canary(const std::string& cell, const api::Job& part, int ind
   });
 }
 
-// For as long as it stays halted, since any of them may be out of reach or have a new leader.
+// Repeated for as long as the part stays halted, since another cell may be out of reach just now.
 void Turns::spread_halt(const std::string& cell, const api::Job& part) {
   Question news;
   api::Command::HaltJob& halt = *news.mutable_command()->mutable_halt_job();

@@ -8,12 +8,12 @@
 
 namespace ferry::controller {
 
-// A desk for each cell that this controller has heard of. They are never removed. Thread-safe.
+// A worker for each cell that this controller has heard of. Workers are never removed. Thread-safe.
 class Workers {
  public:
   explicit Workers(const Services& services) : services_(services) {}
 
-  // Nothing if there are too many cells.
+  // Null if there are too many cells.
   CellWorker* find_or_open(const CellId& cell);
 
   void follow(const std::shared_ptr<const Leadership>& leadership);

@@ -16,12 +16,12 @@ namespace {
 namespace keys = store::keys;
 
 constexpr Duration kBeatInterval = 200ms;
-// Short enough to pass over a dead member of the store within the lease.
+// Short enough to move on from a dead member of the store before the lease runs out.
 constexpr Duration kPatience = 600ms;
-// A store that is merely slow must still be able to answer.
+// Longer, so that a store which is only slow still gets to answer.
 constexpr Duration kPatienceAfterFailure = 1500ms;
 constexpr Duration kHandoverInterval = 2s;
-// So that a host that lies about its term can't use up the numbers.
+// Limits how far a term can jump, so that a host that lies about its term can't use up the numbers.
 constexpr uint64_t kLongestTermStep = uint64_t{1} << 32;
 
 void raise(std::map<CellId, Term>& terms, const CellId& cell, Term term) {
@@ -71,18 +71,19 @@ Term Election::spent(const CellId& cell) const {
   return found == spent_terms_.end() ? Term() : found->second;
 }
 
-bool Election::is_ours(const Roster::Seat& seat) const {
-  return seat.office.controller() == name_ && seat.office.boot() == boot_;
+bool Election::is_ours(const Roster::Cell& entry) const {
+  return entry.record.controller() == name_ && entry.record.boot() == boot_;
 }
 
 std::string Election::term_name(Term term) const {
   return fmt::format("{}-{:016x}", term.value, boot_);
 }
 
-// We learn whether a claim worked only by reading the seat, so a lost answer is no special case.
+// Whether a claim worked is learned only from the next reading, so a lost answer needs no special
+// case.
 void Election::run_round() {
   const Time start = now();
-  if (beat() && settle_seats()) beat();
+  if (beat() && rebalance()) beat();
   timer_.after(start + kBeatInterval - now(), [this] { run_round(); });
 }
 
@@ -113,33 +114,33 @@ bool Election::beat() {
   const bool kept = entries.at(0).key == key && entries[0].written_at < committed->revision;
   const store::Revision previous = kept ? entries[0].written_at : 0;
   if (kept) entries.erase(entries.begin());
-  if (previous < std::exchange(last_beat_, committed->revision)) notice_amnesia();
+  if (previous < std::exchange(last_beat_, committed->revision)) end_our_terms();
 
   roster_.observe(entries, now());
-  for (const auto& [cell, seat] : roster_.seats()) note_term(cell, Term(seat.office.term()));
+  for (const auto& [cell, entry] : roster_.cells()) note_term(cell, Term(entry.record.term()));
   publish(sent + kLease);
   return true;
 }
 
-// A store that has lost our last heartbeat may have lost anything. Each reign of ours ends, and the
-// next one writes afresh what the hosts report.
-void Election::notice_amnesia() {
+// A store that has lost our last heartbeat may have lost anything. So we end each of our terms, and
+// the next leader writes afresh what the hosts report.
+void Election::end_our_terms() {
   log_warning("store_lost_writes");
-  for (const auto& [cell, seat] : roster_.seats()) {
-    if (is_ours(seat)) spend_term(cell, Term(seat.office.term()));
+  for (const auto& [cell, entry] : roster_.cells()) {
+    if (is_ours(entry)) spend_term(cell, Term(entry.record.term()));
   }
 }
 
-// Says whether it tried to change anything.
-bool Election::settle_seats() {
+// Resigns and claims cells. Returns whether it tried to change anything.
+bool Election::rebalance() {
   if (const auto cell = roster_.cell_to_give_up(name_); cell && now() >= next_handover_) {
     next_handover_ = now() + kHandoverInterval;
-    spend_term(*cell, Term(roster_.seats().at(*cell).office.term()));
+    spend_term(*cell, Term(roster_.cells().at(*cell).record.term()));
     publish(leadership()->lease_end);
   }
   bool changed = false;
-  for (const auto& [cell, seat] : roster_.seats()) {
-    if (!is_ours(seat) || Term(seat.office.term()) > spent(cell)) continue;
+  for (const auto& [cell, entry] : roster_.cells()) {
+    if (!is_ours(entry) || Term(entry.record.term()) > spent(cell)) continue;
     resign(cell);
     changed = true;
   }
@@ -151,21 +152,22 @@ bool Election::settle_seats() {
 }
 
 void Election::claim(const CellId& cell) {
-  const Roster::Seat& seat = roster_.seats().at(cell);
-  const uint64_t stored = seat.office.term();
-  const uint64_t heard = std::min(seat.highest_term.value, stored + kLongestTermStep);
+  const Roster::Cell& entry = roster_.cells().at(cell);
+  const uint64_t stored = entry.record.term();
+  const uint64_t heard = std::min(entry.highest_term.value, stored + kLongestTermStep);
   const Term term(std::max({stored, heard, spent(cell).value}) + 1);
-  Office office;
-  office.set_controller(name_);
-  office.set_boot(boot_);
-  office.set_term(term.value);
+  LeaderRecord record;
+  record.set_controller(name_);
+  record.set_boot(boot_);
+  record.set_term(term.value);
 
   store::Transaction transaction;
-  transaction.if_written_at(keys::kLeaders + cell.value, seat.written_at)
-      .put(keys::kLeaders + cell.value, office.SerializeAsString())
+  transaction.if_written_at(keys::kLeaders + cell.value, entry.written_at)
+      .put(keys::kLeaders + cell.value, record.SerializeAsString())
       .put(keys::fence(cell), store::CellRecords::opening_fence(term_name(term)));
-  // A heartbeat since we last looked would have renewed the old holder's lease.
-  const auto old = roster_.members().find(seat.office.controller());
+  // Fail the claim if the old leader has sent a heartbeat since our reading, since that renewed its
+  // lease.
+  const auto old = roster_.members().find(entry.record.controller());
   if (old != roster_.members().end() && !old->second.is_alive()) {
     transaction.if_written_at(keys::kControllers + old->first, old->second.written_at);
   }
@@ -173,11 +175,11 @@ void Election::claim(const CellId& cell) {
 }
 
 void Election::resign(const CellId& cell) {
-  Office vacant;
+  LeaderRecord vacant;
   vacant.set_term(spent(cell).value);
   const std::string key = keys::kLeaders + cell.value;
   std::ignore = store_.commit(store::Transaction()
-                                  .if_written_at(key, roster_.seats().at(cell).written_at)
+                                  .if_written_at(key, roster_.cells().at(cell).written_at)
                                   .put(key, vacant.SerializeAsString()),
                               kPatienceAfterFailure);
 }
@@ -188,14 +190,14 @@ void Election::publish(Time lease_end) {
   for (const auto& [name, member] : roster_.members()) {
     if (member.is_alive()) leadership->controllers.push_back(name);
   }
-  for (const auto& [cell, seat] : roster_.seats()) {
+  for (const auto& [cell, entry] : roster_.cells()) {
     Leadership::Leader& leader = leadership->cells[cell];
-    leader.term = Term(seat.office.term());
-    const Roster::Member* holder = roster_.holder(seat);
-    if (holder == nullptr || (is_ours(seat) && leader.term <= spent(cell))) continue;
-    leader.controller = seat.office.controller();
+    leader.term = Term(entry.record.term());
+    const Roster::Member* holder = roster_.holder(entry);
+    if (holder == nullptr || (is_ours(entry) && leader.term <= spent(cell))) continue;
+    leader.controller = entry.record.controller();
     leader.address = holder->heartbeat.address();
-    if (is_ours(seat)) leader.term_name = term_name(leader.term);
+    if (is_ours(entry)) leader.term_name = term_name(leader.term);
   }
   {
     const MutexLock lock(mutex_);

@@ -28,7 +28,8 @@ class Election {
 
   std::shared_ptr<const Leadership> leadership() const;
 
-  // A host of this cell has obeyed this term. The cell needs a leader, and the next is above it.
+  // A host of this cell has obeyed this term. So the cell needs a leader, whose term must be
+  // higher.
   void note_term(const CellId& cell, Term term);
   // We won't lead the cell in this term or any below.
   void spend_term(const CellId& cell, Term term);
@@ -36,12 +37,12 @@ class Election {
  private:
   void run_round();
   bool beat();
-  void notice_amnesia();
-  bool settle_seats();
+  void end_our_terms();
+  bool rebalance();
   void claim(const CellId& cell);
   void resign(const CellId& cell);
   void publish(Time lease_end);
-  bool is_ours(const Roster::Seat& seat) const;
+  bool is_ours(const Roster::Cell& entry) const;
   Term spent(const CellId& cell) const;
   std::string term_name(Term term) const;
 

@@ -8,8 +8,8 @@
 
 namespace ferry::controller {
 
-// Keeps the store from growing: it compacts the history, and clears away reservations of names
-// that a controller died holding. The first live controller does it for all.
+// Keeps the store from growing. It compacts the history, and clears the reservations of guests'
+// names that dead controllers left. The first live controller does this for all of them.
 class Housekeeping {
  public:
   Housekeeping(store::Client& store, const Election& election, std::string controller);

@@ -18,14 +18,14 @@ struct Leadership {
     std::string controller;  // empty during an election
     std::string address;
     Term term;
-    std::string term_name;  // if it is this controller: the name under which it writes
+    std::string term_name;  // the name in its fence key; empty unless this controller leads
   };
 
   std::map<CellId, Leader> cells;
   std::vector<std::string> controllers;  // those alive
   Time lease_end = Time::min();
 
-  // Long enough past the lease for the store to have elected a leader of its own.
+  // The store gets 2 s beyond the lease, which is enough for etcd to elect a leader of its own.
   bool store_reachable(Time now) const { return now - 2s < lease_end; }
 };
 

@@ -8,7 +8,8 @@ namespace ferry::controller {
 namespace {
 
 constexpr Duration kDeadAfter = kLease + 100ms;
-// A longer gap between readings means that we or the store were away: no fault of the others.
+// A longer gap between readings means that we or the store were away, so it is not counted as the
+// other controllers' silence.
 constexpr Duration kLongestCountedGap = 300ms;
 constexpr Duration kSteadyAfter = 5s;
 
@@ -20,13 +21,13 @@ void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   const Duration gap = std::min(now - last_reading_.value_or(now), kLongestCountedGap);
   last_reading_ = now;
   auto before = std::exchange(members_, {});
-  seats_.clear();
+  cells_.clear();
 
   for (const store::Entry& entry : entries) {
     if (entry.key.starts_with(store::keys::kLeaders)) {
-      Seat& seat = seats_[CellId(entry.key.substr(store::keys::kLeaders.size()))];
-      seat.office.ParseFromString(entry.value);
-      seat.written_at = entry.written_at;
+      Cell& cell = cells_[CellId(entry.key.substr(store::keys::kLeaders.size()))];
+      cell.record.ParseFromString(entry.value);
+      cell.written_at = entry.written_at;
     } else if (entry.key.starts_with(store::keys::kControllers)) {
       const std::string name = entry.key.substr(store::keys::kControllers.size());
       const Member& old = before[name];
@@ -43,17 +44,17 @@ void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   for (const auto& [name, member] : members_) {
     if (!member.is_alive()) continue;
     for (const auto& [cell, term] : member.heartbeat.highest_terms()) {
-      Term& highest = seats_[CellId(cell)].highest_term;
+      Term& highest = cells_[CellId(cell)].highest_term;
       highest = std::max(highest, Term(term));
     }
   }
 }
 
-const Roster::Member* Roster::holder(const Seat& seat) const {
-  const auto found = members_.find(seat.office.controller());
+const Roster::Member* Roster::holder(const Cell& entry) const {
+  const auto found = members_.find(entry.record.controller());
   if (found == members_.end()) return nullptr;
   const Member& member = found->second;
-  return member.is_alive() && member.heartbeat.boot() == seat.office.boot() ? &member : nullptr;
+  return member.is_alive() && member.heartbeat.boot() == entry.record.boot() ? &member : nullptr;
 }
 
 std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
@@ -61,8 +62,8 @@ std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
   for (const auto& [name, member] : members_) {
     if (member.is_alive()) cells[name];
   }
-  for (const auto& [cell, seat] : seats_) {
-    if (holder(seat) != nullptr) cells[seat.office.controller()].push_back(cell);
+  for (const auto& [cell, entry] : cells_) {
+    if (holder(entry) != nullptr) cells[entry.record.controller()].push_back(cell);
   }
   return cells;
 }
@@ -70,8 +71,8 @@ std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
 std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const {
   auto cells = cells_of_the_living();
   std::vector<CellId> ours;
-  for (const auto& [cell, seat] : seats_) {
-    if (holder(seat) != nullptr || cells.empty()) continue;
+  for (const auto& [cell, entry] : cells_) {
+    if (holder(entry) != nullptr || cells.empty()) continue;
     auto& [name, led] =
         *std::ranges::min_element(cells, {}, [](const auto& pair) { return pair.second.size(); });
     led.push_back(cell);
@@ -83,7 +84,7 @@ std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const 
 std::optional<CellId> Roster::cell_to_give_up(const std::string& controller) const {
   auto cells = cells_of_the_living();
   const std::vector<CellId>& ours = cells[controller];
-  const bool all_led = std::ranges::all_of(seats_, [&](auto& pair) { return holder(pair.second); });
+  const bool all_led = std::ranges::all_of(cells_, [&](auto& pair) { return holder(pair.second); });
   const bool uneven = std::ranges::any_of(cells, [&](const auto& pair) {
     return pair.second.size() + 2 <= ours.size() &&
            members_.at(pair.first).alive_for >= kSteadyAfter;

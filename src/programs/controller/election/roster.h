@@ -12,12 +12,12 @@
 
 namespace ferry::controller {
 
-// How long after sending a heartbeat a controller may take it that its cells are still its own.
-// Only the freshness of API reads rests on this; writes and orders are fenced by the term.
+// For this long after it sends a heartbeat, a controller may assume that it still leads its cells.
+// Only the freshness of API reads depends on the lease; writes and orders are fenced by the term.
 constexpr Duration kLease = 1500ms;
 
-// What one controller makes of successive readings of the election's keys: who is alive, and who
-// should lead what. Controllers that read the same come to the same view. No I/O, no clock.
+// Works out, from successive readings of the election's keys, who is alive and who should lead each
+// cell. Controllers that read the same keys reach the same view. It has no I/O and no clock.
 class Roster {
  public:
   struct Member {
@@ -28,8 +28,8 @@ class Roster {
 
     bool is_alive() const;
   };
-  struct Seat {
-    Office office;
+  struct Cell {
+    LeaderRecord record;
     store::Revision written_at = 0;
     Term highest_term;  // that any live controller has heard of
   };
@@ -37,20 +37,20 @@ class Roster {
   void observe(const std::vector<store::Entry>& entries, Time now);
 
   const std::map<std::string, Member>& members() const { return members_; }
-  const std::map<CellId, Seat>& seats() const { return seats_; }
+  const std::map<CellId, Cell>& cells() const { return cells_; }
 
-  // Nothing if the seat is vacant, or its holder has died or restarted.
-  const Member* holder(const Seat& seat) const;
-  // Each vacant cell goes to whoever has the fewest.
+  // Null if the cell has no leader, or its leader has died or restarted.
+  const Member* holder(const Cell& entry) const;
+  // Each cell without a leader goes to the controller that has the fewest.
   std::vector<CellId> cells_to_claim(const std::string& controller) const;
-  // One cell, if a controller that has proved steady has at least two fewer.
+  // A cell to hand over, if a controller that has been up for a while leads at least two fewer.
   std::optional<CellId> cell_to_give_up(const std::string& controller) const;
 
  private:
   std::map<std::string, std::vector<CellId>> cells_of_the_living() const;
 
   std::map<std::string, Member> members_;
-  std::map<CellId, Seat> seats_;
+  std::map<CellId, Cell> cells_;
   std::optional<Time> last_reading_;
 };
 

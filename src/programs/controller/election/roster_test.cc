@@ -20,11 +20,11 @@ class RosterTest : public testing::Test {
     put(store::keys::kControllers + controller, heartbeat);
   }
 
-  void seat(const std::string& controller, const std::vector<std::string>& cells) {
-    Office office;
-    office.set_controller(controller);
-    office.set_boot(1);
-    for (const std::string& cell : cells) put(store::keys::kLeaders + cell, office);
+  void put_leader(const std::string& controller, const std::vector<std::string>& cells) {
+    LeaderRecord record;
+    record.set_controller(controller);
+    record.set_boot(1);
+    for (const std::string& cell : cells) put(store::keys::kLeaders + cell, record);
   }
 
   void read_after(Duration gap) {
@@ -53,7 +53,7 @@ class RosterTest : public testing::Test {
 };
 
 TEST_F(RosterTest, VacantCellsGoToWhoeverHasTheFewest) {
-  seat("c0", {"b"});
+  put_leader("c0", {"b"});
   keep_beating({"c0", "c1", "c2"}, 1s);
   EXPECT_THAT(roster.cells_to_claim("c0"), IsEmpty());
   EXPECT_THAT(roster.cells_to_claim("c1"), ElementsAre(CellId("a")));
@@ -61,7 +61,7 @@ TEST_F(RosterTest, VacantCellsGoToWhoeverHasTheFewest) {
 }
 
 TEST_F(RosterTest, ASilentLeaderKeepsItsCellsForItsWholeLease) {
-  seat("c0", {"a", "b", "c"});
+  put_leader("c0", {"a", "b", "c"});
   keep_beating({"c0", "c1"}, 1s);
   keep_beating({"c1"}, kLease);
   EXPECT_THAT(roster.cells_to_claim("c1"), IsEmpty());
@@ -70,7 +70,7 @@ TEST_F(RosterTest, ASilentLeaderKeepsItsCellsForItsWholeLease) {
 }
 
 TEST_F(RosterTest, OurOwnAbsenceKillsNobody) {
-  seat("c0", {"a", "b", "c"});
+  put_leader("c0", {"a", "b", "c"});
   keep_beating({"c0", "c1"}, 1s);
   beat("c1");
   read_after(60s);
@@ -78,7 +78,7 @@ TEST_F(RosterTest, OurOwnAbsenceKillsNobody) {
 }
 
 TEST_F(RosterTest, ARestartVacatesAtOnce) {
-  seat("c0", {"a", "b", "c"});
+  put_leader("c0", {"a", "b", "c"});
   beat("c0", /*boot=*/2);
   read_after(0s);
   EXPECT_EQ(roster.cells_to_claim("c0").size(), 3);
@@ -88,16 +88,16 @@ TEST_F(RosterTest, ATermHeardAnywhereIsKnownToAll) {
   beat("c0", 1, /*term_of_a=*/3);
   beat("c1", 1, /*term_of_a=*/9);
   read_after(0s);
-  EXPECT_EQ(roster.seats().at(CellId("a")).highest_term, Term(9));
+  EXPECT_EQ(roster.cells().at(CellId("a")).highest_term, Term(9));
 }
 
 TEST_F(RosterTest, ANewcomerIsGivenACellOnceItIsSteady) {
-  seat("c0", {"a", "b", "c"});
+  put_leader("c0", {"a", "b", "c"});
   keep_beating({"c0", "c1"}, 1s);
   EXPECT_EQ(roster.cell_to_give_up("c0"), std::nullopt);
   keep_beating({"c0", "c1"}, 5s);
   EXPECT_EQ(roster.cell_to_give_up("c0"), CellId("c"));
-  seat("c1", {"c"});
+  put_leader("c1", {"c"});
   read_after(0s);
   EXPECT_EQ(roster.cell_to_give_up("c0"), std::nullopt);
 }

@@ -7,7 +7,7 @@
 namespace ferry::controller {
 namespace {
 
-// A job first seen this soon after its start is drawn from its start.
+// If a job is first sampled within this time of its start, its chart begins at the start.
 constexpr double kFromStartS = 5;
 
 JobHistory::Sample merged(const JobHistory::Sample& earlier, JobHistory::Sample later) {
@@ -39,7 +39,7 @@ std::vector<JobHistory::Sample> JobHistory::of(const std::string& job) const {
 
 void JobHistory::Series::add(Sample sample) {
   const size_t size = samples.size();
-  if (size > 0 && sample.time <= samples.back().time) return;  // clocks differ, and get set
+  if (size > 0 && sample.time <= samples.back().time) return;  // the clock has stepped back
   if (size > 1 && samples[size - 1].time - samples[size - 2].time < step_s) {
     samples.back() = merged(samples.back(), sample);
     return;

@@ -21,7 +21,8 @@ class JobHistory {
 
   static constexpr size_t kMostSamples = 600;
 
-  // `jobs` are all that exist, each whole. The history of any other is dropped.
+  // `jobs` must be every job that exists, with its parts joined. The history of any other is
+  // dropped.
   void note(const std::vector<api::Job>& jobs, double time);
 
   // Oldest first, and empty if the job was never seen running.

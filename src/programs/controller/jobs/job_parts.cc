@@ -131,7 +131,8 @@ std::optional<api::Job> join_job(const std::vector<api::Job>& parts) {
   for (size_t index = 1; index < parts.size(); ++index) add_part(job, parts[index]);
   job.clear_after_cell();
   job.clear_halt_id();
-  // The cells that still run are about to hear of it.
+  // A job that has halted in one cell shows as paused at once. The other cells are about to be
+  // told.
   if (job.halted() && job.state() == api::Job::running) job.set_state(api::Job::paused);
   if (job.state() == api::Job::paused || job.stuck()) job.clear_time_left_s();
   if (!has_ended(job)) job.clear_ended_at();

@@ -100,7 +100,8 @@ void EventLog::exchange() {
         *sending_->add_events() = std::move(unsent_.front());
       }
     }
-    // Numbered by the clock where it allows, so that ids go on rising in an emptied store.
+    // Batches are numbered by the clock where possible, so that ids keep rising after the store is
+    // emptied.
     const uint64_t number = std::max(static_cast<uint64_t>(unix_seconds() * 1000),
                                      batches_.empty() ? 0 : batches_.back().number + 1);
     store::Transaction transaction = if_in_step();
@@ -116,7 +117,8 @@ void EventLog::exchange() {
   timer_.after(net::jittered(kExchangeInterval), [this] { exchange(); });
 }
 
-// Our copy is the start of the store's list only while the store has our newest batch.
+// A transaction that fails unless the store has our newest batch. If it lacks that, the store has
+// lost events, and our copy no longer matches it.
 store::Transaction EventLog::if_in_step() const {
   store::Transaction transaction;
   if (batches_.empty()) return transaction;

@@ -14,8 +14,8 @@
 namespace ferry::controller {
 
 // The fleet's recent history. Controllers append batches to one list in the store, and each keeps a
-// copy, so an event's id means the same at all of them; what the store forgets, they forget.
-// Nothing is decided from it: a crash may lose the last moment's events. Thread-safe.
+// copy, so an event's id means the same at all of them. Events that the store loses are dropped
+// from the copies too. No decision depends on events, so a crash may lose the latest. Thread-safe.
 class EventLog {
  public:
   using Filter = std::function<bool(const api::Event&)>;
@@ -35,7 +35,7 @@ class EventLog {
   Found after(const std::string& id, size_t limit, const Filter& filter) const;
   Found newest(size_t limit, const Filter& filter) const;
 
-  // Events that are stored from that moment on come after it.
+  // A cursor that sorts before every event stored from that moment on.
   static std::string cursor_at(double unix_seconds);
   static bool is_id(const std::string& text);
 

@@ -42,7 +42,8 @@ Result<std::string> result_of(int status, const Fd& output) {
 HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
     : command_(std::move(command)), most_at_once_(most_at_once), time_limit_(time_limit) {}
 
-// The loop may still be in the step that gave the last result, and must not outlive what that uses.
+// Wait for the loop, which may still be in the step that delivered the last result, and use our
+// members.
 HostCommand::~HostCommand() {
   loop_.run_and_wait([this] { timer_.cancel(); });
 }
@@ -69,7 +70,8 @@ void HostCommand::advance() {
     }
     auto running = spawn(*next);
     if (!running) {
-      // We are short of something. To call that a failed patch would end the whole job.
+      // We lack descriptors or memory. Try again later, since reporting a failed patch would halt
+      // the job.
       log_warning("command_delayed", {{"host", next->target.host}, {"reason", running.error()}});
       return timer_.after(kRetryPause, [this] { advance(); });
     }
@@ -105,7 +107,7 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
   posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
   if (target.lock) posix_spawn_file_actions_adddup2(&files, target.lock->get(), kLockFd);
   posix_spawn_file_actions_addclosefrom_np(&files, kLockFd + (target.lock ? 1 : 0));
-  // A group of its own, so that the time limit reaches its children too.
+  // The command gets its own process group, so that the time limit kills its children too.
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t none;

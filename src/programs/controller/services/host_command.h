@@ -39,8 +39,8 @@ class HostCommand {
 
   bool exists() const { return !command_.empty(); }
 
-  // Each call gets a run of its own that starts after it: an earlier run may tell of an earlier
-  // boot. Runs for one subject never overlap.
+  // Each call gets a run that starts after the call, since an earlier run might describe an earlier
+  // boot of the host. Runs for one host or guest never overlap.
   void run(Target target, Done done);
 
  private:

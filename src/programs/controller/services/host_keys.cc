@@ -13,11 +13,11 @@ namespace {
 
 using net::Certificate;
 
-constexpr Duration kReviewInterval = 1s;
-// For a host that has not taken an offer, perhaps because its disk is full.
+constexpr Duration kCheckInterval = 1s;
+// How often to repeat an offer that a host has not taken, perhaps because its disk is full.
 constexpr Duration kOfferInterval = 60s;
-// A host that is refused calls again much sooner, and one that is gone should not be listed for
-// ever.
+// How long a refused host stays under "needs attention". A live one calls again well within this
+// time, and one that has gone should not be listed for ever.
 constexpr Duration kConcernLife = 10s;
 constexpr std::chrono::days kLongestNotice(30);
 constexpr size_t kKeyIdDigits = 64;
@@ -52,14 +52,15 @@ struct HostKeys::Files {
   std::vector<std::string> authorities;  // the oldest first
   std::set<std::string> revoked;
   Certificate own;
-  // Without it, hosts are renewed by hand. It is no use if it leads to none of the authorities.
+  // Signs hosts' new certificates. Absent if hosts are renewed by hand, or if none of the
+  // authorities signed it.
   std::optional<Certificate> issuer;
   std::string issuer_root;
 };
 
 void HostKeys::Session::set_held(const wire::HeldKeys& keys) {
   held = keys;
-  next_offer = next_review;  // but no sooner, or a host could keep us signing
+  next_offer = next_check;  // not at once, or a host could keep us busy signing
 }
 
 Result<> HostKeys::load(const std::filesystem::path& tls_dir,
@@ -94,9 +95,9 @@ Result<> HostKeys::admit(const Session& session, const Validity& chain) {
                                             : "its certificate has expired");
 }
 
-Result<std::optional<wire::KeyOffer>> HostKeys::review(Session& session) {
-  if (now() < session.next_review) return std::nullopt;
-  session.next_review = now() + kReviewInterval;
+Result<std::optional<wire::KeyOffer>> HostKeys::check_session(Session& session) {
+  if (now() < session.next_check) return std::nullopt;
+  session.next_check = now() + kCheckInterval;
   const std::shared_ptr<const Files> files = this->files();
   if (files->revoked.contains(session.key))
     return fail(refuse(session, "its key is revoked").error());
@@ -107,7 +108,8 @@ Result<std::optional<wire::KeyOffer>> HostKeys::review(Session& session) {
   const Duration left =
       std::clamp<int64_t>(held.expires_at(), 0, Duration::max() / 1s) * 1s - unix_time();
   const bool lacks_authorities = !std::ranges::equal(held.authorities(), files->authorities);
-  // Only ever toward the newest, so that controllers in mid-rotation can't undo each other's work.
+  // Hosts are only ever moved toward the newest authority, so that controllers which differ in the
+  // middle of a rotation can't undo each other's work.
   const bool has_old_signature = files->issuer && files->issuer_root == files->authorities.back() &&
                                  held.signed_by() != files->issuer_root;
   note(session, api::Concern::certificate_expiring, expiry_notice(left, lifetime));

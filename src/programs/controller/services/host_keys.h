@@ -27,9 +27,9 @@ class HostKeys {
     std::string host;
     net::Certificate certificate;  // that it called with
     std::string key = certificate.key_id();
-    std::optional<wire::HeldKeys> held;  // by its own word
+    std::optional<wire::HeldKeys> held;  // as the host reports them
 
-    Time next_review;
+    Time next_check;
     Time next_offer;
     std::shared_ptr<const Files> offered_from;
 
@@ -42,8 +42,9 @@ class HostKeys {
   Result<> load(const std::filesystem::path& tls_dir, const std::filesystem::path& revoked);
 
   Result<> admit(const Session& session, const Validity& chain);
-  // Cheap enough for every report. Fails if the key has been revoked meanwhile.
-  Result<std::optional<wire::KeyOffer>> review(Session& session);
+  // Returns new keys to offer the host, if any are due. Fails if its key has been revoked since it
+  // connected. It is cheap enough to call for every report.
+  Result<std::optional<wire::KeyOffer>> check_session(Session& session);
 
   void add_concerns(api::CellStatus& status);
 

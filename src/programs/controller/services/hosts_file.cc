@@ -35,7 +35,7 @@ Result<> HostsFile::load(const std::filesystem::path& file) {
     if (!names.insert(host.name).second) return at("this host is listed twice");
     cells[CellId(cell)].push_back(std::move(host));
   }
-  // More likely a copy that failed than a fleet with no hosts.
+  // An empty file is more likely a failed copy than a fleet with no hosts.
   if (names.empty()) return fail(file.string() + " lists no host");
   const MutexLock lock(mutex_);
   cells_ = std::make_shared<const Cells>(std::move(cells));

@@ -20,7 +20,8 @@ class HostsFile {
   // A failure changes nothing, and neither does an empty path.
   Result<> load(const std::filesystem::path& file);
 
-  // Null if there is no file. Each load gives another pointer.
+  // Null if there is no file. Each load gives a new pointer, so comparing pointers detects a
+  // reload.
   std::shared_ptr<const Cells> cells() const;
 
  private:

@@ -58,7 +58,7 @@ void show_concerns(Family<Gauge>& gauges, const api::CellStatus& status) {
   for (const api::Concern& concern : status.concerns()) gauge(concern.kind()).Set(concern.count());
 }
 
-// `job` is a label that Prometheus gives every series.
+// The label can't be called `job`, because Prometheus puts that on every series.
 void show_job(Registry& registry, const std::string& cell, const api::Job& job) {
   const auto show = [&](const char* name, const char* help, double value, const char* state = "") {
     prometheus::Labels labels{{"cell", cell}, {"job_id", job.id()}};
@@ -162,8 +162,8 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
   auto& hosts = family<Gauge>(now, "hosts", "Hosts of the cells led here.");
   auto& vms = family<Gauge>(now, "vms", "Guests of the cells led here.");
   auto& migrations = family<Gauge>(now, "migrations", "Current and recent migrations.");
-  auto& pauses =
-      family<Gauge>(now, "longest_pause_seconds", "Of the migrations that are paused now.");
+  auto& pauses = family<Gauge>(now, "longest_pause_seconds",
+                               "The longest pause among the migrations that are paused now.");
   auto& concerns = family<Gauge>(now, "concerns", "Things that need attention, by kind.");
   {
     const MutexLock lock(state_->mutex);

@@ -31,7 +31,8 @@ void PatchLocks::lock(HostId host, OnLocked on_locked) {
   });
 }
 
-// An abstract socket's name needs no folder, and is taken for exactly as long as it is open.
+// The local lock is an abstract Unix socket. It needs no folder, and its name is taken for exactly
+// as long as some process has it open.
 PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::string name = "ferry-patch-" + sha256(owner_ + " " + host.value);

@@ -14,7 +14,7 @@ class RulesFile {
  public:
   // An empty path gives no rules. After a failure the last good ones stay.
   Result<> load(const std::filesystem::path& file);
-  // A new pointer after each load.
+  // Each load gives a new pointer, so comparing pointers detects a reload.
   std::shared_ptr<const api::Rules> rules() const;
 
  private:
