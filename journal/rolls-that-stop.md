@@ -40,15 +40,27 @@ Replicas are spread over racks on purpose, so a budget that counts within one ce
 | claim first, then ask every cell, and retry after a random delay | (kept) it stores nothing, but needs every cell to have a leader |
 
 ## Time left
-The aim was an error within 20% from a quarter of the way through the main job without its faults. It is narrowly missed. Each row is one run on a busy machine; "an eighth" has an eighth of
+The aim was an error within 20% from a quarter of the way through the main job without its faults. It is still narrowly missed. Each row is one run on a busy machine; "an eighth" has an eighth of
 the memory and of the links' speed.
 
 | estimate | run | error from a quarter of the time on |
 | --- | --- | --- |
 | the pace so far, plus the last patch | full size, 61 s | +52% at first, within 20% from a third of the way, then down to -32% near the end |
 | the same | an eighth, 56 s | +10% to -29% |
-| and no less than the fullest host needs (kept) | an eighth, 54 s | +21% at first, then +14% to -12% |
+| and no less than the fullest host needs | an eighth, 54 s | +21% at first, then +14% to -12% |
 | that, without the wait for the first patches in the pace | an eighth, 57 s | +10% to -26% |
+| the pace without that wait, plus half of the fullest host's own time (kept) | full size, 62 s | up to +25% until 36% of the way, then +19% to -4% |
 
-The end is slow because few hosts are left to send, which the fullest host's backlog shows. The early error is the first wave's wait for its patches, which does not recur. Leaving that
-out made the estimate too hopeful in the middle, and we would rather it were too gloomy early. The kept estimate has not been run at full size, where its early error should be the first row's.
+The end is slow because few hosts are left to send. The early error came from the first wave's wait for its patches, which does not recur. Leaving that wait out made the estimate too
+hopeful in the middle, until the slow end was added by Graham's bound for list scheduling. We did not tune the last five points away, since that would fit one scenario.
+
+**At scale it was far worse.** We sampled the estimate inside `ferry plan`, on one cell of 200 of the weekend's hosts. A roll with a canary starts narrow, and its early pace says nothing
+of its later one. So until it has widened, the estimate counts waves instead. Rolls without a canary, or with a low ceiling, still read long early on, probably because they patch empty hosts first.
+
+| roll | error at 25%, 50% and 80% of the time: by pace alone | now |
+| --- | --- | --- |
+| with a canary (the default) | +7,794%, +297%, -29% | -8%, -8%, -32% |
+| with a canary, and 4 hosts down at most | +104%, +28%, +11% | +94%, +25%, +10% |
+| no canary | +28%, +26%, +15% | +30%, +29%, +23% |
+| no canary, patches of 5 minutes | +107%, +41%, -9% | +115%, +53%, +21% |
+| the same, and 20 hosts down at most | +10%, -15%, -55% | +15%, -7%, -34% |
