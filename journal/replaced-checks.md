@@ -301,6 +301,10 @@ By someone who wrote none of Ferry or its checks, from the whole difference to `
 | The chaos client deletes a guest by its id | partly: the API did what it was asked | every check is the same, but **the workload is easier**. A `DELETE` by name that is delayed in the network can still delete a later guest of that name. The CLI is safe, and the API's description warns of it |
 | A benchmark's test went with the function that it tested | it had nothing left to test | no check on Ferry changed |
 | A draft step of `a_refusal_in_one_cell` expected the wrong host to be the canary | yes, by rolls.md | yes: the step was new |
+| `DELETE` now needs the id, which closes the hole in the chaos client's row; the audit sends it | yes | yes: no check changed |
+| The patching drill retries a failed host, and resumes its halted roll | yes: a roll now halts on purpose | yes: the host must stay out until a retry, as before until an uncordon |
+| The jitter test times datagrams | yes: TCP's ACKs drew delays too | yes, with the same count, seed and limits |
+| A draft of `full_storage_stops_the_vm…` waited for a boot that a full disk may prevent | yes | stricter: it demands the error's text |
 
 The liar also never claimed an image that had not started, or a move that had not committed. Both [hid a loss](bugs-found.md).
 One test had never run, because pytest passed over it with a warning. It passes, and such a warning is now an error.
