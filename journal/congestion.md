@@ -62,6 +62,22 @@ At `5658e13`, on a busy machine, busy-network gave a share of 0.96, and left the
   ration sank to a page every 4 s. A receiver that waited for whole frames acknowledged late, which looked like a queue of 5 ms. And a drain that could not
   slow down any further never ended.
 
+## Where it ended
+Single runs at `6814385`, on a machine at a load of 40 to 90. None broke a promise.
+
+| scenario | figure | target |
+| --- | --- | --- |
+| busy-network | share 1.20; the other flow kept 825 Mbit/s | 0.7; 667 |
+| busy-short-bursts | share 1.04 (0.55 to 0.77 in earlier runs) | 0.7 |
+| busy-long-bursts | share 0.41 (1.46 in an earlier, quiet run) | 0.7 |
+| busy-network-priority | fault p99 3,170 µs | 1,500 |
+| lossy-link | stall 1.0 s | 1 |
+| storm-thin-uplink | slowest resume 4.7 s, slowest unblock 6.2 s, 325 pauses | 3; 3 |
+
+Shares vary widely from run to run, as those of two plain TCP flows do. A draft before `9a7e2c5` resumed storm-thin-uplink in 1.75 s. Now the slowest
+migrations reconcile within 0.4 s, and then wait seconds for their first page, probably on TCP's retransmissions in the first flood. Why that
+tail grew was not isolated; pings and probes were added in between. In hybrid mode it was 5.8 s, and with 600 migrations 6.1 s.
+
 ## Real machines
 Two VMs of 8 cores, with a round trip of about 1 ms through tunnels that use their cores; four guests of 1 GiB at once, at `5658e13`.
 
