@@ -41,7 +41,10 @@ are pessimistic. [performance.md](../docs/performance.md) has the kept results.
 | main-job, seed 101 | `stall_s`, mean and p99 | 1.02 s, the median of five seeds when quiet | 0.87 and 20 s | 1 |
 | main-job-fallback, seed 101 | the same | | 0.41 and 5.1 s | 1 |
 
-In the storm, the slowest moves had found their path overloaded, and so waited 2 s before they tried the fallback network. That wait is now 1 s.
+On a quiet machine at `1b2686c`, a hang blocked the guest for 0.03 s against 1.5 s. A reboot with a fallback network blocked one guest for 0.11 s, and the
+slowest of 300 for 0.66 s. The main job's mean stall over four seeds was 0.75 s against 0.93 s, and over two seeds 0.31 s with a fallback network.
+
+In the busy storm, the slowest moves had found their path overloaded, and so waited 2 s before they tried the fallback network. That wait is now 1 s.
 With a fallback network, the main job's longest block is the agent's crash of 3 s, which no path can go round.
 
 ## What the main job's stall is made of
