@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 from tests.audit import check
+from tests.audit.drills.rolls import Rolls
 from tests.audit.drills.run import Drills
 from tests.audit.record import Record
 from tests.audit.run import Run, UnlistedRun
@@ -24,6 +25,7 @@ def _options():
     parser.add_argument("--mode", choices=("postcopy", "hybrid"), default="postcopy")
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--drills", action="store_true", help="operators follow the runbook")
+    kinds.add_argument("--rolls", action="store_true", help="bad firmware, under budgets")
     kinds.add_argument("--no-hosts-file", action="store_true", help="the controllers get none")
     parser.add_argument("--minutes", type=float, default=3, help="from 2, the store is lost once")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="leave the record here")
@@ -45,7 +47,8 @@ def main():
         if any(folder.iterdir()):
             sys.exit(f"{folder} is not empty")
         print(f"seed {options.seed}, {options.mode}, {options.minutes:g} minutes", flush=True)
-        kind = Drills if options.drills else UnlistedRun if options.no_hosts_file else Run
+        chosen = {Drills: options.drills, Rolls: options.rolls, UnlistedRun: options.no_hosts_file}
+        kind = next((kind for kind, given in chosen.items() if given), Run)
         sandbox.run(lambda: kind(folder, options.seed, options.mode).run(options.minutes))
     verdict = {"commit": commit} | check.judge(Record(folder))
     if options.report:

@@ -69,6 +69,7 @@ class Record:
         )
         self.backups, self.store_commands = read("backups"), read("store_commands")
         self.renewals, self.scrapes = read("renewals"), read("scrapes")
+        self.rolls, self.budgets = read("rolls"), read("budgets")
         self.faults, ends = read("faults"), {end.id: end for end in read("fault_ends")}
         for fault in self.faults:
             end = ends.get(fault.id)

@@ -1,8 +1,9 @@
 """Each check yields (held, what is wrong if not) for every case that the record puts to it."""
 
-from tests.audit.check import drills, guests, hosts, jobs, listings, moves
+from tests.audit.check import drills, guests, hosts, jobs, listings, moves, rolls
 
-CHECKS = [check for part in (guests, hosts, jobs, listings, moves, drills) for check in part.CHECKS]
+_PARTS = (guests, hosts, jobs, listings, moves, drills, rolls)
+CHECKS = [check for part in _PARTS for check in part.CHECKS]
 _SHOWN = 4
 
 

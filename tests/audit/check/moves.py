@@ -11,7 +11,7 @@ _BURST = 2 << 20  # bytes that may have been under way when a measurement began
 _PACE = 0.8  # of its accesses a second; a guest that is woken late never catches up
 
 
-def _spans(record):
+def spans(record):
     """(from, to, a line of its log) for each move, while it was surely in flight."""
     for lines in record.moves.values():
         times = {line["event"]: line["time"] for line in lines}
@@ -27,14 +27,14 @@ def _jobs(record):
     return [(seen[0][1], moves[job]) for job, seen in record.sightings("jobs").items()]
 
 
-def _crowds(spans):
-    return [[line for began, ended, line in spans if began <= at < ended] for at, _, _ in spans]
+def crowds(moves):
+    return [[line for began, ended, line in moves if began <= at < ended] for at, _, _ in moves]
 
 
 def the_fleets_ceiling_is_shared_equally(record):
     for drills in record.drills:
         share = drills.ceiling / len(set(drills.cells.values()))
-        for crowd in _crowds(list(_spans(record))):
+        for crowd in crowds(list(spans(record))):
             ((cell, count),) = collections.Counter(
                 drills.cells[line["source"]] for line in crowd
             ).most_common(1)
@@ -43,10 +43,10 @@ def the_fleets_ceiling_is_shared_equally(record):
 
 def a_racks_ceiling_is_respected(record):
     racks = record.setup.racks
-    crossing = [s for s in _spans(record) if racks[s[2]["source"]] != racks[s[2]["destination"]]]
+    crossing = [s for s in spans(record) if racks[s[2]["source"]] != racks[s[2]["destination"]]]
     for job, moves in _jobs(record):
         if ceiling := job["request"].get("max_per_rack"):
-            for crowd in _crowds([span for span in crossing if span[2]["migration"] in moves]):
+            for crowd in crowds([span for span in crossing if span[2]["migration"] in moves]):
                 for end in ("source", "destination"):
                     most = max(collections.Counter(racks[line[end]] for line in crowd).values())
                     yield most <= ceiling, f"{job['id']} had {most} moves on one uplink"
