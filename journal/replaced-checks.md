@@ -329,3 +329,9 @@ each level now completes, so it must also have patched every host. The faults, t
 ## A draft of the test of full storage
 The draft of `real_vms: full_storage…` waited for the VM to finish booting, which a VM that its full disk stops may never do. It now waits only for the VM's creation,
 and demands the error's text in the report, where the draft took any trouble. The stop went unreported all the same, which was [a real fault](bugs-found.md).
+
+## An orphan that seemed to run
+`dead-or-quiet` failed promise 5 with "reported lost, but still runs". The check took a process for running if its record showed no stop.
+That was right while a lost guest was destroyed. Now it is kept as an orphan, and a vCPU that waits for a lost page never finishes its `Stop`.
+Such a process is excused only if its agent logged `orphaned`, a vCPU is blocked, and no vCPU made an access more than 1 s after that line.
+The scenario is unchanged.

@@ -263,6 +263,25 @@ def test_a_lost_guest_that_runs_on(story):
     assert_broken(story.end_job(104), 5, "still runs on r1h0")
 
 
+@pytest.mark.parametrize(
+    "orphaned, blocked_since, last_access, is_still",
+    [
+        (True, 102, 102, True),
+        (False, 102, 102, False),
+        (True, 0, 102, False),
+        (True, 102, 106, False),
+    ],
+)
+def test_an_orphan_whose_stop_cannot_finish(story, orphaned, blocked_since, last_access, is_still):
+    story.arrive(blocked_since=blocked_since, last_access=last_access)
+    story.fault("power_off", SOURCE, 101.5)
+    if orphaned:
+        story.log(104, "orphaned", result="lost")
+    story.answer(104, "lost", DESTINATION)
+    story.alive(DESTINATION, 2)
+    assert is_still != any("still runs" in line for line in story.end_job(104)["violations"])
+
+
 def test_conduct(story):
     story.scenario["faults"] = [{"when": {"at_s": 1}, "do": "reset", "target": "r0"}]
     story.scenario["expect"] |= {"at_most": {"split_s.max": 0.5}, "at_least": {"pauses": 1}}

@@ -44,12 +44,14 @@ class Story:
     def kernel_sees(self, time, **changes):
         self.records.add("kernel_view", since=time - 0.02, time=time + 0.02, **changes)
 
-    def guest(self, host, generation, runs, steps, waits=(), bad_pages=0, blocked_since=0):
+    def guest(
+        self, host, generation, runs, steps, waits=(), bad_pages=0, blocked_since=0, last_access=0
+    ):
         """Writes, or replaces, the record of a process with one vCPU. Its pid is its generation."""
         created = _ns(runs[0][0] - 0.4)
         fields = (generation, 25600, 1, generation, created, generation > 1, 0)
         data = struct.pack("<8s64s64s7Q", b"FERRYGR1", b"vm0", host.encode(), *fields)
-        last_access = _ns(runs[-1][1] or runs[-1][0])
+        last_access = _ns(last_access or runs[-1][1] or runs[-1][0])
         data += struct.pack("<8Q", steps[1], 0, last_access, _ns(blocked_since), 0, 0, 0, bad_pages)
         for start, stop in runs:
             data += struct.pack("<2I4Q", 1, 0, _ns(start), steps[0], 0, 0)
