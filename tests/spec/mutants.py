@@ -103,8 +103,8 @@ BUGS = [
     ),
     Bug(
         "the source frees its image once the guest has started",
-        "phase == FINISHED &&",
-        "phase != PREPARED &&",
+        "heard == FINISHED &&",
+        "heard != PREPARED &&",
         "frees_only_what_has_arrived",
         faults=0,
     ),

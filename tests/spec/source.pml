@@ -53,10 +53,10 @@ inline complete_source() {
 }
 
 /* The proof comes with FINISHED, and with nothing else. */
-inline hear_status(phase) {
+inline hear_status(heard) {
   if
-  :: phase == REFUSED -> abort_source()
-  :: phase == FINISHED && source.phase == COMMITTED -> complete_source()
+  :: heard == REFUSED -> abort_source()
+  :: heard == FINISHED && source.phase == COMMITTED -> complete_source()
   :: else
   fi
 }
