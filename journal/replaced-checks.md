@@ -335,3 +335,6 @@ and demands the error's text in the report, where the draft took any trouble. Th
 That was right while a lost guest was destroyed. Now it is kept as an orphan, and a vCPU that waits for a lost page never finishes its `Stop`.
 Such a process is excused only if its agent logged `orphaned`, a vCPU is blocked, and no vCPU made an access more than 1 s after that line.
 The scenario is unchanged.
+
+Someone else read that change, and the reviewer's two drafts in `test_lying_hosts.py`. The orphan's excuse needs all three
+conditions, each has a case in `report_test.py`, and a guest that touches a page after being orphaned still fails. The two drafts kept their assertions.

@@ -26,7 +26,7 @@ using VmId = Id<struct VmTag, std::string>;
 using JobId = Id<struct JobTag, std::string>;
 using MigrationId = Id<struct MigrationTag, std::string>;
 
-using Term = Id<struct TermTag, uint64_t>;                // one leader's reign over a cell
+using Term = Id<struct TermTag, uint64_t>;                // one leader's time in office
 using Incarnation = Id<struct IncarnationTag, uint64_t>;  // one boot of a host; random
 using Generation = Id<struct GenerationTag, uint64_t>;    // rises by one at each handover
 using Epoch = Id<struct EpochTag, uint64_t>;              // one channel of a migration
