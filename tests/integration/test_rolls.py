@@ -368,3 +368,26 @@ def test_there_is_still_one_canary_when_the_first_cell_is_patched_already():
     fleet.submit(ROLL | {"soak_s": 60})
     fleet.halts("guests were lost")
     assert len(fleet.patched()) == 2 + 1
+
+
+@sandboxed
+def test_a_policys_mode_overrides_the_jobs():
+    policy = {"name": "db", "selector": "app=db", "mode": "hybrid"}
+    fleet = Fleet(guests=0, flags=with_rules(policies=[policy]))
+    fleet.create("db", fleet.a, labels=["app=db"])
+    fleet.create("web", fleet.a)
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name], "mode": "postcopy"})
+    fleet.ends()
+    assert {line["vm"] for line in fleet.feed.find("precopy_started")} == {"db"}
+
+
+@sandboxed
+def test_a_cordon_and_its_reason_outlast_a_reboot():
+    fleet = Fleet(guests=0)
+    host = lambda: fleet.api.get(f"/v1/hosts/{fleet.b.name}")
+    fleet.must(f"host cordon {fleet.b.name} --reason 'bad fans'")
+    old_boot = host()["incarnation"]
+    fleet.heal(fleet.fault("power_off", fleet.b.name))
+    until(lambda: host()["incarnation"] != old_boot and host()["reachable"], "the new boot")
+    assert host()["state"] == "cordoned" and "bad fans" in host()["reason"]
+    until(lambda: fleet.b.ask().get("cordoned"), "the agent to be told")
