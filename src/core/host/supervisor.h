@@ -41,6 +41,8 @@ class Supervisor {
   void ask(migration::AskGuest request, Reply reply);
   // Withdraws kTrack, for a move that does no pre-copy.
   void stop_tracking();
+  // The records have changed what the guest should do, so correct it before the next tick.
+  void on_records_changed() { may_correct_ = true; }
   void on_connected();
   void on_disconnected(std::string reason);
   // The caller puts any device state inline in `status`, even if it came by descriptor. Fails if no

@@ -138,6 +138,16 @@ TEST_F(SupervisorTest, DoesNotBlameAnOrphanForBeingUnableToStop) {
   EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
 }
 
+TEST_F(SupervisorTest, StopsAnOrphanWithoutWaitingForATick) {
+  inbound.phase = DestinationPhase::kStarted;
+  attach(Status::LOADED);
+  EXPECT_EQ(next(), Command::kRun);
+  says(Status::RUNNING);
+  inbound.orphaned = true;
+  supervisor->on_records_changed();
+  EXPECT_EQ(next(), Command::kStop);
+}
+
 TEST_F(SupervisorTest, GivesALargeGuestLongerToBeginTracking) {
   wire::Orders::Migrate order;
   order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);

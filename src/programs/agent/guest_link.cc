@@ -52,6 +52,12 @@ void GuestLink::stop_tracking() {
   reply_later(work());
 }
 
+void GuestLink::on_records_changed() {
+  const MutexLock lock(mutex_);
+  supervisor_.on_records_changed();
+  reply_later(work());
+}
+
 void GuestLink::tick() {
   const MutexLock lock(mutex_);
   supervisor_.tick();

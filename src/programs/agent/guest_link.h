@@ -24,6 +24,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
   void ask(migration::AskGuest request, host::Supervisor::Reply reply);
   void stop_tracking();
+  void on_records_changed();
   void tick();
   wire::GuestCondition condition();
   bool samples_on_request();

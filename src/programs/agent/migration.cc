@@ -103,6 +103,7 @@ void Migration::plan(migration::Effect& effect, std::vector<DeferredAction>& def
     plan_promotion(promotion, deferred);
   };
   const auto orphan = [&](const migration::Orphan& orphaned) {
+    if (link_) link_->on_records_changed();   // sends the Stop before the loss is reported
     listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
   };
   const auto send = [&](migration::Send& sent) {
