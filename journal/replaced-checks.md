@@ -338,3 +338,8 @@ The scenario is unchanged.
 
 Someone else read that change, and the reviewer's two drafts in `test_lying_hosts.py`. The orphan's excuse needs all three
 conditions, each has a case in `report_test.py`, and a guest that touches a page after being orphaned still fails. The two drafts kept their assertions.
+
+## An empty cordoned host
+
+`test_a_cordon_and_its_reason_outlast_a_reboot` expected the state `cordoned`. But its host is empty, so it rightly moves on to
+`safe_to_reboot`. The test now allows either state at first, then waits for `safe_to_reboot`, and checks the reason both times.

@@ -145,7 +145,8 @@ def test_watchers_outlast_every_controller(fleet):
     for crash in crashes:
         crash.end()
 
-    assert "Out of touch" in evacuation.communicate(timeout=90)[1] and evacuation.returncode == 0
+    assert "No controller answers" in evacuation.communicate(timeout=90)[1]
+    assert evacuation.returncode == 0
     assert len(answer("jobs")) == 1
     signal.alarm(60)
     for line in ferry("events", "--last", 1000, "-o", "json").stdout.splitlines():

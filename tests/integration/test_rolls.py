@@ -389,5 +389,7 @@ def test_a_cordon_and_its_reason_outlast_a_reboot():
     old_boot = host()["incarnation"]
     fleet.heal(fleet.fault("power_off", fleet.b.name))
     until(lambda: host()["incarnation"] != old_boot and host()["reachable"], "the new boot")
-    assert host()["state"] == "cordoned" and "bad fans" in host()["reason"]
+    assert host()["state"] in ("cordoned", "safe_to_reboot") and "bad fans" in host()["reason"]
     until(lambda: fleet.b.ask().get("cordoned"), "the agent to be told")
+    until(lambda: host()["state"] == "safe_to_reboot", "the empty host to be closed")
+    assert "bad fans" in host()["reason"]
