@@ -145,13 +145,13 @@ void finish(Model& model, const Job& job, api::Job::State state, const std::stri
       cordon_host(model, *host, "its job ended before its health was known");
     }
     if (host->phase() >= Phase::DONE) continue;
-    if (job.is(Request::evacuate) && state != api::Job::cancelled) {
-      keep_empty(model, *host);
-    } else if (host->phase() != Phase::WAITING && host->phase() != Phase::PATCHING &&
-               !host->report->safe_to_reboot()) {
+    const bool stays_empty = job.is(Request::evacuate) && state != api::Job::cancelled;
+    const bool begun = host->phase() != Phase::WAITING;
+    if (!stays_empty && begun && host->phase() != Phase::PATCHING &&
+        !host->report->safe_to_reboot()) {
       // A host that was called safe may be about to lose power, so only an operator reopens it.
       return_to_service(model, *host);
-    } else if (host->phase() != Phase::WAITING && !host->status->reopening) {
+    } else if (stays_empty || (begun && !host->status->reopening)) {
       keep_empty(model, *host);  // even if an order to cordon it has yet to arrive
     }
   }
