@@ -344,3 +344,8 @@ conditions, each has a case in `report_test.py`, and a guest that touches a page
 `test_a_cordon_and_its_reason_outlast_a_reboot` expected the state `cordoned`. But its host is empty, so it rightly moves on to
 `safe_to_reboot`. The test now allows either state at first, then waits for `safe_to_reboot`, and checks the reason both times.
 Someone else read the change, and confirmed that a lost cordon or a lost reason still fails it.
+
+## The host that fed the canary
+
+`RollPolicy.OneCanaryIsPatchedLoadedAndSoakedBeforeWavesGrow` expected a roll to begin one more host while its canary was being loaded. That host no longer
+exists in the design, so the test now expects none, which is stricter. Its other steps are unchanged.

@@ -5,8 +5,8 @@
 The options below were argued, not built.
 
 - **Halt or fail?** A failed patch used to end the job. It now pauses, since a new job would forget which host failed and start its canary again.
-- **What does a canary carry?** An empty canary proves only that a host boots, and the planner likes empty hosts best. So the roll empties a second host onto it, and keeps
-  that one up. The loss is then bounded by one host's guests.
+- **What does a canary carry?** An empty canary proves only that a host boots, and the planner likes empty hosts best. So the roll sends it one host's share of guests, which
+  bounds the loss. At first it emptied a second host onto it (see below).
 - **Where do the clocks live?** A soak's start could be stored, but leaders' clocks may differ by minutes, and a new leader did not watch the canary meanwhile. Soaks and deadlines start
   again with each leader, which errs toward waiting.
 - **How do other cells hear?** If each part asked all the others, 48 cells would ask 2,256 questions twice a second. A halted part tells the others instead, again and again. A repeat
@@ -28,6 +28,14 @@ halted. The state machine now confirms each order as it releases it, the confirm
 **There could be a canary in every cell.** A test of the forecast showed that a cell's part can end before any canary has passed, as when a roll is submitted again and its first cell is
 patched already. Every other cell then chose a canary of its own, all at once. They now try it in turn. And a canary passed with no guests if every host that had some was silent for the
 length of the soak. It now waits for them.
+
+**A canary still passed empty, and bad firmware reached four hosts.** The audit saw it in one run, after many clean ones. The canary killed the only guest of the second host while that move was being
+prepared. The guest then shunned the canary and went elsewhere, the second host was empty, and the rule "soak empty once the feeding hosts are empty" let the canary pass. That was the fourth patch that the
+feeding host had needed, so we asked what else could end that way: a canary that is cordoned, too small or flapping, a guest that is deleted, and a first cell with no guests. Each could.
+
+So there is no feeding host any more. Single guests are given the canary as their destination ([trial.cc](../src/core/fleet/planner/trial.cc)), and the rule is direct: while unpatched hosts have a guest that
+may move, a canary passes only by carrying one. Four counts and two flags went, as did the clash with `max_hosts_down`. The simulator had checked only that no other host is patched before the canary passes,
+and never why it passed. It now checks that too.
 
 ## Budgets across cells
 Replicas are spread over racks on purpose, so a budget that counts within one cell fails the very groups that need it. The options were argued, and only the last was built.

@@ -611,6 +611,7 @@ components:
             state: {type: string, enum: [patching, loading, soaking, passed, waiting]}
             hosts: {type: array, items: {type: string}}
             soak_left_s: {type: number}
+            soaked_empty: {type: boolean, description: "It passed with no guest, so the next cell tries a canary of its own."}
         failures:
           type: array
           items: {type: object, properties: {host: {type: string}, reason: {type: string}, skipped: {type: boolean}}}

@@ -371,6 +371,16 @@ def test_there_is_still_one_canary_when_the_first_cell_is_patched_already():
 
 
 @sandboxed
+def test_a_canary_that_had_no_guest_to_carry_does_not_pass_for_other_cells():
+    fleet = Fleet("kills_guests", racks=2, racks_per_cell=1, guests=0)
+    for host in fleet.topology.racks["r1"]:
+        fleet.create(f"on-{host}", fleet.hosts[host])
+    fleet.submit(ROLL | {"soak_s": 8})
+    fleet.halts("guests were lost")
+    assert len([host for host in fleet.patched() if host.startswith("r1")]) == 1
+
+
+@sandboxed
 def test_a_policys_mode_overrides_the_jobs():
     policy = {"name": "db", "selector": "app=db", "mode": "hybrid"}
     fleet = Fleet(guests=0, flags=with_rules(policies=[policy]))

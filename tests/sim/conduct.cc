@@ -15,7 +15,12 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
   std::set<std::string> paused_throughout = paused_;
   for (const api::Event& event : effects.events) {
     if (event.kind() != "job") continue;
-    if (event.state() == "canary_passed") world_.reach("canary passed");
+    if (event.state() == "canary_passed") {
+      world_.reach("canary passed");
+      const std::optional<api::Job> job = leader.job(JobId(event.job()), {.limit = 0});
+      demand(!job || !job->canary().soaked_empty() || job->vms().waiting() == 0, "halts",
+             "the canary of {} passed empty, though guests were waiting", event.job());
+    }
     if (event.state() == "paused") paused_.insert(event.job());
     if (event.state() == "paused" && event.message().find("lost") != std::string::npos) {
       world_.reach("roll halted by a loss");

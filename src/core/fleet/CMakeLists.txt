@@ -5,7 +5,8 @@ ferry_library(ferry_concerns concerns.cc LINKS ferry_fleet_messages)
 ferry_test(concerns_test concerns_test.cc LINKS ferry_concerns)
 
 ferry_library(ferry_planner
-  planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/waves.cc
+  planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
+  planner/waves.cc
   LINKS ferry_base)
 
 # Lowest layer first.

@@ -9,6 +9,7 @@
 #include "core/fleet/observer.h"
 #include "core/fleet/planner/links.h"
 #include "core/fleet/planner/rehearsal.h"
+#include "core/fleet/planner/trial.h"
 #include "core/fleet/planner/waves.h"
 #include "core/fleet/reconciler.h"
 #include "core/fleet/routes.h"
@@ -179,7 +180,7 @@ class Survey {
                            .paused = !job.may_start_moves(),
                            .urgent = request.urgent(),
                            .hosts_to_begin = job.watch.allowance.hosts_to_begin,
-                           .feeding_canaries = job.watch.allowance.feeding_canaries});
+                           .on_trial = job.watch.allowance.only_canaries_go_down});
   }
 
   void add_host(const Host& host, const Job* proposed) {
@@ -207,7 +208,6 @@ class Survey {
          .labels = host.status->labels,
          .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
          .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now())});
-    layout.hosts.back().canary = job && !joins && host.intent->record.canary();
     rules_.add_host(*host.report);
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
@@ -270,6 +270,28 @@ class Survey {
   RuleLayout rules_{layout};
 };
 
+uint32_t guests_on_or_bound_for(const Host& host) {
+  return std::ranges::count_if(*host.vms, [](const Vm* vm) { return vm->status->runs_whole; }) +
+         std::ranges::count(*host.migrations, &host, &Migration::destination);
+}
+
+// A canary that can take no guest proves nothing, so it gives its place to the next host.
+void load_canaries(Model& model, Survey& survey, Index index) {
+  const Job& job = *survey.jobs[index];
+  if (!job.watch.allowance.feeding_canaries) return;
+  std::vector<TrialHost> canaries;
+  for (const Host* host : job.status->hosts) {
+    const records::Host& record = host->intent->record;
+    if (!record.canary() || host->phase() != Phase::DONE) continue;
+    canaries.push_back({.host = host->index_in_plan,
+                        .memory_pages = record.cordoned() ? 0 : host->status->recorded.memory_pages,
+                        .guests = guests_on_or_bound_for(*host)});
+  }
+  const Trial trial = plan_trial(survey.layout, index, canaries);
+  job.watch.pinned_guests = trial.pinned_guests;
+  for (const Index host : trial.useless) model.edit(*survey.hosts[host]).record.clear_canary();
+}
+
 // Returns whether the job can empty none of the hosts that it has left.
 bool turn_hosts(Model& model, Survey& survey, Index job) {
   const Wave wave = plan_wave(survey.layout, job);
@@ -280,7 +302,6 @@ bool turn_hosts(Model& model, Survey& survey, Index job) {
     return_to_service(model, *survey.hosts[wave.give_back]);
     survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
-  if (wave.no_feeder_fits) survey.jobs[job]->watch.no_feeder_fits = true;
   return wave.stuck;
 }
 
@@ -345,8 +366,9 @@ void dispatch(Model& model, Scope scope) {
   std::vector<bool> stuck(survey.jobs.size());
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const Layout::Job& rules = survey.layout.jobs[job];
-    if (scope == Scope::kWaves && rules.rolling && !rules.paused)
-      stuck[job] = turn_hosts(model, survey, job);
+    if (scope != Scope::kWaves || !rules.rolling || rules.paused) continue;
+    stuck[job] = turn_hosts(model, survey, job);
+    load_canaries(model, survey, job);
   }
 
   const Moves moves = plan_moves(survey.layout);

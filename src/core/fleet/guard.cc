@@ -19,10 +19,16 @@ bool any_is_lost(const Model& model) {
   });
 }
 
+bool is_on_trial(const Job& job, const Host& host) {
+  return job.record->view().canary().state() != api::Canary::passed && host.status->job == &job &&
+         host.intent->record.canary() && host.phase() == Phase::DONE;
+}
+
 void bar_if_bad(Model& model, const Job& job, const Host& host) {
   const std::string why =
       job.watch.strikes.take_verdict(host.name(), job.request().max_host_failures());
   if (why.empty() || host.intent->record.cordoned()) return;
+  if (is_on_trial(job, host)) return fail_host(model, host, why + " after its patch");
   cordon_host(model, host, fmt::format("job {} barred it, as {}", job.id, why));
   model.edit(host).record.set_barred(true);
 }
@@ -72,10 +78,8 @@ void fail_overdue_hosts(Model& model, const Job& job) {
 
 // Bad firmware may hang a guest and never kill it.
 void fail_canaries_with_hung_guests(Model& model, const Job& job) {
-  if (job.record->view().canary().state() == api::Canary::passed) return;
   for (const Host* host : job.status->hosts) {
-    if (host->intent->record.canary() && host->phase() == Phase::DONE &&
-        host->status->has_disobedient_guest) {
+    if (is_on_trial(job, *host) && host->status->has_disobedient_guest) {
       fail_host(model, *host, "a guest is stopped or unresponsive on it after its patch");
     }
   }
@@ -126,36 +130,23 @@ void appoint_canaries(Model& model, const Job& job) {
 
 RollCounts count_hosts(const Model& model, const Job& job) {
   const auto runs = [](const Vm* vm) { return vm->status->runs_whole; };
-  const auto may_come = [](const Vm* vm) {
-    return vm->status->is_alive() && !cannot_fit(vm->plan.wait);
-  };
   RollCounts counts;
-  if (job.record->max_hosts_down() > 0) counts.most_feeders = job.record->max_hosts_down();
+  // A guest in flight may yet land on an unpatched host.
+  counts.has_guests_to_try =
+      job.status->waiting_guests > job.watch.pinned_guests || !model.totals->in_flight.empty();
   for (const Host* host : job.status->hosts) {
     const HostStatus& status = *host->status;
     const bool done = host->phase() == Phase::DONE;
-    if (host->phase() == Phase::WAITING && status.reachable) {
-      ++counts.waiting;
-      counts.waiting_loaded += status.waiting_guests > 0;
-    }
-    counts.silent_loaded += host->phase() <= Phase::EMPTYING && !status.reachable &&
-                            !is_written_off(model, job, *host) &&
-                            std::ranges::any_of(*host->vms, may_come);
+    counts.waiting += host->phase() == Phase::WAITING && status.reachable;
     if (!takes_part(model, job, *host)) continue;
     counts.patched += done;
     // A host that falls silent before its patch does not hold up the others.
     counts.under_way += !done && (status.reachable || host->phase() != Phase::EMPTYING);
-    if (host->intent->record.canary()) {
-      ++counts.canaries;
-      counts.canaries_healthy += done && status.reachable;
-      counts.canaries_loaded += done && status.reachable && std::ranges::any_of(*host->vms, runs);
-    } else if (host->phase() == Phase::EMPTYING && status.reachable) {
-      ++counts.feeders;
-      counts.feeders_sending +=
-          !host->migrations->empty() || std::ranges::any_of(*host->vms, may_come);
-    }
+    if (!host->intent->record.canary()) continue;
+    ++counts.canaries;
+    counts.canaries_healthy += done && status.reachable;
+    counts.canaries_loaded += done && status.reachable && std::ranges::any_of(*host->vms, runs);
   }
-  if (job.watch.no_feeder_fits) counts.most_feeders = 1;
   return counts;
 }
 
@@ -169,7 +160,10 @@ void work_out_allowance(Model& model, const Job& job) {
     const api::Canary::State before =
         std::exchange(state, job.watch.canaries.step(job.request(), counts, model.awake()));
     if (state != before) {
-      model.edit(job).mutable_view()->mutable_canary()->set_state(state);
+      api::Canary& canary = *model.edit(job).mutable_view()->mutable_canary();
+      canary.set_state(state);
+      canary.set_soaked_empty(state == api::Canary::passed && job.request().soak_s() > 0 &&
+                              counts.canaries_loaded == 0);
       const std::string news = fmt::format("rolling job {}: its canary is now {}", job.id,
                                            api::Canary::State_Name(state));
       model.announce("job", "canary_" + api::Canary::State_Name(state), news)

@@ -161,7 +161,7 @@ struct Job : Entity {
   struct Watch {
     Canaries canaries;
     Allowance allowance;
-    bool no_feeder_fits = false;  // no further host can be emptied to give the canaries guests
+    uint32_t pinned_guests = 0;  // as the last plan found (planner/trial.h)
     Strikes strikes;
     uint32_t failed_moves = 0;
     std::string last_move_failure;

@@ -69,10 +69,8 @@ Canary::State Canaries::step(const Request& request, const RollCounts& counts, T
     soaking_since_.reset();
     return Canary::patching;
   }
-  const bool more_may_come = counts.feeders_sending > 0 || counts.silent_loaded > 0 ||
-                             (counts.feeders < std::min(counts.canaries, counts.most_feeders) &&
-                              counts.waiting_loaded > 0);
-  if (request.soak_s() > 0 && counts.canaries_loaded < counts.canaries && more_may_come) {
+  if (request.soak_s() > 0 && counts.canaries_loaded < counts.canaries &&
+      counts.has_guests_to_try) {
     soaking_since_.reset();
     return Canary::loading;
   }
@@ -94,10 +92,7 @@ Allowance allowance_for(const Request& request, Canary::State state, const RollC
       return {.hosts_to_begin = less(request.canary_hosts(), counts.canaries),
               .only_canaries_go_down = true};
     default:
-      return {
-          .hosts_to_begin = state == Canary::loading ? less(counts.canaries, counts.feeders) : 0,
-          .only_canaries_go_down = true,
-          .feeding_canaries = true};
+      return {.hosts_to_begin = 0, .only_canaries_go_down = true, .feeding_canaries = true};
   }
 }
 

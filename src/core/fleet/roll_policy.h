@@ -34,27 +34,21 @@ std::string why_halt(const api::JobRequest& request, const Harm& harm, double un
 
 // A roll's hosts in one cell, by how far they are.
 struct RollCounts {
-  uint32_t waiting = 0;         // not begun
-  uint32_t waiting_loaded = 0;  // those of them that have guests
-  uint32_t under_way = 0;       // begun and not yet patched and healthy; canaries among them
+  uint32_t waiting = 0;    // not begun
+  uint32_t under_way = 0;  // begun and not yet patched and healthy; canaries among them
   uint32_t patched = 0;
 
-  uint32_t canaries = 0;          // begun, and not failed or given up
-  uint32_t canaries_healthy = 0;  // patched, checked, and reporting now
-  uint32_t canaries_loaded = 0;   // those of them that run a guest
-  // Feeders are the hosts that are being emptied onto the canaries. Those sending still have
-  // guests.
-  uint32_t feeders = 0;
-  uint32_t feeders_sending = 0;
-  uint32_t silent_loaded = 0;          // hosts that could feed the canaries, if they were in touch
-  uint32_t most_feeders = UINT32_MAX;  // feeders stay empty, and so count against max_hosts_down
+  uint32_t canaries = 0;           // begun, and not failed or given up
+  uint32_t canaries_healthy = 0;   // patched, checked, and reporting now
+  uint32_t canaries_loaded = 0;    // those of them that run a guest
+  bool has_guests_to_try = false;  // unpatched hosts have some, even if none can move just now
 };
 
 // What the roll may do now.
 struct Allowance {
   uint32_t hosts_to_begin = UINT32_MAX;
   bool only_canaries_go_down = false;
-  bool feeding_canaries = false;  // begin hosts that have guests, and send those to the canaries
+  bool feeding_canaries = false;  // send them guests from unpatched hosts
 };
 
 // The canaries are patched, given guests, and left to soak. The soak starts again if a canary falls

@@ -18,7 +18,7 @@ api::JobRequest usual_roll() {
 TEST(RollPolicy, OneCanaryIsPatchedLoadedAndSoakedBeforeWavesGrow) {
   const api::JobRequest request = usual_roll();
   Canaries canaries;
-  RollCounts counts{.waiting = 6000, .waiting_loaded = 6000};
+  RollCounts counts{.waiting = 6000, .has_guests_to_try = true};
   Time now{1000s};
   const auto expect = [&](Canary::State state, uint32_t hosts_to_begin) {
     EXPECT_EQ(canaries.step(request, counts, now), state);
@@ -30,8 +30,7 @@ TEST(RollPolicy, OneCanaryIsPatchedLoadedAndSoakedBeforeWavesGrow) {
   counts.canaries = counts.under_way = 1;
   expect(Canary::patching, 0);
   counts.canaries_healthy = counts.patched = 1;
-  expect(Canary::loading, 1);
-  counts.feeders = counts.feeders_sending = 1;
+  expect(Canary::loading, 0);
   now += 1h;
   expect(Canary::loading, 0);
   counts.canaries_loaded = 1;

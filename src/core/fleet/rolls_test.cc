@@ -60,6 +60,57 @@ TEST(Rolls, ACanaryDoesNotPassEmptyWhileTheHostsWithGuestsAreSilent) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(Rolls, AGuestThatTheCanaryRefusedOnceStillGoesToIt) {
+  Rig rig(1, 4, 2048);
+  for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);
+  rig.hosts["r0h0"].refuses = true;
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 10");
+  rig.run(60s);
+  EXPECT_EQ(rig.job().canary().state(), api::Canary::loading);
+  EXPECT_EQ(patched_hosts(rig), 1U);
+  rig.hosts["r0h0"].refuses = false;
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+  EXPECT_EQ(rig.host("r0h0").vms(), 1U);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Rolls, ACanaryThatRefusesGuestAfterGuestHaltsTheRoll) {
+  Rig rig(1, 4, 2048);
+  for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);
+  rig.hosts["r0h0"].refuses = true;
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 10 max_host_failures: 3");
+  rig.run(60s);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("r0h0: 3 moves to it failed"));
+  EXPECT_EQ(patched_hosts(rig), 1U);
+}
+
+TEST(Rolls, ACanaryThatCanTakeNoGuestGivesItsPlaceToTheNextHost) {
+  for (const bool cordoned : {false, true}) {
+    Rig rig(1, 4, 2048);
+    for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);
+    if (!cordoned) rig.hosts["r0h0"].self.set_memory_pages(256 * kMiB / kPageBytes);
+    rig.run(1s);
+    rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
+    ASSERT_TRUE(rig.run_until([&] { return patched_hosts(rig) == 1; }));
+    if (cordoned) rig.command("cordon_host { host: 'r0h0' }");
+    ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+    EXPECT_GT(rig.host(rig.job().canary().hosts(0)).vms(), 0U);
+    EXPECT_EQ(patched_hosts(rig), 2U);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  }
+}
+
+TEST(Rolls, ACanaryThatLosesItsOnlyGuestToADeletionIsGivenAnother) {
+  Rig rig(1, 4, 2048);
+  for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+  rig.command("delete_vm: 'r0h1'");
+  rig.run(30s);
+  EXPECT_EQ(rig.host("r0h0").vms(), 1U);
+  EXPECT_FALSE(rig.finish().canary().soaked_empty());
+}
+
 TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   Rig rig(2, 4, 2048);
   populate(rig, 2);

@@ -48,7 +48,6 @@ struct Layout {
     // The speed that its last large move each way has shown; 0 = none lately.
     uint32_t sent_mbit = 0;
     uint32_t received_mbit = 0;
-    bool canary = false;
   };
 
   // One that a job has yet to move.
@@ -59,7 +58,7 @@ struct Layout {
     int32_t priority = 0;
     Label label = 0;
     bool movable = true;
-    Index destination = kNone;       // if the operator chose it
+    Index destination = kNone;       // if the operator or a canary's trial chose it
     std::vector<Index> barred;       // hosts that still have an older image of it
     std::vector<Index> shunned;      // hosts to which it failed to move lately
     std::vector<Index> unfit_kinds;  // of hosts that it can't be moved to
@@ -92,7 +91,7 @@ struct Layout {
     bool paused = false;
     bool urgent = false;  // its guests go before all others
     uint32_t hosts_to_begin = UINT32_MAX;
-    bool feeding_canaries = false;
+    bool on_trial = false;  // the hosts that it begins become canaries
   };
 
   std::vector<Rack> racks;
@@ -109,9 +108,10 @@ struct Layout {
            (guest.selection == kNone || selections[guest.selection][host]);
   }
 
-  // A guest of a rolling job stays put until its host's turn.
+  // A guest of a rolling job stays put until its host's turn, unless a canary needs it.
   bool is_due(const Guest& guest) const {
-    return !jobs[guest.job].rolling || hosts[guest.host].stage == Host::Stage::kEmptying;
+    return !jobs[guest.job].rolling || guest.destination != kNone ||
+           hosts[guest.host].stage == Host::Stage::kEmptying;
   }
 };
 

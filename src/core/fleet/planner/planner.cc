@@ -314,7 +314,6 @@ class Planner {
       if (index == guest.host || room_.free_pages(index) < guest.pages) continue;
       const Layout::Host& host = layout_.hosts[index];
       const int kind_at_best = 2 * (host.stage == Layout::Host::Stage::kWaiting);
-      const bool spares_canary = layout_.jobs[guest.job].feeding_canaries && !host.canary;
       if (kind_at_best > best_kind) break;
       if (kind_at_best == best_kind && best != kNone && cost(guest, index) >= best_cost) continue;
       if (guest.destination != kNone && guest.destination != index) continue;
@@ -339,7 +338,7 @@ class Planner {
       }
       note(Wait::kDestinationsBusy);
 
-      const int kind = 8 * contains(guest.shunned, index) + 4 * spares_canary + kind_at_best +
+      const int kind = 4 * contains(guest.shunned, index) + kind_at_best +
                        (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;

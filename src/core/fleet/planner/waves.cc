@@ -158,7 +158,6 @@ class WavePlanner {
       }
       ++begun_;
       ++rack_begun_[host.rack];
-      patched_host_is_silent_ |= host.stage == Stage::kSettled && !host.steady;
       under_way_ |= host.stage == Stage::kDown;
       // A silent host doesn't hold up the others.
       if (host.stage != Stage::kEmptying || !host.steady) continue;
@@ -189,13 +188,13 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
-  // The host with the least rank is emptied next. First come empty hosts, unless canaries need
-  // guests; then those whose guests can stay in their rack; then those of idle racks; then lightly
-  // loaded ones, which add most to the patched room.
+  // The host with the least rank is emptied next. A canary should be open to guests.
+  // Otherwise, first come empty hosts; then those whose guests can stay in their rack; then those
+  // of idle racks; then lightly loaded ones, which add most to the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
-    const bool wants_guests = layout_.jobs[job_].feeding_canaries;
-    return std::tuple((load_[host] > 0) != wants_guests, load_[host] > packing_.patched_room(rack),
+    const bool closed_canary = layout_.jobs[job_].on_trial && !layout_.hosts[host].open;
+    return std::tuple(closed_canary, load_[host] > 0, load_[host] > packing_.patched_room(rack),
                       rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
                       load_[host]);
   }
@@ -227,8 +226,6 @@ class WavePlanner {
       }
     }
     wave_.stuck = any_waits && !under_way_;
-    wave_.no_feeder_fits = job.feeding_canaries && any_waits && wave_.begin.empty() &&
-                           !emptying_.empty() && layout_.flows.empty() && !patched_host_is_silent_;
   }
 
   void begin(Index host) {
@@ -254,7 +251,6 @@ class WavePlanner {
   uint32_t racks_ = 0;
   uint32_t begun_ = 0;
   bool under_way_ = false;  // something is happening that will change what fits
-  bool patched_host_is_silent_ = false;
   Wave wave_;
 };
 

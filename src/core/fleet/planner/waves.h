@@ -10,9 +10,6 @@ struct Wave {
   std::vector<Index> begin;  // waiting hosts whose turn has come
   Index give_back = kNone;   // an emptying host that can't finish, and whose room others could use
   bool stuck = false;        // hosts wait, nothing is under way, and none of them can be emptied
-  // The canaries could use more guests, but no more fit until the hosts already emptied are
-  // patched.
-  bool no_feeder_fits = false;
 };
 
 // Which hosts a rolling job empties next. A host's turn comes when its guests fit on patched hosts,

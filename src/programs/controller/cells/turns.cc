@@ -32,8 +32,8 @@ void Turns::look_for_waiting_parts() {
 }
 
 // The canary is in the job's first cell. That cell's part may end before any canary has passed, as
-// when its hosts were all patched already. The next cell then has the canary, and so on, so that
-// the patch is never on trial in two cells at once.
+// when its hosts were all patched already, or it may have no guest to try the canary with. The next
+// cell then has the canary, and so on, so that the patch is never on trial in two cells at once.
 void Turns::follow_canary(const std::string& cell, const api::Job& part, int index) {
   const auto stop_waiting = [=, this, job = part.id()](bool passed) {
     Question news;
@@ -46,8 +46,9 @@ void Turns::follow_canary(const std::string& cell, const api::Job& part, int ind
   question.set_job(part.id());
   leaders_.ask(part.cells(index), question, [=, this](const Answer& answer) {
     if (answer.jobs().empty()) return;
-    if (answer.jobs(0).canary().state() == api::Canary::passed) return stop_waiting(true);
-    if (has_ended(answer.jobs(0))) follow_canary(cell, part, index + 1);
+    const api::Canary& canary = answer.jobs(0).canary();
+    if (canary.state() == api::Canary::passed && !canary.soaked_empty()) return stop_waiting(true);
+    if (canary.soaked_empty() || has_ended(answer.jobs(0))) follow_canary(cell, part, index + 1);
   });
 }
 

@@ -1,0 +1,83 @@
+#include "core/fleet/planner/trial.h"
+
+#include <tuple>
+
+#include "core/fleet/planner/room.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = Layout::Guest;
+
+// What a guest needs is known only from its host's reports, so one on a silent host may suit any.
+bool may_run_on(const Layout& layout, const Guest& guest, Index host) {
+  return !layout.hosts[guest.host].steady || layout.can_run_on(guest, host);
+}
+
+bool can_run_elsewhere(const Layout& layout, const Guest& guest) {
+  for (Index host = 0; host < layout.hosts.size(); ++host) {
+    if (host != guest.host && may_run_on(layout, guest, host)) return true;
+  }
+  return false;
+}
+
+// Those that could start for the canary now, in the order in which they should. A guest that the
+// canary has refused comes last, since refusals count against a host only if their guests differ.
+// Otherwise the least loaded host is emptied first, as the next wave would.
+std::vector<Guest*> line_up(const Layout& layout, std::vector<Guest*> guests, Index canary) {
+  std::vector<uint64_t> load(layout.hosts.size());
+  for (const Guest* guest : guests) load[guest->host] += guest->pages;
+  std::erase_if(guests, [&](const Guest* guest) {
+    return guest->destination != kNone || !guest->movable || !layout.hosts[guest->host].steady ||
+           contains(guest->barred, canary) || !layout.can_run_on(*guest, canary);
+  });
+  std::ranges::stable_sort(guests, {}, [&](const Guest* guest) {
+    return std::tuple(contains(guest->shunned, canary), load[guest->host], guest->host,
+                      UINT64_MAX - guest->pages);
+  });
+  return guests;
+}
+
+}  // namespace
+
+Trial plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries) {
+  Trial trial;
+  std::vector<Guest*> guests;
+  for (Guest& guest : layout.guests) {
+    if (guest.job != job) continue;
+    if (can_run_elsewhere(layout, guest)) {
+      guests.push_back(&guest);
+    } else {
+      ++trial.pinned_guests;
+    }
+  }
+  if (guests.empty()) return trial;
+
+  size_t all_guests = guests.size();
+  for (const TrialHost& canary : canaries) all_guests += canary.guests;
+  const size_t hosts = std::ranges::count(layout.hosts, job, &Layout::Host::job);
+  const size_t share = (all_guests + hosts - 1) / hosts;
+
+  Room room(layout);
+  for (const TrialHost& canary : canaries) {
+    const auto suits = [&](const Guest* guest) {
+      return guest->pages <= canary.memory_pages && may_run_on(layout, *guest, canary.host);
+    };
+    if (canary.guests == 0 && std::ranges::none_of(guests, suits)) {
+      trial.useless.push_back(canary.host);
+    }
+    size_t has = canary.guests;
+    if (has >= share) continue;
+    for (Guest* guest : line_up(layout, guests, canary.host)) {
+      if (guest->pages > room.free_pages(canary.host) || room.clashes(guest->label, canary.host)) {
+        continue;
+      }
+      guest->destination = canary.host;
+      room.place(*guest, canary.host);
+      if (++has == share) break;
+    }
+  }
+  return trial;
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,27 @@
+// Gives a roll's canaries guests, since an empty host proves only that its patch boots.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/fleet/planner/layout.h"
+
+namespace ferry::fleet {
+
+// A canary that is back from its patch.
+struct TrialHost {
+  Index host = 0;
+  uint64_t memory_pages = 0;  // 0 if it is cordoned
+  uint32_t guests = 0;        // that it runs, or that are on their way to it
+};
+
+struct Trial {
+  std::vector<Index> useless;  // empty canaries that can take none of the guests
+  uint32_t pinned_guests = 0;  // of the job, which can run on no other host
+};
+
+// Makes a canary the destination of some of the job's guests, until it has as many as the job's
+// hosts have on average. Those guests then go nowhere else, even if the canary refuses them.
+Trial plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
+
+}  // namespace ferry::fleet
