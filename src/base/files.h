@@ -15,7 +15,7 @@ Result<std::string> read_file(const std::filesystem::path& path);
 // Replaces the file in one step, making its folder if need be.
 Result<> write_file(const std::filesystem::path& path, std::string_view text, Readers readers);
 
-// Likewise, and a power loss at any moment leaves the old text or the new.
+// Like write_file(), but a power loss at any moment leaves either the old text or the new.
 Result<> write_file_durably(const std::filesystem::path& path, std::string_view text,
                             Readers readers);
 

@@ -89,7 +89,7 @@ class LogQueue {
   std::condition_variable_any filled_;
   std::condition_variable_any emptied_;
   std::string lines_ FERRY_GUARDED_BY(mutex_);
-  uint64_t dropped_ FERRY_GUARDED_BY(mutex_) = 0;  // since the last of those
+  uint64_t dropped_ FERRY_GUARDED_BY(mutex_) = 0;  // since the log's thread last took lines_
   uint64_t added_ FERRY_GUARDED_BY(mutex_) = 0;
   uint64_t written_ FERRY_GUARDED_BY(mutex_) = 0;
 };

@@ -38,8 +38,8 @@ void log_info(std::string_view event, const LogFields& fields = {});
 void log_warning(std::string_view event, const LogFields& fields = {});
 void log_error(std::string_view event, const LogFields& fields = {});
 
-// For daemons, once. From now on a thread of its own writes the log, so that no caller waits for
-// the log's reader or its disk. If it falls a MiB behind, lines are dropped, and it says how many.
+// Daemons call this once. From then on a separate thread writes the log, so that no caller waits
+// for a slow reader or disk. If that thread falls a MiB behind, it drops lines and logs how many.
 void start_log_thread();
 // Waits for the lines so far to be written, but for a second at most.
 void flush_log();

@@ -13,7 +13,8 @@ namespace ferry::forecast {
 // A cell with one job that has yet to begin.
 struct CellLayout : fleet::Layout {
   std::map<fleet::Index, api::Rules::Policy> policies;  // of the guests that have one
-  bool has_canary = false;                              // the job's, which other cells wait for
+  // This cell runs the job's canary, which the other cells wait for.
+  bool has_canary = false;
 };
 
 Result<std::vector<CellLayout>> lay_out_cells(const Inventory& inventory, std::mt19937_64& random);

@@ -7,7 +7,7 @@
 namespace ferry::forecast {
 namespace {
 
-// Two orders and their reports, and starting the empty guest.
+// Preparing a move takes two orders, their two reports, and the start of the empty guest.
 constexpr Duration kLeastPrepareTime = 100ms;
 constexpr uint32_t kUsualLinkMbit = 10'000;
 constexpr double kBlackoutS = 0.001;
@@ -44,17 +44,17 @@ Duration Figures::prepare_time(double bytes) const {
   return kLeastPrepareTime + from_seconds(bytes / kGiB * prepare_s_per_gib);
 }
 
-// At first a vCPU waits `load` seconds for each that it runs, and that falls evenly to nothing as
-// the pages arrive. This is the mean of x / (1 + x) from 0 to `load`. Post-copy fetches the busy
-// pages first, so only the cold accesses fault; after a pre-copy phase the busy pages are the stale
-// ones.
+// At the handover a vCPU waits `load` seconds for each second that it runs. That ratio x falls
+// evenly to 0 as the pages arrive, so the blocked share is the mean of x / (1 + x) from 0 to
+// `load`. Post-copy fetches the working set first, so only accesses outside it fault. After
+// pre-copy, though, the working set is exactly what is stale.
 double Figures::blocked_share(api::Mode mode) const {
   const double faulting = mode == api::hybrid ? 1 : cold_percent / 100;
   const double load = accesses_per_s * faulting * fault_us / 1e6;
   return load > 0 ? 1 - std::log1p(load) / load : 0;
 }
 
-// Writes fall at random, and a page is exposed to them for the rest of the pass after its copy.
+// Writes hit random pages. A page goes stale if it is written between its copy and the pass's end.
 double Figures::stale_share(double bytes, Duration pass) const {
   const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
   return writes_a_page > 0 ? 1 + std::expm1(-writes_a_page) / writes_a_page : 0;

@@ -21,17 +21,17 @@ struct Figures {
 
   double bytes_per_s(double link_mbit) const { return link_mbit * 1e6 / 8 * link_efficiency; }
   Duration prepare_time(double bytes) const;
-  // Of a split in which nothing breaks, the share that a vCPU spends waiting for pages.
+  // The share of its time that a split guest's vCPU waits for pages, if nothing breaks.
   double blocked_share(api::Mode mode) const;
-  // Of an image, the share that is written again behind a pre-copy phase.
+  // The share of an image that the guest has rewritten by the end of the first pre-copy pass.
   double stale_share(double bytes, Duration pass) const;
-  // Shares of an image: what the passes after that one copy, and what they leave to post-copy.
+  // The shares of an image that the later passes copy, and that they leave to post-copy.
   struct LaterPasses {
     double recopied = 0;
     double left = 0;
   };
   LaterPasses later_passes(double bytes, Duration pass) const;
-  // For a dry run, by arithmetic alone.
+  // A quick estimate for a dry run. It uses only arithmetic, and simulates nothing.
   api::Plan::Forecast forecast(const api::Plan& plan, api::Mode mode) const;
 };
 

@@ -70,7 +70,7 @@ std::vector<Tally> roll_all(const std::vector<CellLayout>& cells, const Inventor
   return tallies;
 }
 
-// Of every cell in every run.
+// Summarises the tallies, of which there is one for each cell in each run.
 void describe(const std::vector<Tally>& tallies, uint32_t runs, Forecast& forecast) {
   const auto all = [&]<typename Value>(std::vector<Value> Tally::* list) {
     std::vector<double> values;
@@ -134,7 +134,7 @@ Result<Forecast> simulate(const Inventory& inventory) {
   return forecast;
 }
 
-// Doubles the spares until it fits, and then halves the gap.
+// Finds the fewest spare hosts with which the job fits, by doubling and then by bisection.
 uint32_t spares_needed(Inventory inventory, uint32_t most) {
   const auto fits_with = [&](uint32_t spares) {
     inventory.set_spare_hosts(spares);

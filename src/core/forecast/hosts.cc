@@ -15,7 +15,7 @@ using Image = wire::GuestReport;
 const std::string kJob = "plan";
 constexpr Duration kNever = 10 * 366 * 24h;
 
-// Nobody sends heartbeats here, so silence must mean nothing.
+// Simulated hosts send no heartbeats, so the leader must never take their silence for a failure.
 fleet::Settings settings() {
   return {.quiet_limit = kNever,
           .silence_limit = kNever,
@@ -28,7 +28,7 @@ fleet::Settings settings() {
           .ended_migrations_kept = 0};
 }
 
-// The leader takes things in order of name, so names sort as their numbers do.
+// The leader handles hosts and guests in order of name, so names must sort as their numbers do.
 std::string name_of(char kind, Index index) { return fmt::format("{}{:08}", kind, index); }
 Index index_of(const std::string& name) { return std::stoul(name.substr(1)); }
 
@@ -105,7 +105,8 @@ void Hosts::submit(const CellLayout& cell, const Inventory& inventory, Time now)
     command.mutable_canary_ended()->set_passed(true);
     leader_.handle_command(fleet::CommandId(), command, now);
   }
-  job_has_ended_ = !leader_.job(JobId(kJob), {.limit = 0});  // it has no part in this cell
+  // True if the job has no part in this cell.
+  job_has_ended_ = !leader_.job(JobId(kJob), {.limit = 0});
 }
 
 api::Job Hosts::job() const { return leader_.job(JobId(kJob), {.limit = 0}).value_or(api::Job()); }
@@ -235,7 +236,7 @@ Time Hosts::exchange(Time now) {
     for (const api::Event& event : effects.events) {
       if (event.kind() != "job") continue;
       canary_has_passed_ |= event.state() == "canary_passed";
-      // Nobody is there to resume a job that has paused itself.
+      // A forecast has no operator to resume a job that has paused itself, so that job has ended.
       job_has_ended_ |= event.state() != "running" && !event.state().starts_with("canary_");
     }
     busy = !effects.writes.empty() || !with_news_.empty();

@@ -11,13 +11,14 @@
 
 namespace ferry::forecast {
 
-// A cell's hosts as their leader sees them, and that leader: the controller's own fleet::Cell. The
-// hosts obey at once and report only when something changes, and the store takes no time.
+// Simulated hosts of one cell, with their leader, which is the controller's real fleet::Cell. The
+// hosts obey at once and report only when something changes, and writing to the store takes no
+// time.
 class Hosts {
  public:
   using Index = fleet::Index;
 
-  // What the leader has the hosts do. A move is known by its guest.
+  // Callbacks for the leader's orders. Each move is identified by its guest.
   struct Listener {
     std::function<void(Index guest, Index source, Index destination)> prepare;
     std::function<void(Index guest)> release;
@@ -48,8 +49,8 @@ class Hosts {
 
  private:
   struct Host {
-    wire::Report self;       // less its guests and migrations
-    std::set<Index> guests;  // that it has an image of
+    wire::Report self;       // its report, without its guests and migrations
+    std::set<Index> guests;  // those of which it has an image
     bool connected = true;
     bool draining = false;
   };
@@ -57,7 +58,7 @@ class Hosts {
     wire::VmSpec spec;
     Index host = 0;
     uint64_t generation = 1;
-    wire::MigrationSpec move;  // empty while it is at rest
+    wire::MigrationSpec move;  // empty while the guest is not moving
     Index destination = fleet::kNone;
     bool released = false;
     Progress progress;

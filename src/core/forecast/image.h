@@ -4,15 +4,15 @@
 
 namespace ferry::forecast {
 
-// An image with no bytes. A frame carries 256 KiB at most, and a weekend 9 PiB, so this tells the
-// source that it is a few long runs of zeros, each of which one answer can name. The Path charges
-// for them as for data.
+// A guest's memory with no bytes behind it. A frame carries at most 256 KiB and a weekend moves 9
+// PiB, which is too many frames to simulate. So this tells the source that the memory is a few long
+// runs of zeros, each of which fits in one answer. The Path still delays them as if they were data.
 class Image final : public migration::SourceMemory {
  public:
   explicit Image(uint64_t pages) : pages_(pages), stale_from_(pages) {}
 
-  // The guest has written every page from here on since it was copied.
-  void spoil_from(uint64_t page) { stale_from_ = page; }
+  // Marks every page from `page` on as written since it was copied.
+  void mark_stale_from(uint64_t page) { stale_from_ = page; }
 
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override;

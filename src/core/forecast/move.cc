@@ -9,7 +9,7 @@ using migration::PageSet;
 
 constexpr uint64_t kMostCoarsePages = 4096;
 constexpr char kDestination[] = "destination";
-// By this long after a heal, both sides have noticed all that they will.
+// This long after a heal, both sides have reacted to it, so the move's clock may skip ahead again.
 constexpr Duration kTimeToSettle = 4 * migration::Settings().silence_limit;
 
 // The redial times of src/io/net/lane_dialer.cc.
@@ -182,8 +182,8 @@ void Move::poll_destination(Time now) {
   poll_destination(now);
 }
 
-// The two sides see a clean image after the first pass. The later passes are worked out by
-// arithmetic, at the first's speed, and added to the time that the guest takes to stop.
+// The two sides simulate only the first pre-copy pass. The time of the later passes is calculated
+// from the first one's speed, and simulated as a guest that takes that much longer to stop.
 void Move::begin_later_passes(Time now) {
   stop_at_ = now;
   if (mode_ != api::hybrid || stale_share_) return;
@@ -199,14 +199,14 @@ void Move::stop_guest(Time now) {
   stopped_at_ = now;
   if (stale_share_) {
     const double stale_from = (1 - *stale_share_) * pages_;
-    image_.spoil_from(static_cast<uint64_t>(stale_from));
+    image_.mark_stale_from(static_cast<uint64_t>(stale_from));
     path_.begin_sweep(stale_from);
   }
   source_.on_guest_answer({migration::GuestRequest::kStop});
 }
 
-// A guest that runs at all soon touches a missing page: here, the last that bulk would bring. The
-// destination's own clock then says how long it waited.
+// A running guest soon touches a missing page. We pick the one that bulk transfer would bring last,
+// and let the real Destination measure how long the guest waits for it.
 void Move::block_guest() {
   const bool is_running = records_.destination.phase == migration::DestinationPhase::kStarted;
   if (!is_running || blocked_ || awaited_page_ == 0 || figures_.blocked_share(mode_) == 0) return;

@@ -12,8 +12,8 @@
 
 namespace ferry::forecast {
 
-// One migration, from its order to its end: the real Source and Destination, with the least that
-// can stand for their agents and the guest. After any call that changes it, call advance().
+// One migration, from its order to its end. It runs the real Source and Destination, with minimal
+// stand-ins for their agents and the guest. After any call that changes it, call advance().
 class Move {
  public:
   struct Order {
@@ -89,15 +89,15 @@ class Move {
   Path path_;
 
   Time cores_now_;
-  Duration skipped_{};  // how far that clock is behind the forecast's
+  Duration skipped_{};  // how far the two sides' clock is behind the forecast's
   Time prepared_at_;
   bool released_ = false;
-  std::multimap<Time, migration::LaneId> dials_;  // by when each next tries
+  std::multimap<Time, migration::LaneId> dials_;  // keyed by the time of each lane's next try
   uint64_t awaited_page_;
   bool blocked_ = false;
   std::optional<Time> began_at_;
   Time stop_at_ = Time::max();         // when the later passes end
-  std::optional<double> stale_share_;  // what they leave
+  std::optional<double> stale_share_;  // the share of the image that they leave to post-copy
   std::optional<Time> stopped_at_;
   Time started_at_;
   std::optional<Time> paused_at_;

@@ -28,7 +28,8 @@ void Path::send(wire::Role from, migration::Send sent, Time now) {
 void Path::drop_from(wire::Role from, Time now) {
   std::erase_if(messages_, [&](const Message& message) { return message.arrival.from == from; });
   if (from != wire::SOURCE) return;
-  // The sweep keeps its place, for real frames are small and nearly all of them had arrived.
+  // Keep the sweep's position: real frames are small, so nearly all the pages before it had
+  // arrived.
   note_position(now);
   bulk_.clear();
   sweeping_ = false;

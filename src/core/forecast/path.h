@@ -8,9 +8,10 @@
 
 namespace ferry::forecast {
 
-// The network between the two sides of one migration. Messages cross it one by one. Bulk is a fluid
-// that sweeps through the image at the speed that the links allow, and an answer arrives once the
-// sweep has passed its last page. A cut holds everything back, as TCP would.
+// The network between the two sides of one migration. Messages cross it one by one, but bulk
+// transfer is modelled as a "sweep": a position that moves through the image at the speed that the
+// links allow. An answer arrives once the sweep has passed its last page. A cut holds everything
+// back, as TCP would.
 class Path {
  public:
   explicit Path(uint64_t pages) : pages_(pages) {}
@@ -32,9 +33,9 @@ class Path {
   // Whether it takes a share of the links. If so, it must be given a speed.
   bool is_flowing(Time now) const { return sweeping_ && now >= heals_at_; }
   bool carries_bulk() const { return !bulk_.empty(); }
-  // `ramp` is what each sweep loses while the pacer finds that speed.
+  // `ramp` is the time that each sweep loses while the pacer finds that speed.
   void set_speed(double pages_per_s, Duration ramp, Time now);
-  // The pages that bulk has carried in this sweep, and those before its start.
+  // The sweep's position, in pages from the start of the image.
   double swept_to(Time now) const;
   void begin_sweep(double page);
 

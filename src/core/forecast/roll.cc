@@ -11,7 +11,7 @@ namespace {
 using fleet::Index;
 using fleet::Layout;
 
-// The leader is looked in on this often even if nothing happens, for the sake of its timers.
+// The leader is polled this often even if nothing happens, so that its timers fire.
 constexpr Duration kIdleInterval = 30s;
 // A pause is reported once it has lasted long enough to matter to the planner.
 constexpr Duration kLongPause = 2s;
@@ -24,7 +24,7 @@ struct Flight {
   Index destination;
   std::unique_ptr<Move> move;
   bool released = false;
-  bool flowing = false;  // as the Traffic has it
+  bool flowing = false;  // whether traffic_ counts it
   double mbit = 0;
   std::optional<Time> paused_at;
   Time alarm_at = Time::max();
@@ -37,8 +37,8 @@ class Roll {
       : cell_(std::move(cell)),
         inventory_(inventory),
         figures_(figures),
-        weather_(seed),
-        random_(weather_()),
+        reboot_draws_(seed),
+        random_(reboot_draws_()),
         traffic_(cell_),
         hosts_(cell_, inventory,
                {std::bind_front(&Roll::start, this), std::bind_front(&Roll::release, this),
@@ -97,8 +97,8 @@ class Roll {
   }
 
   void expect_reboot(const Inventory::SwitchReboots& reboots, double share) {
-    at_random(reboots.per_hour() * share, weather_, [this, &reboots, share] {
-      reboot_switch(weather_() % cell_.racks.size(), from_seconds(reboots.for_s()));
+    at_random(reboots.per_hour() * share, reboot_draws_, [this, &reboots, share] {
+      reboot_switch(reboot_draws_() % cell_.racks.size(), from_seconds(reboots.for_s()));
       expect_reboot(reboots, share);
     });
   }
@@ -108,7 +108,7 @@ class Roll {
       if (!flights_.contains(id)) return;
       ++tally_.flaps;
       cut(id, from_seconds(inventory_.flap_s()));
-      // The next waits for this one's end, so that any stream gets through in the end.
+      // Draw the next flap only after this one has ended, so that every stream gets through.
       scheduler_.after(from_seconds(inventory_.flap_s()), [this, id] { expect_flap(id); });
     });
   }
@@ -193,7 +193,7 @@ class Roll {
     wake(id, now());
   }
 
-  // A move that has been let go is taken to have committed.
+  // Once a move has been released it counts as committed, so it can't be aborted.
   void abort(Index guest) {
     if (const auto id = flight_of_.find(guest); id != flight_of_.end()) {
       if (flights_.at(id->second).released) return;
@@ -277,7 +277,8 @@ class Roll {
   const CellLayout cell_;  // as it was at the start
   const Inventory& inventory_;
   const Figures& figures_;
-  std::mt19937_64 weather_;  // only for reboots, so that every variant of a job meets the same
+  // Draws only switch reboots, so that every variant of a job meets the same ones.
+  std::mt19937_64 reboot_draws_;
   std::mt19937_64 random_;
   Scheduler scheduler_;
   Traffic traffic_;

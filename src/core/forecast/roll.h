@@ -23,7 +23,7 @@ struct Tally {
   uint32_t cross_rack_moves = 0;
   uint32_t peak_in_flight = 0;
   uint32_t peak_hosts_down = 0;
-  std::vector<uint32_t> frozen;  // by each switch reboot
+  std::vector<uint32_t> frozen;  // how many guests each switch reboot froze
   uint32_t flaps = 0;
 };
 

@@ -12,9 +12,9 @@ class Traffic {
   explicit Traffic(const fleet::Layout& cell)
       : cell_(cell), hosts_(cell.hosts.size()), racks_(cell.racks.size()) {}
 
-  // A negative count takes them away.
+  // Adds streams, or removes them if the count is negative.
   void add(fleet::Index source, fleet::Index destination, int streams);
-  // For a stream that has been added.
+  // The rate of one stream on this route. It must have been added.
   double mbit(fleet::Index source, fleet::Index destination) const;
 
  private:

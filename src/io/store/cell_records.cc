@@ -36,7 +36,7 @@ auto CellRecords::persist(Attempt attempt) -> decltype(attempt()) {
 
 Result<std::vector<Entry>> CellRecords::load() {
   auto entries = persist([&] { return client_.list(Keys::under(keys::records(cell_))); });
-  // Shows that the records came from the store that elected us.
+  // This empty transaction fails unless the records came from the same store that elected us.
   if (auto fenced = commit({}); !fenced) return fail(fenced.error());
   return entries;
 }

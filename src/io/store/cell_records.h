@@ -33,7 +33,7 @@ class CellRecords {
   Result<std::vector<Entry>> load();
   Result<> apply(const std::vector<Change>& changes);
 
-  // From any thread.
+  // Makes load() and the writes give up. Thread-safe.
   void abandon() { abandoned_ = true; }
 
  private:

@@ -28,7 +28,7 @@ struct Committed {
 // been sent twice: guard each with a condition that its own success makes false.
 class Client {
  public:
-  // For each member.
+  // How long a call waits for each member.
   static constexpr Duration kUsualPatience = 2s;
 
   static Result<std::unique_ptr<Client>> open(const std::filesystem::path& tls_dir,

@@ -9,7 +9,7 @@ namespace ferry::store {
 
 using Revision = int64_t;  // rises with every write to the store
 
-// From `first` up to, but without, `end`. With no end, the one key.
+// The range [first, end). If `end` is empty, only the key `first`.
 struct Keys {
   std::string first;
   std::string end;
