@@ -32,7 +32,7 @@ Child::Child(std::vector<std::string> command, int output) {
 
 Child::~Child() {
   if (running()) ::kill(pid_, SIGTERM);
-  // etcd uses the time to hand over its leadership.
+  // Wait before killing it, because a stopping etcd hands over its leadership first.
   const auto deadline = now() + 5s;
   while (running() && now() < deadline) {
     std::this_thread::sleep_for(10ms);

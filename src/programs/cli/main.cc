@@ -26,7 +26,8 @@ Exit run_program(int argc, char** argv) {
   Client client;
   CLI::App program("Moves running VMs between hosts, and empties hosts for patching.", "ferry");
   program.set_version_flag("--version", "ferry " FERRY_VERSION);
-  // Commands inherit these: one command at each level, and the flags below are good anywhere.
+  // Subcommands inherit these settings: at most one at each level, and global flags in any
+  // position.
   program.require_subcommand(0, 1)->fallthrough();
   add_client_flags(program, client.options);
 

@@ -28,8 +28,8 @@ void Server::run() {
     for (Connection& connection : connections_) {
       if (can_answer(connection)) answer(connection);
     }
-    // A closed connection may have been a verifier's that kept the guest stopped, so sleep only if
-    // none was closed.
+    // A closed connection may have been a verifier's, which kept the guest stopped. So after a
+    // close, go round again without sleeping.
     if (std::erase_if(connections_, [](const Connection& each) { return !each.socket; }) == 0) {
       wait_and_receive();
     }
@@ -40,7 +40,7 @@ void Server::wait_and_receive() {
   std::vector<pollfd> watched;
   watched.reserve(connections_.size() + 2);
   for (const Connection& connection : connections_) {
-    // Answers go in order, so a connection that is owed one is watched only for closing.
+    // Answers must go in order, so don't read more from a connection that is still waiting for one.
     watched.push_back({connection.socket.get(), connection.unanswered ? short{0} : short{POLLIN}});
   }
   const pollfd& listener = watched.emplace_back(kListenerFd, POLLIN);

@@ -9,7 +9,8 @@ namespace ferry::guest {
 // Paces one vCPU's accesses. It catches up after a slightly late timer, but never after a stall.
 class Tempo {
  public:
-  // A faster vCPU makes a few accesses each time it wakes, for waking costs more than they do.
+  // A faster vCPU makes several accesses each time it wakes, since waking costs more than an
+  // access.
   static constexpr Duration kShortestSleep = 200us;
   static constexpr Duration kMostLateness = 2ms;
 

@@ -17,8 +17,8 @@ constexpr uint64_t kMaxBadPageEvents = 1000;  // a busy bad page must not fill t
 constexpr uint64_t kShortestFaultNs = 500;
 constexpr uint64_t kLostWorkInAnEventNs = 200'000;
 
-// Tells a wait for a page from preemption, by the kernel's counts for the calling thread: only
-// the former is both a page fault and a voluntary switch.
+// Distinguishes waiting for a page from being preempted, by the kernel's counters for this thread.
+// Only a wait counts as both a page fault and a voluntary context switch.
 class FaultMeter {
  public:
   struct Reading {

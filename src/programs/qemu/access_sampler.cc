@@ -10,7 +10,7 @@ namespace ferry::qemu {
 namespace {
 
 constexpr uint64_t kPagesInAStep = 512 * kMiB / kPageBytes;
-// A move that waits longer for its turn uses what was found by then.
+// Sampling stops after this long. A move that starts later uses the pages found until then.
 constexpr Duration kLongestSample = 2s;
 // A real kernel uses neighbours together, and a short sample sees only some of them. Marking whole
 // groups also makes the destination fetch as many with each fault (journal/real-vms.md).
@@ -33,8 +33,8 @@ AccessSampler::AccessSampler(const Child& child, Fd userfaultfd, Fd pagemap, uin
 
 Result<> AccessSampler::start(Time now) {
   if (sampling_) return {};
-  // No page is ever write-protected. Being registered only keeps the kernel from mapping each
-  // page's neighbours along with it.
+  // We never write-protect a page. Registering only turns off fault-around, so that the kernel maps
+  // just the pages that the VM touches.
   uffdio_register all{.range = {address_, pages_ * kPageBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
   if (::ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &all) != 0) {
     return fail_with_errno("can't sample the VM's accesses");

@@ -32,7 +32,8 @@ class AccessSampler {
   uint64_t address_;
   uint64_t pages_;
   bool sampling_ = false;
-  bool unmapping_ = false;  // the first pass over the image; the later ones look
+  // True in the first pass over the image; later passes see what came back.
+  bool unmapping_ = false;
   uint64_t next_page_ = 0;
   Time stop_at_;
 };

@@ -20,7 +20,8 @@ bool has_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
 }
 
-// What the VM can tell of its CPUs. A model's name doesn't show features that were added to it.
+// The CPUs' features as the VM sees them. The model's name is not enough, since it hides added
+// features.
 Json describe_vcpus(Qmp& qmp) {
   boost::json::array vcpus;
   const Json listed = qmp.call("query-cpus-fast").value_or(nullptr);
@@ -42,7 +43,8 @@ Result<> Original::hand_over(Qmp& ours, const wire::VmSpec& spec, Duration patie
   const Json parameters = ask("query-migrate-parameters");
   const Json capabilities = ask("query-migrate-capabilities");
   Result<> moved = migrate(ours, patience);
-  // The point of no return. QEMU refuses it, and runs nothing, unless it can take the disks' locks.
+  // This is the point of no return. QEMU refuses `cont`, and runs nothing, unless it can lock the
+  // disks.
   if (moved) {
     if (const Result<Json> resumed = ours.call("cont"); !resumed) moved = fail(resumed.error());
   }
@@ -85,8 +87,8 @@ Result<> Original::migrate(Qmp& ours, Duration patience) {
   if (!given) return given;
   ask("migrate-set-parameters", {{"max-bandwidth", kBandwidth}, {"downtime-limit", kDowntimeMs}});
   Result<Json> begun = ours.call("migrate-incoming", {{"uri", "fd:ferry"}});
-  // Under TCG, QEMU 7.2's pre-copy corrupts a busy VM now and then (journal/real-vms.md), so the VM
-  // waits for the copy. Under KVM it is the kernel that logs the writes.
+  // Under TCG, QEMU 7.2's pre-copy corrupts a busy VM now and then (journal/real-vms.md), so stop
+  // the VM for the copy. KVM is safe, because there the kernel logs the writes.
   if (begun && !flag_at(ask("query-kvm"), "/enabled")) begun = qmp_.call("stop");
   if (begun) begun = qmp_.call("migrate", {{"uri", "fd:ferry"}});
   if (!begun) return fail(begun.error());

@@ -34,7 +34,7 @@ Result<std::pair<Fd, Fd>> make_socket_pair(int type) {
   return std::pair(Fd(ends[0]), Fd(ends[1]));
 }
 
-// Beside this program in a build, and in ../lib/ferry once installed.
+// The library is beside this program in a build, and in ../lib/ferry once installed.
 Result<Fd> open_library() {
   std::error_code ignored;
   const auto programs = std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
@@ -44,7 +44,8 @@ Result<Fd> open_library() {
   return fail(fmt::format("{} is not installed", kLibraryName));
 }
 
-// A file that can't grow, so that a guest that makes QEMU complain for ever fills nothing.
+// The file can't grow, so a guest that makes QEMU print errors for ever can't fill the host's
+// memory.
 Fd make_output_file() {
   Fd file(::memfd_create("qemu-output", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const bool sealed = ::ftruncate(file.get(), kOutputBytes) == 0 &&
@@ -55,12 +56,12 @@ Fd make_output_file() {
 Result<> renumber(const std::vector<Fd>& fds, int output) {
   const int count = static_cast<int>(fds.size());
   bool moved = ::dup2(output, STDOUT_FILENO) >= 0 && ::dup2(output, STDERR_FILENO) >= 0;
-  // Out of the way first, as one may have the number that another is to get.
+  // Copy them all to high numbers first, as one may now have the number that another is to get.
   std::vector<int> copies;
   copies.reserve(fds.size());
   for (const Fd& fd : fds) copies.push_back(::fcntl(fd.get(), F_DUPFD, kFirstPassedFd + count));
   for (int i = 0; i < count; ++i) moved = moved && ::dup2(copies[i], kFirstPassedFd + i) >= 0;
-  // Among others, this keeps the agent's socket and the control block from QEMU.
+  // Close the rest, so that QEMU gets neither the agent's socket nor the control block.
   moved = moved && ::close_range(kFirstPassedFd + count, ~0U, 0) == 0;
   return moved ? Result<>() : fail_with_errno("can't pass descriptors to QEMU");
 }

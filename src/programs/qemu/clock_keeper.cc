@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kTolerance = 100ms;
 constexpr Duration kPatience = 5s;
 constexpr Duration kUsualInterval = 10s;
-// A VM that has just been moved has more urgent pages to ask for than its guest agent's.
+// Don't retry faster: a VM that has just moved should fetch its working set before the pages of
+// qemu-guest-agent.
 constexpr Duration kRetryInterval = 250ms;
 constexpr int kMostQuickRetries = 40;  // a VM may refuse to have its clock set
 
@@ -49,13 +50,14 @@ void ClockKeeper::run() {
 }
 
 ClockKeeper::Finding ClockKeeper::check() {
-  // This byte is never valid in JSON, so the agent drops the half of a request that a move cut off.
+  // This byte is never valid in JSON, so it makes qemu-guest-agent drop any half of a request that
+  // a move cut off.
   ::send(agent_.fd(), "\xff", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
   const Duration asked = unix_time();
   const Result<Json> answer = agent_.call("guest-get-time");
   const Duration answered = unix_time();
   if (!answer || !answer->is_int64()) return Finding::kUnknown;
-  // The VM read its clock at some moment between the two.
+  // The VM read its clock at some moment between `asked` and `answered`.
   const Duration said(answer->get_int64());
   if (said < asked - kTolerance || said > answered + kTolerance) return Finding::kWrong;
   return answered - asked <= kTolerance ? Finding::kRight : Finding::kUnknown;

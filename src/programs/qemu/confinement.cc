@@ -47,7 +47,7 @@ Result<> drop_capabilities() {
   return {};
 }
 
-// The agent ends a guest by killing our parent, and takes it that nothing of the guest runs on.
+// The agent ends a guest by killing ferry-qemu, and then assumes that QEMU is gone too.
 Result<> die_with(pid_t parent) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
     return fail("QEMU's parent has ended");

@@ -16,10 +16,10 @@ class Console {
   Console(Fd socket, std::filesystem::path file, const std::filesystem::path& record);
 
   int fd() const { return socket_.get(); }
-  // Takes what has come. False once QEMU has closed the socket.
+  // Reads the output that is waiting. Returns false once QEMU has closed the socket.
   bool read();
 
-  // The last lines travel with the VM, so that its console reads on after a move.
+  // The last lines travel with the VM, so that its console continues after a move.
   std::string tail();
   void continue_from(const std::string& tail);
 

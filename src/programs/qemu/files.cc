@@ -14,7 +14,7 @@
 namespace ferry::qemu {
 namespace {
 
-// QEMU locks byte 100 + N of an image while it has permission N, and writing is the second.
+// QEMU locks byte 100 + N of a disk image while it holds permission N, and writing is permission 1.
 constexpr off_t kWriterLockByte = 101;
 
 // The layout is that of docs/interop/qcow2.txt in QEMU's source. Numbers are big-endian.

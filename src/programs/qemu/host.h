@@ -13,7 +13,7 @@ namespace ferry::qemu {
 // Tries the rights that a VM needs, and asks a QEMU with no machine what it offers.
 wire::Hypervisor describe_host(const HostSettings& settings);
 
-// The part of that which takes no time: the accelerator, the folders and the bridges.
+// The part of describe_host() that needs no QEMU: the accelerator, the folders and the bridges.
 wire::Hypervisor describe_settings(const HostSettings& settings);
 
 Result<Fd> open_fault_device();

@@ -85,7 +85,7 @@ Result<wire::VmSpec> Original::describe() {
 Result<> Original::describe_devices(wire::Machine& machine) {
   // The chipset's own slots.
   std::set<int64_t> known_slots{0, machine.type().starts_with("pc-q35") ? 31 : 1};
-  // The last holds the chipset, and the devices that QEMU's shorthand options make.
+  // "unattached" holds the chipset, and the devices that QEMU's shorthand options make.
   for (const std::string_view folder : {"peripheral", "peripheral-anon", "unattached"}) {
     const Json entries = ask("qom-list", {{"path", fmt::format("/machine/{}", folder)}});
     for (const Json& entry : items_at(entries, "")) {

@@ -7,7 +7,7 @@
 
 namespace ferry::qemu::preload {
 
-// QEMU is started with these open. The second is /dev/userfaultfd for an incoming VM.
+// QEMU is started with these open. kFaultDeviceFd is /dev/userfaultfd, and only for an incoming VM.
 constexpr int kSocketFd = 3;
 constexpr int kFaultDeviceFd = 4;
 

@@ -58,7 +58,8 @@ const boost::json::array& items_at(const Json& json, std::string_view pointer) {
   return items != nullptr ? *items : kNone;
 }
 
-// A guest agent may answer here what it was asked on its last host, so ids start from the time.
+// qemu-guest-agent may answer here a request from the VM's last host. Ids start from the time, so
+// that such an answer matches none of ours.
 Qmp::Qmp(Fd socket, std::optional<Duration> patience)
     : socket_(std::move(socket)), patience_(patience), last_id_(unix_time() / 1us) {}
 
@@ -80,7 +81,8 @@ Result<> Qmp::set_migration_capability(std::string_view name, bool on) {
 
 Result<Json> Qmp::exchange(std::string_view command, boost::json::object arguments, int passed_fd) {
   const int64_t id = ++last_id_;
-  // QEMU reads a byte for each turn of its main loop, and some commands are inside the blackout.
+  // Keep requests short: QEMU reads one byte in each turn of its main loop, and some are sent
+  // during the blackout.
   boost::json::object request{{"execute", command}};
   if (!arguments.empty()) request["arguments"] = std::move(arguments);
   if (patience_) request["id"] = id;  // after a timeout, a stale answer may still come

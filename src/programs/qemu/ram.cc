@@ -107,8 +107,8 @@ bool Ram::is_awaiting_pages() {
 }
 
 bool Ram::is_registered() const {
-  // The kernel has no call that asks. A copy from an address that is never mapped changes nothing,
-  // and fails with ENOENT only if the image is no longer registered.
+  // No system call reports whether a range is registered, so probe with a UFFDIO_COPY from an
+  // unmapped address. That changes nothing, and fails with ENOENT only if it is not registered.
   constexpr uint64_t kUnmappedAddress = 64 * kKiB;
   uffdio_copy copy{.dst = address_, .src = kUnmappedAddress, .len = kPageBytes};
   return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;

@@ -16,7 +16,7 @@ class Ram {
   // from now on blocks until the agent maps that very page, or unregisters the image.
   static Result<Ram> attach(Child& child, int image_fd, int page_log_fd, uint64_t pages);
 
-  // These two never change. The second is -1 unless the VM is incoming.
+  // These two never change. The userfaultfd is -1 unless the VM is incoming.
   uint64_t address() const { return address_; }
   int userfaultfd() const { return page_userfault_.get(); }
 
@@ -31,7 +31,8 @@ class Ram {
   // Brings the page log's dirty bits up to date. Without tracking, every page is dirty.
   void collect_writes();
 
-  // Sets the page log's accessed bits for a while, by steps. Each says whether another is wanted.
+  // Samples the VM's accesses into the page log for a while. Each step says whether to call it
+  // again.
   Result<> start_sampling();
   bool sample_accesses();
 

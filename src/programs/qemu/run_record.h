@@ -9,9 +9,10 @@
 
 namespace ferry::qemu {
 
-// A real VM's record of when it ran and waited, in the model's format (docs/reference/guest.md),
-// and like the model's it owes nothing to the agent. Runs begin and end by QEMU's own timestamps.
-// Waits are the kernel's account: a thread samples where each of QEMU's vCPU threads is asleep.
+// A real VM's record of when it ran and waited, in the model's format (docs/reference/guest.md). It
+// is independent of the agent, so the lab can check the agent against it. Runs begin and end by
+// QEMU's own timestamps. To find waits, a thread samples where in the kernel each vCPU thread
+// sleeps.
 class RunRecord {
  public:
   RunRecord(guest::Record record, uint32_t vcpus) : record_(std::move(record)), vcpus_(vcpus) {}

@@ -69,7 +69,7 @@ bool Server::receive(const std::shared_ptr<const Connection>& connection) {
   } else {
     agent_ = std::max(agent_.load(), connection->number);
     const MutexLock lock(mutex_);
-    // While QEMU is blocked, each new connection of an agent's leaves a task here.
+    // Bound the queue: while QEMU is blocked on a page, each reconnection of the agent adds a task.
     if (tasks_.size() >= kMaxTasks) tasks_.pop_front();
     tasks_.push_back(std::move(task));
     ::eventfd_write(task_added_.get(), 1);
@@ -81,7 +81,7 @@ void Server::work() {
   while (true) {
     while (const std::optional<Task> task = take_task()) obey(*task);
     const Result<Duration> rest = vm_.tend();
-    // If the monitor has closed, QEMU is on its way out, and run() will see it go.
+    // If the monitor has closed, QEMU is exiting, and run() will notice that.
     std::array<pollfd, 2> watched{{{task_added_.get(), POLLIN}, {vm_.monitor_fd(), POLLIN}}};
     ::poll(watched.data(), rest ? 2 : 1, rest ? static_cast<int>(*rest / 1ms) : -1);
     eventfd_t ignored = 0;

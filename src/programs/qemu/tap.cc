@@ -25,7 +25,8 @@ constexpr size_t kDestinationAt = kPacketHeaderBytes;
 constexpr size_t kSourceAt = kPacketHeaderBytes + ETH_ALEN;
 constexpr size_t kLargestFrame = 68 * kKiB;
 constexpr size_t kMostKeptBytes = 4 * kMiB;
-// QEMU may have taken a frame that came just before it stopped, and not yet have handed it over.
+// A frame that came this shortly before the VM stopped may not have reached it, so it is relayed
+// too.
 constexpr Duration kDoubt = 1ms;
 // Well inside the two minutes for which TCP allows a segment to be on its way.
 constexpr Duration kOldestWorthSending = 60s;

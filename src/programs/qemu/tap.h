@@ -46,7 +46,7 @@ class FrameRelay {
   explicit FrameRelay(const Tap& tap);
   ~FrameRelay();
 
-  // The VM itself has had the frames from before this Unix time. Thread-safe.
+  // The VM stopped at this Unix time, so it has already received the earlier frames. Thread-safe.
   void on_stopped(Duration unix_time) { stopped_at_ = unix_time; }
 
  private:

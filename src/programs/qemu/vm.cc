@@ -22,7 +22,8 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kTimeToFailAgain = 100ms;
 constexpr Duration kHungAfter = 2s;
 constexpr Duration kBusyInterval = 20ms;
-// The firmware resets the machine once or twice more on its way back up.
+// One reboot causes several resets, because the firmware resets the machine too. Resets within this
+// time count as one.
 constexpr Duration kResetsOfOneReboot = 2s;
 constexpr int64_t kNoBandwidthLimit = int64_t{1} << 40;
 constexpr int64_t kLongestDowntimeMs = 2'000'000;
@@ -237,7 +238,8 @@ Result<> Vm::run() {
     return fail("the VM has no state to run from");
   }
   if (!relays_.empty()) {
-    // A destination that loaded the state has told the switches that the VM is there.
+    // If the destination loaded the state, it announced the VM to the switches, so announce it here
+    // again.
     std::ignore =
         qmp_.call("announce-self", {{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}});
     relays_.clear();
@@ -321,7 +323,7 @@ Result<Duration> Vm::tend() {
   return ram_->sample_accesses() || ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 }
 
-// A QEMU that hangs sends no event.
+// Asks QEMU something trivial, since a hung QEMU sends no event that would reveal it.
 void Vm::ping() {
   unanswered_since_ = now();
   std::ignore = qmp_.call("query-name");

@@ -31,7 +31,7 @@ class Vm {
   Result<> connect(Origin origin);
   Result<> adopt(const std::function<Result<>(Qmp& ours)>& receive);
 
-  // The state, as a file that holds nothing else.
+  // Stops the VM, and returns a file that holds only its saved state.
   Result<Fd> stop();
   Result<> run();
   Result<> load(std::string_view state);

@@ -44,7 +44,8 @@ Result<EtcdStatus> Etcd::status() const {
 }
 
 Result<std::vector<EtcdMember>> Etcd::current_members() const {
-  // The list is answered from local state, which a linearizable read brings up to date.
+  // etcd lists members from its local state, so do a linearizable read first to bring that up to
+  // date.
   if (const auto read = call("kv/range", {{"key", "AA=="}}); !read) return fail(read.error());
   const auto answer = call("cluster/member/list", boost::json::object());
   if (!answer) return fail(answer.error());
@@ -84,8 +85,7 @@ std::vector<std::string> etcd_flags(const StoreSettings& settings,
       "--auto-compaction-retention=5m",
       "--snapshot-count=10000",
       // etcd's strict check refuses a learner while any voter is down. We only ever remove a member
-      // that is
-      // down and promote one that is up, and neither can cost a majority.
+      // that is down and promote one that is up, and neither can cost a majority.
       "--strict-reconfig-check=false",
       "--logger=zap",
       "--log-level=warn",

@@ -32,7 +32,7 @@ uint64_t latest_store(const std::vector<MemberStatus>& statuses) {
   return latest;
 }
 
-// We read etcd's private files, and know only one release's.
+// We read etcd's private files, whose format we know only for one release, so refuse any other.
 Result<> check_version(const std::string& program) {
   const Fd output(::memfd_create("version", MFD_CLOEXEC));
   if (!Child({program, "--version"}, output.get()).succeeds()) return fail(program + " won't run");

@@ -10,8 +10,8 @@ namespace ferry::store_member {
 //
 // A member can't tell whether its disk is old, and Raft is unsafe with a voter that has forgotten
 // what it promised. So while the others have a majority, a starting member leaves the cluster,
-// gives up its disk, joins as a learner, and is promoted once it has caught up. If they have none,
-// it waits to hear from all of them; see choose_who_restarts().
+// discards its data, joins as a learner, and is promoted once it has caught up. If the others have
+// no majority, it waits to hear from all of them; see choose_who_restarts().
 Result<> run_store_member(const StoreSettings& settings, const std::atomic<bool>& stop);
 
 // A number above that of every earlier store. It is at least the Unix time in milliseconds, because

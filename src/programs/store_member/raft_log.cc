@@ -38,8 +38,8 @@ uint32_t crc32c(uint32_t before, std::string_view bytes) {
   return crc.checksum();
 }
 
-// etcd's own rule: its files are made full of zeros, so a write that lost power has a sector of
-// them.
+// This is etcd's own rule for a torn write. etcd fills new files with zeros, so a write that a
+// power loss interrupted leaves a whole sector of zeros.
 bool is_torn(std::string_view record, uint64_t offset) {
   while (!record.empty()) {
     const std::string_view part = record.substr(0, kSectorBytes - offset % kSectorBytes);
@@ -76,8 +76,8 @@ class Replay {
     return {};
   }
 
-  // A snapshot is written before the log admits to it, so only a committed one counts. etcd skips
-  // one that is damaged, since power may have failed while it was written.
+  // etcd writes a snapshot before it records it in the log, so only a committed snapshot counts.
+  // Like etcd, we skip a damaged one, since power may have failed while it was written.
   void read_snapshot(const fs::path& path) {
     EtcdFile::Snapshot snapshot;
     EtcdFile::Snapshot::Content content;
@@ -107,7 +107,8 @@ class Replay {
   }
 
  private:
-  // The oldest file that etcd has kept carries on from files that are gone.
+  // The oldest file that etcd has kept continues the checksum of deleted files, so its first
+  // checksum must be taken on trust.
   bool has_right_checksum(const EtcdFile::Record& record) {
     const bool is_oldest = !checksum_ && record.type() == EtcdFile::Record::CHECKSUM;
     checksum_ = is_oldest ? record.checksum() : crc32c(checksum_.value_or(0), record.data());

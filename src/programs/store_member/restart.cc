@@ -26,7 +26,8 @@ bool may_vote_beside(const MemberStatus& member, const MemberStatus& best) {
 }  // namespace
 
 Result<std::set<std::string>> choose_who_restarts(std::vector<MemberStatus> members) {
-  // Every member must come to the same order, and keep to it as the chosen ones start.
+  // Every member must compute the same order, and the order must not change as the chosen ones
+  // start.
   std::ranges::sort(members, std::greater{}, [](const MemberStatus& member) {
     return std::tuple(completeness(member), member.log().commit(), member.running(), member.name());
   });

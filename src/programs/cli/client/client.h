@@ -28,11 +28,11 @@ class Client {
 
   // Reads the configuration at first use. Throws CommandError.
   Api& api();
-  Api impatient_api();  // for requests that are about to be repeated anyway
+  Api impatient_api();  // gives up sooner, for a caller that polls anyway
   bool is_configured() const;
   bool wants_json() const { return options.output == "json"; }
 
-  // Prints the JSON or the words on standard output, as --output asks.
+  // Prints `answer` or `in_words` on standard output, whichever --output asks for.
   void print(const Json& answer, const std::string& in_words) const;
   void print_list(const boost::json::array& list, const Row& heading,
                   const std::function<Row(const Json&)>& row) const;

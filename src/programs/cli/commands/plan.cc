@@ -79,7 +79,7 @@ Exit print_inventory(Client& client, const InventoryOptions& options) {
   const auto list = [&](const char* path, std::vector<const char*> keys) {
     boost::json::array kept;
     for (const Json& item : client.api().list(path, {})) {
-      // Nobody will move such a guest.
+      // A job would not move such a guest, so leave it out.
       if (text(item, "state") == "lost" || text(item, "state") == "failed") continue;
       auto& entry = kept.emplace_back(boost::json::object()).get_object();
       for (const char* key : keys) {

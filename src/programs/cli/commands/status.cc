@@ -80,7 +80,7 @@ void add_concerns(const Json& status, bool urgent, std::vector<std::string>& lin
   }
 }
 
-// The worst first.
+// The lines under "Needs attention", the worst first.
 std::vector<std::string> troubles(Api& api, const Json& status) {
   const auto in_state = [&](const std::string& kind, const std::string& state) {
     if (number(field(status, kind), state) == 0) return boost::json::array();

@@ -9,7 +9,7 @@ namespace ferry::cli {
 namespace {
 
 struct Submission {
-  boost::json::object request;  // flags that are given write themselves here
+  boost::json::object request;  // each flag that is given adds its key here
   std::string key;
   bool dry_run = false;
   bool detach = false;

@@ -20,7 +20,7 @@ struct Authorities {
   std::string trusted_controls;
 };
 
-// Makes them if the folder has never had any.
+// Loads the authorities, or creates them if the folder has never had any.
 Result<Authorities> open_authorities(const std::filesystem::path& folder);
 
 // Each step may be repeated, and none skipped. docs/security.md says what each is for.

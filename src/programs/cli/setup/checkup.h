@@ -14,7 +14,7 @@ struct Finding {
 
   Verdict verdict;
   std::string check;
-  std::string detail;  // with the remedy, unless all is well
+  std::string detail;  // on a failure, it also says how to mend it
 };
 
 Finding check_userfaultfd();

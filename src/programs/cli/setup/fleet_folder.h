@@ -29,7 +29,7 @@ Result<> rotate_fleet_folder(const std::filesystem::path& folder, RotationStep s
 // Lists every key that the host has ever been given as revoked. Returns how many that added.
 Result<size_t> revoke_host(const std::filesystem::path& folder, const std::string& host);
 
-// Returns its secret.
+// Adds an API token, and returns its secret.
 Result<std::string> add_token(const std::filesystem::path& folder, const std::string& name,
                               const std::string& role, std::optional<std::chrono::days> lifetime);
 

@@ -9,10 +9,10 @@ constexpr size_t kBytesToRecognise = 512;
 
 }  // namespace
 
-// Offsets start afresh when the guest moves or its file is cut short. The new file begins with the
-// end of the old one, so our place is then found by the text.
-size_t ConsoleFollower::start_of_news(const std::string& tail, uint64_t generation,
-                                      uint64_t end) const {
+// Offsets restart at 0 when the guest moves or its file is truncated. The new file begins with the
+// end of the old one, so we then find our place by matching that text.
+size_t ConsoleFollower::start_of_new_text(const std::string& tail, uint64_t generation,
+                                          uint64_t end) const {
   if (last_bytes_.empty()) return 0;
   if (generation == generation_ && end >= end_ && end - end_ <= tail.size()) {
     const size_t start = tail.size() - (end - end_);
@@ -24,7 +24,7 @@ size_t ConsoleFollower::start_of_news(const std::string& tail, uint64_t generati
 
 std::string ConsoleFollower::take(const std::string& tail, uint64_t generation, uint64_t end) {
   if (tail.empty()) return "";
-  std::string news = tail.substr(start_of_news(tail, generation, end));
+  std::string news = tail.substr(start_of_new_text(tail, generation, end));
   generation_ = generation;
   end_ = end;
   last_bytes_ = tail.substr(tail.size() - std::min(tail.size(), kBytesToRecognise));

@@ -14,7 +14,8 @@ class LiveView {
   LiveView();
 
   bool is_terminal() const { return is_terminal_; }
-  // Off a terminal only the first line is written, and at once only if `situation` has changed.
+  // If standard error is not a terminal, this writes only the first line: periodically, and
+  // whenever `situation` changes.
   void show(const std::vector<std::string>& lines, const std::string& situation);
 
  private:

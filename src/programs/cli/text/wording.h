@@ -4,7 +4,7 @@
 
 #include "programs/cli/json.h"
 
-// The API's objects in words, for more than one command.
+// Describes the API's objects in words. Several commands share these.
 namespace ferry::cli {
 
 double fraction_done(const Json& job_or_migration);

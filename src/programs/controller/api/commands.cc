@@ -37,8 +37,8 @@ void order_host(const CallPtr& call, CommandKind kind) {
   order_host(call, command);
 }
 
-// Every cell is asked, since guests in two cells may have one name. The command names the guest by
-// its id, so it can't reach another that takes the name meanwhile.
+// Every cell is asked, since guests in two cells may share a name. The command then names the guest
+// by its id, so it can't reach another guest that takes the name meanwhile.
 void order_vm(const CallPtr& call, CommandKind kind, Role needed = Role::kOperator) {
   if (!call->may_change(needed)) return;
   Question search;

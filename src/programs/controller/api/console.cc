@@ -7,7 +7,7 @@ namespace {
 
 // Replaces control characters, so that a guest can't drive its operator's terminal. Each byte
 // becomes one byte, which keeps offsets into the console valid.
-std::string harmless(std::string text) {
+std::string without_control_characters(std::string text) {
   const auto is_unsafe = [](char c) {
     return (c < ' ' || c > '~') && c != '\n' && c != '\r' && c != '\t';
   };
@@ -28,11 +28,12 @@ void ask_its_host(const CallPtr& call, const api::Vm& vm) {
       // A live guest with no console here has just moved or has yet to start, so a retry will work.
       const bool gone = vm.state() == api::Vm::lost || vm.state() == api::Vm::failed ||
                         vm.state() == api::Vm::shut_down;
-      return call->refuse(gone ? 409 : 503, vm.host() + ": " + harmless(console.error()));
+      return call->refuse(gone ? 409 : 503,
+                          vm.host() + ": " + without_control_characters(console.error()));
     }
     call->respond(200, {{"uid", vm.uid()},
                         {"generation", vm.generation()},
-                        {"text", harmless(console.text())},
+                        {"text", without_control_characters(console.text())},
                         {"end", console.end()}});
   });
 }

@@ -26,7 +26,8 @@ EventLog::Filter filter_of(const Call& call) {
       };
 }
 
-// A controller that is cut off from the store falls silent, so that its client tries another.
+// Streams events. A controller that is cut off from the store stops sending, so that its client
+// tries another.
 void follow(const CallPtr& call, const EventLog::Found& found, Time last_sent) {
   if (!call->reply->is_open()) return;
   const Services& services = call->parts.services;

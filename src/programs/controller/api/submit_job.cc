@@ -17,11 +17,12 @@ namespace {
 constexpr size_t kLongestKey = 128;
 constexpr size_t kIdDigits = 12;
 // Long enough for an election, so that a job is seldom left with only some of its parts.
-constexpr Duration kPersistence = 8s;
+constexpr Duration kRetryTime = 8s;
 constexpr Duration kRetryPause = 200ms;
 
-// Asks every cell what the job concerns there, has each of those rehearse its part, and only then
-// submits the parts: a job that any cell would refuse reaches none.
+// Submits a job in three steps: ask every cell which of the job's hosts and guests it has, have
+// each such cell do a dry run of its part, and then submit the parts. So a job that any cell would
+// refuse reaches none.
 class Submission : public std::enable_shared_from_this<Submission> {
  public:
   Submission(CallPtr call, api::Command::SubmitJob whole)
@@ -102,8 +103,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
       }
       return call_->respond(200, to_json(plan));
     }
-    // Skip the fit check if a cell already has its part from an earlier request: the rest must
-    // follow.
+    // Skip the check for room if a cell already has its part from an earlier request, because the
+    // other cells must then get theirs too.
     const auto misfit = std::ranges::find_if(plan.unplaced(), &api::Waiting::fits_nowhere);
     if (misfit == plan.unplaced().end() || !whole_.request().must_fit() || !had_it_.empty()) {
       return submit();
@@ -127,7 +128,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
     if (!call_->failed(answers)) respond(job_parts_in(answers));
   }
 
-  // A cell refused its part, because another request came after the rehearsal. Cancel the other
+  // A cell refused its part, because another request came after the dry run. Cancel the other
   // parts.
   void withdraw(const std::vector<Answer>& answers, const Answer& refusal) {
     std::vector<Question> cancels;
@@ -148,7 +149,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
   const CallPtr call_;
   Leaders& leaders_;
   const api::Command::SubmitJob whole_;
-  const Time give_up_at_ = now() + kPersistence;
+  const Time give_up_at_ = now() + kRetryTime;
   std::vector<Question> parts_;
   std::set<std::string> had_it_;  // cells that took their part from an earlier request
 };

@@ -23,8 +23,8 @@ class CellLeader : public std::enable_shared_from_this<CellLeader> {
   struct Hooks {
     std::function<void()> on_loaded;
     std::function<void(const HostId&, wire::Orders)> send_orders;
-    // The term is over. The owner must destroy this object, and not lead again in a term up to
-    // `spent`.
+    // Called when the term is over. The owner must destroy this object, and must not lead again in
+    // a term up to `spent`.
     std::function<void(Term spent, const std::string& reason)> on_over;
   };
 

@@ -163,8 +163,8 @@ void FleetPort::admit(Fd socket) {
                         .on_close = [call](auto&, auto&) { call->on_close(); }});
 }
 
-// Connections that have shown no certificate get half of the descriptors that are left, so the
-// store, the API and the operator's commands never run out.
+// "Strangers" are connections that have shown no certificate yet. They may use only half of the
+// free descriptors, so that the store, the API and the operator's commands never run out.
 size_t FleetPort::strangers_allowed() {
   static const size_t descriptors = descriptors_allowed();
   const MutexLock lock(mutex_);

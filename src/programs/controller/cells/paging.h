@@ -17,7 +17,7 @@ using ListIn = Question::List* (Question::*)();
 // are complete up to that name even if the cells have changed meanwhile, but may not fill the page.
 using OnPage = std::function<void(const std::vector<Answer>&, const std::string& through)>;
 
-// The question's limit is one more than the page holds.
+// Set the question's limit to one more than the page holds, which shows whether a next page exists.
 void ask_for_page(Leaders& leaders, Question question, ListIn list_in, OnPage on_page);
 
 // The last of the first `size` names; empty if no more follow.

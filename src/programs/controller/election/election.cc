@@ -109,7 +109,7 @@ bool Election::beat() {
   }
   if (!committed) return false;
 
-  // First comes our previous heartbeat, if the store still has it.
+  // The first entry is our previous heartbeat, if the store still has it.
   std::vector<store::Entry>& entries = committed->entries;
   const bool kept = entries.at(0).key == key && entries[0].written_at < committed->revision;
   const store::Revision previous = kept ? entries[0].written_at : 0;

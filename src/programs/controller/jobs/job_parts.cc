@@ -9,7 +9,7 @@
 namespace ferry::controller {
 namespace {
 
-// The job is in the first of these that any of its parts is in.
+// A job's state is the first in this list that any of its parts has.
 constexpr std::array kStatesByWeight{api::Job::cancelling, api::Job::running, api::Job::paused,
                                      api::Job::cancelled,  api::Job::failed,  api::Job::completed};
 

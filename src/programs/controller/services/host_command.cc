@@ -42,7 +42,7 @@ Result<std::string> result_of(int status, const Fd& output) {
 HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
     : command_(std::move(command)), most_at_once_(most_at_once), time_limit_(time_limit) {}
 
-// Wait for the loop, which may still be in the step that delivered the last result, and use our
+// Wait for the loop, because the step that delivered the last result may still be using our
 // members.
 HostCommand::~HostCommand() {
   loop_.run_and_wait([this] { timer_.cancel(); });

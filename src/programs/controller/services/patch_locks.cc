@@ -72,7 +72,8 @@ Result<> PatchLocks::take_turn() {
   return {};
 }
 
-// Writes the keys of the hosts that somebody here waits for, and erases the others.
+// Takes the store's key for each host that a caller here is waiting to patch, and erases our other
+// keys.
 Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   store::Transaction transaction;
   for (const Claim& claim : claims) {

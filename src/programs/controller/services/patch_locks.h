@@ -14,12 +14,10 @@
 namespace ferry::controller {
 
 // Keeps two runs of the patch command for one host from overlapping. A run outlives the controller
-// that started it, since firmware must not be left half written, so the lock has two parts:
-// - On this machine it is a descriptor that the run inherits. The kernel frees it when the run
-// ends.
-// - For other controllers it is a key in the store. Its owner erases the key once the descriptor is
-//   free. If the owner is away, the others wait until the run's time limit must have ended it.
-// Thread-safe.
+// that started it, since firmware must not be left half written. So the lock has two parts.
+// On this machine it is a descriptor that the run inherits, and the kernel frees when the run ends.
+// For other controllers it is a key in the store, which its owner erases once the descriptor is
+// free. If the owner is down, the others wait until the run's time limit has passed. Thread-safe.
 class PatchLocks {
  public:
   using Lock = std::shared_ptr<const Fd>;
