@@ -11,7 +11,9 @@ from tests.lab import system
 
 class FaultInjector:
     def __init__(self, fleet, seed, stopping, racks, deadly=True):
-        """Spares the hosts of other racks, and unless it is deadly, every guest's memory."""
+        """Injects faults only into `racks`. Unless `deadly`, none of them destroys a guest's
+        memory.
+        """
         self._fleet = fleet
         self._racks = racks
         self._hosts = fleet.topology.expand(racks)

@@ -104,7 +104,9 @@ class Run:
             self._fault_injector.break_the_control_plane()
 
     def _restart_the_dead(self):
-        """As systemd would. The death is on record, and fails the run."""
+        """Restarts programs that crashed, as systemd would. The crash is recorded, and fails the
+        run.
+        """
         for machine in self._fleet.watch():
             machine.start()
 

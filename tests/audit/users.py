@@ -99,7 +99,7 @@ class Users:
                 client.insist("POST", f"/v1/hosts/{host}/uncordon")
 
     def reboot_safe_hosts(self, client):
-        """On the API's word alone, but not at once, so that the latch is put to the test."""
+        """Trusts the API alone, but waits a little first, to test that "safe to reboot" stays true."""
         for host in client.items("/v1/hosts"):
             boot = host["id"], host.get("incarnation")
             if host["safe_to_reboot"] and boot not in self._rebooted:
@@ -145,7 +145,9 @@ class Users:
             client.call("POST", "/v1/jobs", draw.choice([request, other]), key=key)
 
     def _marked(self, request):
-        """A cap far above any link's rate, and different each time, tells requests apart."""
+        """Gives the request a unique cap, far above any link's rate, by which its job is
+        recognised.
+        """
         return request | {"mode": self._mode, "bandwidth_mbit": MARKS_FROM + next(self._serial)}
 
     def _draw_move(self, client):

@@ -14,7 +14,7 @@ constexpr size_t kMaxSteps = 60;
 
 const fleet::Settings kSettings{.power_probe = true, .settle_time = 0s, .resync_time = 200ms};
 
-// Made once, since getting this far takes longer than the rest of an input.
+// Made once, since reaching this state takes longer than running an input.
 using Beginning = std::pair<fleet::testing::ModelHosts, fleet::testing::Store>;
 
 Beginning begin(const std::string& job) {

@@ -10,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).parent
-# For speed. An input that is run again by itself gets the whole story.
+# These options are for speed. Running a failed input again by itself gives full stack traces.
 ENVIRONMENT = os.environ | {"ASAN_OPTIONS": "malloc_context_size=0:quarantine_size_mb=8"}
 # Each of its inputs uses up a port for a minute, so it gets a network of its own.
 APART = {"http": ["unshare", "-rn", "sh", "-c", 'PATH=$PATH:/sbin ip link set lo up && "$@"', "sh"]}
-# These read a run of steps, and are too slow to find out for themselves that longer is better.
+# These read a sequence of steps. They are too slow for libFuzzer to grow their inputs gradually.
 SCRIPTED = {"control_block", "fleet", "lanes", "machine", "orders", "outcomes", "supervisor"}
 
 

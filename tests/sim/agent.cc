@@ -41,7 +41,7 @@ void Agent::tick() {
   after(host::kTickInterval, [this] { tick(); });
 }
 
-// It may well find a replica that only believes that it leads.
+// Connects to a controller, which may well be one that wrongly believes that it leads.
 void Agent::keep_link() {
   if (link_ && link_->hears_peer()) link_heard_at_ = now();
   const bool may_go_back = link_ && link_->path().fallback && world_.random.percent(10) &&

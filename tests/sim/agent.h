@@ -5,11 +5,11 @@
 
 namespace ferry::sim {
 
-// One life of an agent: the shipped Host, with the fake machine and network under it. It may be
-// made to die on either side of anything that the Host records.
+// One run of an agent, from its start to its death: the shipped Host on a fake machine and network.
+// The simulator may kill it just before or just after anything that the Host records.
 class Agent final : public host::Machine {
  public:
-  // Adopts what the last one left.
+  // Adopts the guests and records that the previous agent left.
   Agent(World& world, sim::Machine& machine);
 
   host::Host& host() { return host_; }

@@ -273,7 +273,7 @@ void Checker::on_given_up(const std::string& name) const {
 }
 
 void Checker::on_event(const api::Event& event) {
-  // What a liar says of its own guests can't be checked by anybody.
+  // Nobody can check what a lying host says about its own guests.
   if (is_made_up(event.vm_uid())) return;
   if (event.kind() == "audit") {
     stage_.reach("false claim refused");
@@ -354,7 +354,7 @@ std::string Checker::unsettled(const std::string& name, const Vm& vm,
   const std::string shown = view ? api::Vm::State_Name(view->state()) : "unheard of";
   if (!owner.running()) {
     demand(vm.doomed, kNoFalseLoss, "{} is gone for no reason", owner.name());
-    // Nothing can tell of a guest that has left no trace on a host or in the store.
+    // The API can't report a guest that has left no trace on a host or in the store.
     const bool told = !view ? vm.deleted || !vm.in_store
                             : view->state() == api::Vm::lost ||
                                   (view->state() == api::Vm::shut_down && owner.has_shut_down()) ||

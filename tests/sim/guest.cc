@@ -209,7 +209,7 @@ void Guest::release() {
   repeat_faults();
 }
 
-// Only a sparse image has holes, and a hole may be broken by a zero page that was once touched.
+// Only a sparse image has holes, and a zero page that was once touched may split a hole in two.
 uint64_t Guest::zeros_end(PageIndex page) const {
   uint64_t end = page.value;
   const uint64_t reach = spec.huge_pages() || stage_.random.percent(10) ? 1 : pages.size();

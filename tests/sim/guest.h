@@ -46,7 +46,7 @@ class Guest final : public migration::SourceMemory {
   // It starts empty, and faults on every page.
   Guest(Stage& stage, Checker& checker, Node node, wire::VmSpec spec, uint64_t generation);
 
-  // Runs as a new VM, from memory of its own making.
+  // Boots as a new VM, with random memory.
   void boot();
 
   // Its socket, as in guest.proto. A command takes effect later, even if nobody awaits the answer.

@@ -37,10 +37,10 @@ class Machine {
   void kill_agent();
   void swap_disk(Disk disk);
 
-  // It is on the machine only once it has been put among `guests`.
+  // Makes a guest that is not yet on the machine: the caller puts it into `guests`.
   Guest& make_guest(const wire::VmSpec& spec, uint64_t generation);
   void kill_guest(Guest& guest);
-  // The answer is taken in the present agent, if that still lives.
+  // The answer goes to the agent that asked, if that is still alive.
   void ask(Guest& guest, uint64_t connection, const wire::GuestCommand& command,
            Guest::OnStatus then);
   void save(const wire::Outcome& outcome);

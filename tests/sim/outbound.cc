@@ -64,7 +64,8 @@ void Outbound::greet(Socket& socket, const wire::Frame& frame) {
 }
 
 void Outbound::on_parcel(migration::LaneId lane, Socket& socket, Parcel& parcel) {
-  // Links have no queue, so the pacer is shown one now and then, and losses that bring a ration.
+  // Simulated links have no queue, so show the pacer one now and then, and enough loss to ration
+  // it.
   const Duration queue = world_.random.percent(20) ? world_.random.scale(10us, 500ms) : 0ns;
   const uint64_t lost_bytes = world_.random.percent(10) ? world_.random.below(64 * kPageBytes) : 0;
   const migration::LaneSample path{.delivered_bytes = world_.random.below(64 * kPageBytes),

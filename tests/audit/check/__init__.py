@@ -1,4 +1,4 @@
-"""Each check yields (held, what is wrong if not) for every case that the record puts to it."""
+"""Each check yields (held, what is wrong if not) for every case that it finds in the record."""
 
 from tests.audit.check import drills, guests, hosts, jobs, listings, moves, rolls
 

@@ -39,7 +39,7 @@ def a_loss_is_presumed_only_after_silence(record):
 
 
 def quarantine_holds(record):
-    """Until an operator has looked, or the store forgets, such a host neither gains nor loses."""
+    """A quarantined host neither gains nor loses guests until it is released or the store is lost."""
     hosts = record.sightings("hosts")
     for order, before in record.wrong_declarations():
         host = order.parts[1]
@@ -64,7 +64,7 @@ def quarantine_holds(record):
 
 
 def _left_whole(record, vm, host, began, ended):
-    """Whether that host's agent let go of an image that it had no more need of."""
+    """Whether that host's agent freed the image because the guest had moved away completely."""
     return any(
         (line["vm"], line[line["role"]], line.get("result")) == (vm, host, result)
         and line["role"] == role
@@ -131,7 +131,9 @@ def renewal_drops_no_migration(record):
 
 
 def metrics_count_the_guests(record):
-    """As the alerts read them. A cell may be changing leaders, so one scrape of five must do."""
+    """Uses the alerts' own queries. A cell may be electing a leader, so one scrape in five is
+    enough.
+    """
     listed = collections.Counter((vm["cell"], vm["state"]) for vm in record.last("vms").values())
     counts = []
     for scrape in record.scrapes:

@@ -20,16 +20,16 @@ def first_losses(record):
     return losses
 
 
-def _sworn_dead(record):
-    """{guest: when an operator first swore, wrongly, that a host which held it was dead}."""
-    oaths = reversed(list(record.wrong_declarations()))
-    return {vm: call.sent for call, processes in oaths for vm, _, _ in processes}
+def _wrongly_declared_dead(record):
+    """{guest: when an operator first wrongly declared a host that held it dead}."""
+    declarations = reversed(list(record.wrong_declarations()))
+    return {vm: call.sent for call, processes in declarations for vm, _, _ in processes}
 
 
 def _losses_that_ferry_answers_for(record):
-    sworn = _sworn_dead(record)
+    declared = _wrongly_declared_dead(record)
     losses = first_losses(record).items()
-    return [(vm, loss) for vm, loss in losses if loss[0].got < sworn.get(vm, math.inf)]
+    return [(vm, loss) for vm, loss in losses if loss[0].got < declared.get(vm, math.inf)]
 
 
 def _handovers(record):
@@ -69,7 +69,7 @@ def memory_is_right(record):
 
 
 def only_the_current_epoch_delivers(record):
-    """Installs under way may end after a pause, but not once a later epoch has shown itself."""
+    """An install that is under way may end after a pause, but not after a later epoch has begun."""
     for migration, lines in record.moves.items():
         newest = 0
         for line in (line for line in lines if line["role"] == "destination"):
@@ -168,7 +168,7 @@ def no_guest_is_stranded(record):
 
 
 def the_api_knows_where_guests_run(record):
-    """Never a place where it did not run, and never an older place than was already told."""
+    """The API never names a host where a guest did not run, nor an older host than it named before."""
     for vm, sightings in record.sightings("vms").items():
         places = {(p.host, p.generation): p.began for p in record.runs.get(vm, [])}
         times, newest = [], []
@@ -185,27 +185,29 @@ def the_api_knows_where_guests_run(record):
 
 
 def _outlived_by_a_backup(record, call, move):
-    """The store went back into a move whose guest had since been deleted: no host can tell."""
+    """Whether a restored backup revived a move whose guest was deleted, so that no host knows its
+    end.
+    """
     lost = move["state"] == "lost"
     return lost and record.deleted_since_the_backup(move["vm"], move["started_at"], call)
 
 
 def outcomes_are_true(record):
-    """A loss that rests on a false oath may be retracted, but must not be the last word."""
-    sworn = _sworn_dead(record)
+    """A loss caused by a wrong declare-dead may be reported for a while, but must be retracted."""
+    declared = _wrongly_declared_dead(record)
     for migration, sightings in record.sightings("migrations").items():
         sightings = [
             (call, move)
             for call, move in sightings
             if not _outlived_by_a_backup(record, call, move)
-            if call.last or move["state"] != "lost" or call.got < sworn.get(move["vm"], math.inf)
+            if call.last or move["state"] != "lost" or call.got < declared.get(move["vm"], math.inf)
         ]
         events = {line["event"] for line in record.moves.get(migration, [])}
         ends = {item["state"] for _, item in sightings} & {"completed", "aborted", "lost"}
         yield len(ends) <= 1, f"{migration} ended as each of {sorted(ends)}"
         if "completed" in ends:
             yield "started" in events or "finished" in events, f"{migration} never arrived"
-        if "lost" in ends and sightings[0][1]["vm"] in sworn:
+        if "lost" in ends and sightings[0][1]["vm"] in declared:
             yield "finished" not in events, f"{migration} stays lost, though it finished"
         if "aborted" in ends:
             yield "started" not in events, f"{migration} is called aborted, but its guest started"

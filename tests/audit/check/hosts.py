@@ -19,9 +19,10 @@ def _safe_claims(record):
 
 
 def safe_to_reboot_is_true_and_latched(record):
-    """The host is empty from then until that boot ends, or it is put back in service.
+    """A host that is called safe to reboot stays empty until it reboots or returns to service.
 
-    The word on a boot that has just ended may still be on its way. The host must be empty even so.
+    Just after a reboot the API may still repeat the last boot's status. The host must be empty even
+    then.
     """
     starts = [sample.began for sample in record.samples]
     uncordons = {h: record.writes("POST", "hosts", h, "uncordon") for h in record.setup.racks}

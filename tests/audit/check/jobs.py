@@ -97,7 +97,7 @@ def pause_and_cancel_hold(record):
 
 
 def ceilings_are_respected(record):
-    """Counts only from a guest's start to its last page, which is surely in flight."""
+    """Counts a move only from the guest's start to its last page, when it is surely in flight."""
     spans = collections.defaultdict(list)
     for migration, sightings in record.sightings("migrations").items():
         times = {line["event"]: line["time"] for line in record.moves.get(migration, [])}
@@ -128,7 +128,9 @@ def _was_empty(record, host, moment):
 
 
 def completed_means_done(record):
-    """A roll to a patch level may find its work done, so it is judged by the patches instead."""
+    """A completed job has emptied its hosts. A roll may find hosts patched already, so it is judged
+    by their patch levels.
+    """
     for job, sightings in record.sightings("jobs").items():
         call, item = next((s for s in sightings if s[1]["state"] == "completed"), (None, None))
         if not call or item.get("vms", {}).get("lost"):

@@ -36,7 +36,9 @@ def pages_are_in_order(record):
 
 
 def lists_are_whole(record):
-    """All that was shown once is in every later list, until it is deleted or the store is lost."""
+    """An item that was listed once is in every later list, until it is deleted or the store is
+    lost.
+    """
     for kind in ("vms", "hosts", "jobs"):
         known = collections.defaultdict(dict)
         for name, sightings in record.sightings(kind).items():
@@ -68,7 +70,9 @@ def events_have_one_order(record):
 
 
 def _only_in_a_log(record, call):
-    """A crash may take a controller's last events with it, but not their lines in its log."""
+    """Whether the event is in a controller's log. A crash may lose events from the store, but not
+    from there.
+    """
     killed = any(
         fault.do in ("crash", "power_off") and call.sent < fault.done and fault.time < call.got + 1
         for fault in record.faults

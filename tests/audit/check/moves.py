@@ -53,7 +53,9 @@ def a_racks_ceiling_is_respected(record):
 
 
 def a_host_sends_its_guests_by_priority(record):
-    """Only first attempts count, and only in a job that met no lost store, which forgets some."""
+    """Judges only first attempts, and skips jobs during which the store was lost, as it forgets
+    moves.
+    """
     priorities = {c.body["id"]: c.body.get("priority", 0) for c in record.writes("POST", "vms")}
     for job, moves in _jobs(record):
         firsts = {}
@@ -69,7 +71,7 @@ def a_host_sends_its_guests_by_priority(record):
 
 
 def a_cap_holds_across_resumes(record):
-    """Between any two points of one epoch, so that a pause can't pay for a later sprint."""
+    """The rate is measured within one epoch, so that a pause can't hide a burst after it."""
     for job, moves in _jobs(record):
         mbit = job["request"].get("bandwidth_mbit", math.inf)
         for migration in moves if mbit < MARKS_FROM else ():
@@ -85,7 +87,7 @@ def a_cap_holds_across_resumes(record):
 
 
 def a_precopy_slows_no_guest(record):
-    """Not even one that is cut. Judged on new guests, whose first life is mostly that pass."""
+    """Holds during a cut too. It is judged on new guests, whose first run is mostly their pre-copy."""
     precopied = {
         x["vm"] for x in itertools.chain(*record.moves.values()) if x["event"] == "precopy_started"
     }

@@ -2,9 +2,9 @@
 
 
 def after_the_first(record, sightings, condition):
-    """(first, call, item) for all that was asked after `condition` was first answered true.
+    """(first, call, item) for each request that was sent after `condition` was first answered true.
 
-    A lost store may forget, so each era starts afresh.
+    A lost store may forget, so the search starts afresh after each such loss.
     """
     firsts = {}
     for call, item in sightings:

@@ -34,7 +34,7 @@ class Evacuator(Operator):
 
 
 class Timekeeper(Operator):
-    """Moves one new guest at a time under a cap, and does one thing to it on the way."""
+    """Moves one new guest at a time under a bandwidth cap, and disturbs each move in one way."""
 
     def prepare(self):
         upsets = itertools.product(["cut", "renew", "crash", "upgrade"], ["hybrid", "postcopy"])

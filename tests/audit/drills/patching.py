@@ -47,7 +47,9 @@ class Roller(Operator):
                 self.reopen(host)
 
     def expect(self, what, condition):
-        """Whatever it waits for, a halted job may be in the way, even one that a backup revived."""
+        """Resumes halted jobs while it waits, since one may be in the way, even revived by a
+        backup.
+        """
         return super().expect(what, lambda: condition() or self._deal_with_halts())
 
     def _deal_with_halts(self):

@@ -56,7 +56,7 @@ class GuardedRoller(Roller):
                     self.fleet.fault("kill_guest", host.name, vm=vm)
 
     def _deal_with_halts(self):
-        """Each turn does this itself, after it has watched the halt hold."""
+        """Does nothing: each turn resumes its own job, after checking that the halt holds."""
 
     def _roll(self, kills_guests):
         self._rolls += 1

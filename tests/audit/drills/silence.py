@@ -29,13 +29,14 @@ class Coroner(Operator):
         vm = self.create(source, 32)
         job = end and self.set_off(vm, destination, "postcopy", "started", 40)
         fault = self.fleet.fault(do, host)
-        # A restored store may never have heard of it. That nothing else forgets is checked apart.
+        # A restored store may never have heard of the guest. Another check sees that nothing else
+        # forgets one.
         self.expect_state(f"vms/{vm}", "presumed_lost", "absent")
         if declare:
             self.expect(f"{vm} to be lost with {host}", lambda: self._declare(host, vm))
         fault.end()
         if declare and do != "power_off":
-            self._tempt(host)
+            self._offer_guests(host)
         if not declare or (do != "power_off" and end != "source"):
             self.expect_state(f"vms/{vm}", "running")
             self._verify(vm)
@@ -49,8 +50,8 @@ class Coroner(Operator):
             self.client.call("POST", f"/v1/hosts/{host}/declare-dead")
         return self.state(f"vms/{vm}") in ("lost", "absent")
 
-    def _tempt(self, host):
-        """Offers work to a host that is back from the dead."""
+    def _offer_guests(self, host):
+        """Tries to put guests on a host that has come back after it was declared dead."""
         self.expect(f"{host} to be heard again", lambda: self._is_heard(host))
         request = {"id": f"bait-{self.draw.getrandbits(24)}", "host": host, "memory_mib": 8}
         self.client.insist("POST", "/v1/vms", request)

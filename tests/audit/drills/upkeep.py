@@ -16,7 +16,7 @@ _BACKUP = sandbox.ROOT / "backup.db"
 
 
 class Janitor(Operator):
-    """Works between the control plane's faults, never during one."""
+    """Maintains the control plane between its faults, never during one."""
 
     def back_up(self):
         began = time.time()
@@ -31,7 +31,7 @@ class Janitor(Operator):
         machine.boot()
 
     def restore(self):
-        """The controllers run on, as in the runbook, and find the store gone back."""
+        """Restores a backup while the controllers keep running, as the runbook says."""
         began, machines = time.time(), self.fleet.controllers.values()
         for machine in machines:
             machine.stop_store()

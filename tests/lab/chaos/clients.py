@@ -9,7 +9,7 @@ from tests.lab.run.runbook import FINAL_STATES
 
 _POLL_S = 0.1
 # A lost guest is deleted only after this long, so that a false report of loss has time to show.
-_MOURNING_S = 5
+_KEEP_LOST_S = 5
 _PAGES = ("status", "hosts", "vms", "jobs", "migrations?active=true", "events?limit=50")
 
 
@@ -59,7 +59,7 @@ class Clients:
         move."""
         lost = self.unreplaced()
         if lost:
-            self._stopping.wait(_MOURNING_S)
+            self._stopping.wait(_KEEP_LOST_S)
         for vm in lost:
             # Delete by id, because a request that a cut delays may arrive after the name has been
             # reused.

@@ -57,7 +57,7 @@ class FaultInjector:
         self._deployment = deployment
         self._background = background
         self._seed = seed
-        self._ambushes = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
+        self._awaiting_phase = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
         self._lock = threading.Lock()  # faults are injected one at a time
         self._over = threading.Event()
         self._landed = []
@@ -75,7 +75,7 @@ class FaultInjector:
                 return
             fault = self._draw(draws, menu, networks[number % len(networks)])
             if fault.target in _ON_A_MIGRATION and draws.random() < _AIMED_AT_A_PHASE:
-                self._ambushes[draws.choice(PHASES)].append((fault, draws))
+                self._awaiting_phase[draws.choice(PHASES)].append((fault, draws))
             else:
                 self._background.once(self._land, fault, draws)
 
@@ -121,7 +121,7 @@ class FaultInjector:
 
     def _on_hold(self, hold):
         try:
-            fault, draws = self._ambushes[hold.point].popleft()
+            fault, draws = self._awaiting_phase[hold.point].popleft()
         except IndexError:
             hold.release()
         else:

@@ -23,8 +23,9 @@ class Intruder:
         self._deployment.records.add("lies", reports=self._liar.reports_heeded - before)
 
     def _claims(self):
-        """They are about guests that the leader at the other end has seen run. A leader that has
-        not could not tell the claim from a move that its store had forgotten."""
+        """Lies only about guests that this leader has seen run. For any other guest, the leader
+        can't tell a false claim from a move that its store has forgotten.
+        """
         running = self._deployment.api.items("/v1/vms", f"&state=running&cell={self._cell}") or []
         for vm in self._draws.sample(running, min(_VICTIMS, len(running))):
             spec = {"vm": vm["uid"], "name": vm["id"]}

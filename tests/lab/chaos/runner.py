@@ -28,7 +28,7 @@ class ChaosRunner(BaseRunner):
         self._clients = Clients(fleet, self._observer, plan.guests, background.stopping)
         self._replayer = inspection.Replayer(fleet, plan.guests)
         self._intruder = Intruder(fleet, self._draws("lies"))
-        self._gone_home = []  # an Event for each client
+        self._finished = []  # an Event for each client
 
     def run(self, minutes):
         self._set_up(remember_disks=True)
@@ -61,8 +61,8 @@ class ChaosRunner(BaseRunner):
             background.every(0, self._replayer.step)
         errands = [clients.evacuate_a_host] * _EVACUATORS + [clients.move_a_guest] * _MOVERS
         for number, errand in enumerate(errands + [clients.browse] * _BROWSERS):
-            self._gone_home.append(threading.Event())
-            background.once(self._serve, errand, self._draws(number), self._gone_home[-1])
+            self._finished.append(threading.Event())
+            background.once(self._serve, errand, self._draws(number), self._finished[-1])
         for series in SERIES:
             background.once(self._fault_injector.run, series)
         background.every(0.1, self._intruder.step)
@@ -76,7 +76,7 @@ class ChaosRunner(BaseRunner):
         gone_home.set()
 
     def _clients_are_done(self):
-        return all(gone.is_set() for gone in self._gone_home) and not self._clients.unreplaced()
+        return all(gone.is_set() for gone in self._finished) and not self._clients.unreplaced()
 
     def _leftovers(self):
         found = {h.name: inspection.leftovers(h) for h in self._fleet.hosts.values() if h.process}

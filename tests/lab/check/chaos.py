@@ -46,8 +46,7 @@ def _tally(kinds):
 
 
 def _count_migrations(history, recoveries):
-    """A wrong page stays wrong or spoils a digest, so one good replay verifies all earlier
-    moves."""
+    """A wrong page stays wrong or spoils a digest, so one good replay verifies all earlier moves."""
     replayed = collections.defaultdict(set)
     for line in history.read("replays") + history.read("copies"):
         if line["replay"] and line["replay"]["ok"]:

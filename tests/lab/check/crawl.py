@@ -25,7 +25,7 @@ def crawls(history, recovery):
 
 
 def _calm_windows(history, recovery):
-    """Stretches of the limit's length, one after another, from the end of each recovery."""
+    """Consecutive windows as long as the resume limit, starting at the end of each recovery."""
     landed = history.flight(recovery.migration)[1]
     for _, began in sorted(recovery.disturbed):
         began = max(began, recovery.migration.in_flight_from, history.bulk_held_until)
@@ -43,7 +43,7 @@ def _most_pages(migration, began, ended):
     during = [line["data_pages_arrived"] for line in steps if began < line["time"] <= ended]
     after = [line["data_pages_arrived"] for line in steps if line["time"] > ended][:1]
     counts = (before or [0]) + during + after
-    # After a pre-copy phase, pages come a second time, and the count says nothing of those.
+    # After pre-copy some pages arrive a second time, and the logged count leaves those out.
     recopying = migration.has("precopy_started") and migration.first("started") < ended
     if not after or recopying or any(a > b for a, b in itertools.pairwise(counts)):
         return math.inf

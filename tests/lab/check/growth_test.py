@@ -1,4 +1,4 @@
-"""A leak is told from a load that comes and goes."""
+"""The checker distinguishes a leak from a load that comes and goes."""
 
 from types import SimpleNamespace
 

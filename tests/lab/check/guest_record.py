@@ -1,4 +1,5 @@
-"""Reads the record that a guest process keeps of itself (docs/reference/guest.md). Times are Unix seconds."""
+"""Reads the record that a guest keeps of itself (docs/reference/guest.md). Times are Unix seconds.
+"""
 
 import struct
 from dataclasses import dataclass, field

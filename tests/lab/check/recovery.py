@@ -164,8 +164,9 @@ class Recovery:
 
     def _epoch_hit(self, outage, installs):
         used = self.migration.of("started", "flowing", "reconciled")
-        # A fault takes a while to land, and a resume can be quicker. An epoch of that while was
-        # not hit if it still delivers long afterwards, or to the end, with the fault in force.
+        # Injecting a fault takes a while, and a resume can be quicker. A channel opened in that
+        # time escaped the fault if it still delivers long afterwards, or to the end, with the fault
+        # in force.
         spared = {
             l["epoch"]
             for l in installs

@@ -38,7 +38,8 @@ class Api:
                 status, answer = self._exchange(controller, method, path, body, headers or {})
             except (OSError, http.client.HTTPException, ValueError) as error:
                 status, answer = None, {"error": repr(error)}
-            if method != "GET" or status != 200:  # those who poll record what changes
+            # A caller that polls records only the changes itself.
+            if method != "GET" or status != 200:
                 call = {"method": method, "path": path, "body": body, "asked": asked}
                 self._records.add(
                     "calls", controller=controller.name, status=status, answer=answer, **call

@@ -38,7 +38,9 @@ class HugeMappings:
                 self._arrivals[line["vm"]] = line
 
     def step(self):
-        """Records each guest once all are back, or its time is up. True if none is left."""
+        """Records each guest once its huge mappings are back or its time is up. True when all are
+        done.
+        """
         for vm, line in list(self._arrivals.items()):
             host = self._fleet.hosts[line["host"]]
             late = time.time() >= line["time"] + ALLOWED_S

@@ -28,7 +28,7 @@ class Link {
   Link(Scheduler& scheduler, uint64_t mbit) : scheduler_(scheduler), mbit_(mbit) {}
 
   void send(const std::shared_ptr<Stream>& stream, wire::Frame frame);
-  // What is sent meanwhile never arrives, for its lane is fenced before TCP tries again.
+  // What is sent during a cut never arrives, because its lane is fenced before TCP retransmits.
   void set_cut(bool cut) { cut_ = cut; }
   bool is_cut() const { return cut_; }
 

@@ -28,7 +28,7 @@ export const bytes = (value: number) =>
 
 export const mebibytes = (value: number) => bytes(value * 2 ** 20);
 
-/** In bits, as links are sold. */
+/** In bits a second, as link speeds are usually given. */
 export const rate = (bytesPerS: number) =>
   scaled((bytesPerS * 8) / 1e6, 1000, ["Mbit/s", "Gbit/s", "Tbit/s"]);
 
@@ -43,7 +43,8 @@ export function duration(seconds: number) {
   return `${Math.floor(minutes / 60)} h${minutes % 60 > 0 ? ` ${minutes % 60} min` : ""}`;
 }
 
-/** A range while silent hosts leave some of it unmeasured. `guests` share it. */
+/** Gives a range while silent hosts leave some of the stall unmeasured. It is divided among
+ * `guests`. */
 export function stall({ stall_s, stall_at_most_s = 0 }: Job | Migration, guests = 1) {
   const measured = duration(stall_s / guests);
   return stall_at_most_s > stall_s

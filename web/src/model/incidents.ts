@@ -21,7 +21,7 @@ export interface Incident {
 
 // A healed path resumes within 10 s, so a pause well beyond that is a path that is still broken.
 const LONG_PAUSE_S = 30;
-// More silent racks than this in one cell are unlikely to be as many faults.
+// If more racks than this are silent in one cell, one shared fault is the likelier cause.
 const MOST_SEPARATE_RACKS = 3;
 
 export const isPaused = ({ state }: Migration) => state === "paused" || state === "reconciling";

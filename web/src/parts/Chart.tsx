@@ -7,7 +7,7 @@ import type { Mark } from "../model/marks";
 export interface Point {
   time: number;
   value: number;
-  /** Whether migrations were paused in the time that leads up to it. */
+  /** Whether any migration was paused since the previous sample. */
   paused: boolean;
 }
 
@@ -20,7 +20,7 @@ interface Props {
   colour: string;
   /** The axis reaches at least this far, so that noise does not look like a peak. */
   least: number;
-  /** Whether each value holds for all the time that leads up to it. */
+  /** Whether each value holds for the whole time since the previous sample. */
   stepped?: boolean;
 }
 

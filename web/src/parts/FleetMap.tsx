@@ -76,7 +76,7 @@ export const HostTiles = ({ hosts }: { hosts: Host[] }) => (
 );
 
 function Rack({ name, hosts, paused }: { name: string; hosts: Host[]; paused: number }) {
-  // Few racks change between two polls, and the others are then neither sorted nor compared.
+  // Few racks change between two polls, so skip sorting and redrawing the others.
   const looks = hosts.map((host) => host.id + lookOf(host)).join();
   return useMemo(() => {
     const told = tally(hosts).map(([look, size]) => `${size} ${words(look)}`);
