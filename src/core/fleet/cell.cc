@@ -102,9 +102,9 @@ struct Cell::Parts {
   // The host, if that job still waits for it to be patched.
   const Host* being_patched(const Patch& patch) const {
     const Host* host = find(model.hosts(), patch.host.value);
-    const auto phase = patch.step == Patch::Step::kPatch ? Phase::PATCHING : Phase::CHECKING;
+    const auto phase = patch.step == Patch::Step::kCheckHealth ? Phase::CHECKING : Phase::PATCHING;
     const bool waits = host && host->status->job && host->status->job->id == patch.job.value &&
-                       host->phase() == phase && !host->status->rebooted_for_patch;
+                       host->phase() == phase;
     return waits ? host : nullptr;
   }
 };
@@ -165,8 +165,10 @@ bool Cell::confirm_patch(const Patch& patch, Time now) {
   parts_->model.advance_to(now);
   const Host* host = parts_->being_patched(patch);
   if (host == nullptr || host->intent->patch != HostIntent::Patch::kAsked) return false;
-  if (patch.step == Patch::Step::kCheckHealth) return true;
-  if (host->status->safe_to_reboot && host->status->job->may_start_moves()) return true;
+  if (patch.step != Patch::Step::kPatch) return true;
+  const HostStatus& status = *host->status;
+  if (status.safe_to_reboot && !status.rebooted_for_patch && status.job->may_start_moves())
+    return true;
   parts_->model.edit(*host).patch = HostIntent::Patch::kNotAsked;
   parts_->settle();
   return false;

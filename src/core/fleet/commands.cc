@@ -310,7 +310,7 @@ Reply declare_dead(Model& model, const Host& host, uint64_t incarnation) {
 
 Reply patched(Model& model, const Host& host) {
   if (host.status->job && host.phase() == Phase::PATCHING) {
-    note_patch(model, host, "");
+    accept_patch(model, host);
   } else if (!view_of(model, host).patched() && host.phase() != Phase::CHECKING) {
     return refuse(Error::conflict, "no job is waiting for {} to be patched", host.id);
   }

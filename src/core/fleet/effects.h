@@ -35,8 +35,13 @@ struct Patch {
   HostId host;
   Incarnation incarnation;
   JobId job;
-  // The host is back from its patch: run the health command instead.
-  enum class Step { kPatch, kCheckHealth } step = Step::kPatch;
+  enum class Step {
+    kPatch,
+    // The host has rebooted. Run nothing, but answer only once an earlier leader's run has ended.
+    kAwaitEarlierRun,
+    kCheckHealth,  // the host is back from its patch: run the health command instead
+  };
+  Step step = Step::kPatch;
 };
 
 // All but `writes` depend only on what is already recorded, and may be acted on at once.

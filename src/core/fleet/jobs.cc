@@ -85,6 +85,11 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
         {HostId(host.name()), Incarnation(report.incarnation()), JobId(std::string(job.id)), step});
   };
   if (status.rebooted_for_patch && status.reachable) {
+    // Firmware may take several reboots, so the host stays out until the command has ended.
+    if (model.settings.patch_command && host.intent->patch < PatchStep::kRan) {
+      if (host.intent->patch == PatchStep::kNotAsked) ask(Patch::Step::kAwaitEarlierRun);
+      return;
+    }
     if (wanted.empty() || report.patch_level() == wanted) return end_patch(model, job, host);
     return fail_host(model, host, fmt::format("it came back at level '{}'", report.patch_level()));
   }
@@ -98,6 +103,8 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
     // The record says that the host is being patched until it is back, so that a new leader would
     // finish the step.
     if (!status.reopening) end_patch(model, job, host);
+  } else if (host.intent->patch == PatchStep::kRan) {
+    if (shows_patch(job.request(), host)) accept_patch(model, host);
   } else if (shows_patch(job.request(), host) && !report.safe_to_reboot()) {
     if (phase == Phase::WAITING) return set_phase(model, host, Phase::DONE);
     return_to_service(model, host);
@@ -319,6 +326,12 @@ void note_patch(Model& model, const Host& host, const std::string& failure) {
     return fail_host(model, host, "its health command failed: " + failure);
   }
   if (!failure.empty()) return fail_host(model, host, failure);
+  if (host.status->job->request().patch_level().empty()) return accept_patch(model, host);
+  // The command may only have arranged a reboot, which would kill any guest sent there meanwhile.
+  model.edit(host).patch = std::max(host.intent->patch, PatchStep::kRan);
+}
+
+void accept_patch(Model& model, const Host& host) {
   model.edit(host).patch = PatchStep::kDone;
   return_to_service(model, host);
 }

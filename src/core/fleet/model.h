@@ -55,7 +55,8 @@ struct HostIntent {
   Stamp reopened_at = 0;
   uint64_t phase_batch = 0;  // the writes that record its phase
   Time phase_since;          // by Model::awake()
-  enum class Patch { kNotAsked, kAsked, kDone } patch = Patch::kNotAsked;
+  // kRan: the command has succeeded, but the host has yet to show the level that the job wants.
+  enum class Patch { kNotAsked, kAsked, kRan, kDone } patch = Patch::kNotAsked;
 };
 
 struct VmIntent {

@@ -26,7 +26,8 @@ struct ListedHost {
 
 struct Settings {
   bool power_probe = false;          // whether anything answers Effects::probes
-  bool health_command = false;       // likewise, for Patch::Step::kCheckHealth
+  bool patch_command = false;        // likewise, for Patch::Step::kPatch and kAwaitEarlierRun
+  bool health_command = false;       // for Patch::Step::kCheckHealth
   bool before_move_command = false;  // and for Effects::approvals
   bool budgets_span_cells = false;   // whether anything calls Cell::claim_budgets()
   uint32_t max_in_flight = 0;        // this cell's share of the fleet's ceiling; 0 = none

@@ -64,6 +64,7 @@ void CellLeader::begin(const Result<std::vector<store::Entry>>& entries) {
   }
   const fleet::Settings settings{
       .power_probe = services_.power_probe.exists(),
+      .patch_command = services_.patch_command.exists(),
       .health_command = services_.health_command.exists(),
       .before_move_command = services_.before_move_command.exists(),
       .budgets_span_cells = true,
@@ -170,7 +171,7 @@ void CellLeader::poll() {
   }
   for (const fleet::Probe& wanted : effects.probes) probe(wanted);
   for (const fleet::Patch& wanted : effects.patches) {
-    wanted.step == fleet::Patch::Step::kPatch ? patch(wanted) : check_health(wanted);
+    wanted.step == fleet::Patch::Step::kCheckHealth ? check_health(wanted) : patch(wanted);
   }
   for (const MigrationId& id : effects.approvals) seek_approval(id);
   for (api::Event& event : effects.events) announce(std::move(event));
@@ -221,6 +222,10 @@ void CellLeader::run_patch(const fleet::Patch& patch, const PatchLocks::Lock& lo
     return hooks_.on_over(term_, "its lease ran out while it waited to patch " + patch.host.value);
   }
   if (!state_machine_->confirm_patch(patch, now())) return;
+  if (patch.step == fleet::Patch::Step::kAwaitEarlierRun) {
+    state_machine_->handle_patched(patch, "", now());
+    return poll_soon();
+  }
   log_info("patch_started", {{"host", patch.host}, {"job", patch.job}});
   HostCommand::Target locked = target(patch.host);
   locked.lock = lock;
