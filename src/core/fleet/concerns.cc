@@ -52,8 +52,10 @@ ConcernWords words_for(Concern::Kind kind) {
       return {"A job is stuck", "'ferry job show' says what each guest is waiting for.", "jobs",
               true};
     case Concern::host_failed:
-      return {"Hosts have failed their patch or are overdue",
-              "Look at each, then 'ferry host retry' or 'ferry host skip'.", "hosts", true};
+      return {
+          "Hosts have failed their patch or are overdue",
+          "Look at each, then 'ferry host retry' or 'ferry host skip'; after its job, uncordon it.",
+          "hosts", true};
     case Concern::host_barred:
       return {"Hosts are given no more guests",
               "Guests died on them, or moves to them failed. Mend each, then uncordon it.", "hosts",

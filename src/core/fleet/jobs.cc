@@ -27,6 +27,8 @@ bool shows_patch(const Request& request, const Host& host) {
   return !level.empty() && !at_first.empty() && level != at_first;
 }
 
+bool has_failed(const Host& host) { return !host.intent->record.patch_failure().empty(); }
+
 bool is_down(const Host& host) {
   return host.phase() == Phase::LATCHING || host.phase() == Phase::PATCHING ||
          host.phase() == Phase::CHECKING;
@@ -98,6 +100,11 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
                                          : set_phase(model, host, Phase::DONE);
   }
   if (phase >= Phase::DONE || !status.reachable || status.recorded.quarantined) return;
+  // A host that failed an earlier roll stays cordoned until its turn in this one.
+  if (has_failed(host)) {
+    if (phase == Phase::WAITING) return;
+    clear_failure(model, host);
+  }
 
   if (host.intent->patch == PatchStep::kDone) {
     // The record says that the host is being patched until it is back, so that a new leader would
@@ -148,8 +155,9 @@ void finish(Model& model, const Job& job, api::Job::State state, const std::stri
   view.clear_resume_after();
 
   for (const Host* host : job.status->hosts) {
-    if (host->phase() == Phase::CHECKING) {
-      cordon_host(model, *host, "its job ended before its health was known");
+    const bool has_commands = model.settings.patch_command || model.settings.health_command;
+    if (has_commands && (host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING)) {
+      fail_host(model, *host, "its job ended before its patch was known to be good");
     }
     if (host->phase() >= Phase::DONE) continue;
     const bool stays_empty = job.is(Request::evacuate) && state != api::Job::cancelled;
@@ -252,7 +260,7 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
   if (request.kind() == Request::evacuate) return Phase::EMPTYING;
   const bool patched =
       !request.patch_level().empty() && host.report->patch_level() == request.patch_level();
-  return patched ? Phase::DONE : Phase::WAITING;
+  return patched && !has_failed(host) ? Phase::DONE : Phase::WAITING;
 }
 
 void join(Model& model, const Job& job, const Host& host) {
@@ -268,11 +276,6 @@ void join(Model& model, const Job& job, const Host& host) {
   records::Host& record = intent.record;
   record.set_job(std::string(job.id));
   record.set_patch_level(host.report->patch_level());
-  // A host that failed one roll's patch is given another try by the next.
-  if (job.is(Request::rolling) && !record.patch_failure().empty()) {
-    record.clear_patch_failure();
-    record.set_cordoned(!record.cordon_reason().empty());
-  }
   record.clear_patched();
   record.clear_skipped();
   record.clear_canary();
@@ -343,6 +346,12 @@ void fail_host(Model& model, const Host& host, const std::string& failure) {
   intent.reopen = false;
   set_phase(model, host, Phase::FAILED);
   model.announce("host", "failed", host.name() + " failed: " + failure).set_host(host.name());
+}
+
+void clear_failure(Model& model, const Host& host) {
+  records::Host& record = model.edit(host).record;
+  record.clear_patch_failure();
+  record.set_cordoned(!record.cordon_reason().empty());
 }
 
 void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason) {
