@@ -45,7 +45,20 @@ void blame_its_host(Model& model, const Job& job, const Vm& vm) {
   bar_if_bad(model, job, host);
 }
 
+// A guest that was only presumed lost may come back, and its next loss then counts.
+void forget_withdrawn_losses(Model& model, const Job& job) {
+  const auto is_back = [&](const std::string& id) {
+    const Vm* vm = find(model.vms(), id);
+    return vm && vm->status->runs_whole && vm->host().status->reachable;
+  };
+  if (std::ranges::none_of(job.record->known_losses(), is_back)) return;
+  auto& known = *model.edit(job).mutable_known_losses();
+  known.erase(std::remove_if(known.begin(), known.end(), is_back), known.end());
+}
+
 void note_losses(Model& model, const Job& job) {
+  if (!job.request().has_max_lost_guests() && job.request().max_host_failures() == 0) return;
+  forget_withdrawn_losses(model, job);
   if (!any_is_lost(model)) return;
   const auto& known = job.record->known_losses();
   const std::set<std::string> known_ids(known.begin(), known.end());
@@ -241,9 +254,7 @@ void weigh_ended_moves(Model& model) {
 
 void guard(Model& model, const Job& job) {
   job.watch.too_early = model.unix_time() < job.request().not_before();
-  if (job.request().has_max_lost_guests() || job.request().max_host_failures() > 0) {
-    note_losses(model, job);
-  }
+  note_losses(model, job);
   fail_overdue_hosts(model, job);
   fail_canaries_with_hung_guests(model, job);
   halt_if_harmed(model, job);
