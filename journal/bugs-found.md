@@ -107,3 +107,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A host was given guests at its first reboot, while its patch command still ran.** Firmware that reboots twice killed them, a late failure was ignored, and a command that did nothing completed the roll | an attack from outside | a patch ends only when the command has, and the host shows the level; a new leader waits for the earlier run's lock |
 | A roll that was cancelled in mid-patch let the host back unchecked, and a new roll took a host that had failed its health as patched | an attack from outside | the first host fails, and the second stays cordoned until its turn |
 | A guest that had once been presumed lost could later die without halting the roll | an attack from outside | a job forgets a loss that is withdrawn |
+| Guests could die in a cell whose part of a roll had ended, and the other cells rolled on | an attack from outside | the cells that still roll ask the finished ones |

@@ -9,7 +9,8 @@ The options below were argued, not built.
   bounds the loss. At first it emptied a second host onto it (see below).
 - **Where do the clocks live?** A soak's start could be stored, but leaders' clocks may differ by minutes, and a new leader did not watch the canary meanwhile. Soaks and deadlines start
   again with each leader, which errs toward waiting.
-- **How do other cells hear?** If each part asked all the others, 48 cells would ask 2,256 questions twice a second. A halted part tells the others instead, again and again. A repeat
+- **How do other cells hear?** If each part asked all the others, 48 cells would ask 2,256 questions twice a second. So a halted part first told the others. But then nobody
+  watched a cell that had finished, which the canary's does first. Now each controller asks every cell once for all the parts that it leads, which is 288 questions a second for three. A repeat
   could then undo an operator's resumption, so each halt has an id and is heeded once.
 - **Which failed moves count?** A switch's reboot aborts every move that is being prepared behind it, which says nothing of the patch. Only failures between two hosts that are in touch count, and
   a completion cancels one, so a long roll does not add up to a halt. One bad source or guest would get every destination barred, so a host is blamed only for failures with different causes.

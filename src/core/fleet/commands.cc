@@ -359,6 +359,8 @@ Reply carry_out(Model& model, const Command& command) {
       return with_job(model, command.release_job(), release_job);
     case Command::kHaltJob:
       return with_job(model, command.halt_job().job(), halt_with_other_cell, command.halt_job());
+    case Command::kFindHalt:
+      return with_job(model, command.find_halt(), find_halt);
     case Command::kCanaryEnded:
       return with_job(model, command.canary_ended().job(), end_wait_for_canary,
                       command.canary_ended().passed());

@@ -19,8 +19,11 @@ bool any_is_lost(const Model& model) {
   });
 }
 
+// Even if the job has ended, until another takes the host.
+bool has_host(const Job& job, const Host& host) { return host.intent->record.job() == job.id; }
+
 bool is_on_trial(const Job& job, const Host& host) {
-  return job.record->view().canary().state() != api::Canary::passed && host.status->job == &job &&
+  return job.record->view().canary().state() != api::Canary::passed && has_host(job, host) &&
          host.intent->record.canary() && host.phase() == Phase::DONE;
 }
 
@@ -38,7 +41,7 @@ void blame_its_host(Model& model, const Job& job, const Vm& vm) {
   const Host& host = vm.host();
   const bool went_with_its_source = !vm.migrations->empty() && vm.status->other_images.empty();
   if (job.request().max_host_failures() == 0 || went_with_its_source) return;
-  if (host.status->job == &job && host.phase() == Phase::DONE && host.intent->record.patched()) {
+  if (has_host(job, host) && host.phase() == Phase::DONE && host.intent->record.patched()) {
     return fail_host(model, host, fmt::format("{} was lost on it after its patch", vm.name()));
   }
   job.watch.strikes.note_death(host.name(), vm.spec->vm());
@@ -65,7 +68,7 @@ void note_losses(Model& model, const Job& job) {
   for (const auto& [id, vm] : model.vms()) {
     if (!is_lost(vm) || known_ids.contains(id)) continue;
     const bool is_the_jobs =
-        vm.host().status->job == &job || contains(vm.status->recorded.lost_by, std::string(job.id));
+        has_host(job, vm.host()) || contains(vm.status->recorded.lost_by, std::string(job.id));
     if (!is_the_jobs) continue;
     records::Job& record = model.edit(job);
     record.add_known_losses(id);
@@ -250,6 +253,17 @@ void weigh_ended_moves(Model& model) {
     watch.strikes.note_failure(move.destination->name(), refused ? move.vm : move.source->name());
     bar_if_bad(model, *job, *move.destination);
   }
+}
+
+void guard_ended(Model& model, const Job& job) {
+  note_losses(model, job);
+  const auto& lost = job.record->lost_guests();
+  const std::string why = why_halt(job.request(), {.lost_guests = {lost.begin(), lost.end()}}, 0);
+  if (why.empty()) return;
+  records::Job& record = model.edit(job);
+  record.clear_lost_guests();
+  record.mutable_view()->set_reason(why);
+  record.mutable_view()->set_halt_id(model.random_id("h"));
 }
 
 void guard(Model& model, const Job& job) {

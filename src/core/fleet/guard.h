@@ -15,4 +15,8 @@ void weigh_ended_moves(Model& model);
 // it may start on.
 void guard(Model& model, const Job& job);
 
+// This cell's part of the job has ended, but other cells still roll the same patch. If guests have
+// died on its hosts since, this gives it a new halt for those cells to heed.
+void guard_ended(Model& model, const Job& job);
+
 }  // namespace ferry::fleet

@@ -1,5 +1,6 @@
 #include "core/fleet/steering.h"
 
+#include "core/fleet/guard.h"
 #include "core/fleet/job_views.h"
 #include "core/fleet/jobs.h"
 #include "core/fleet/replies.h"
@@ -135,6 +136,14 @@ Reply end_wait_for_canary(Model& model, const Job& job, bool passed) {
                                                                        : api::Canary::patching);
   }
   return show(model, job);
+}
+
+Reply find_halt(Model& model, const Job& job) {
+  if (!job.active()) guard_ended(model, job);
+  Reply reply;
+  reply.mutable_job()->set_halt_id(job.record->view().halt_id());
+  reply.mutable_job()->set_reason(job.record->view().reason());
+  return reply;
 }
 
 // Other cells repeat a halt. Each halt's id is obeyed only once, so that a late repeat can't undo

@@ -17,6 +17,7 @@ Turns::Turns(const Election& election, Leaders& leaders, net::EventLoop& loop)
 void Turns::look_for_waiting_parts() {
   const auto leadership = election_.leadership();
   if (leadership->cells.size() < 2) return;
+  followed_.clear();
   Question question;
   question.mutable_jobs()->set_active(true);
   for (const auto& [cell, leader] : leadership->cells) {
@@ -25,7 +26,7 @@ void Turns::look_for_waiting_parts() {
       for (const api::Job& part : answer.jobs()) {
         if (!part.after_cell().empty()) release_after(part.after_cell(), answer.cell(), part.id());
         if (part.canary().state() == api::Canary::waiting) follow_canary(answer.cell(), part);
-        if (!part.halt_id().empty()) spread_halt(answer.cell(), part);
+        if (part.cells_size() > 1 && followed_.insert(part.id()).second) follow_halts(part);
       }
     });
   }
@@ -52,15 +53,25 @@ void Turns::follow_canary(const std::string& cell, const api::Job& part, int ind
   });
 }
 
-// Repeated for as long as the part stays halted, since another cell may be out of reach just now.
-void Turns::spread_halt(const std::string& cell, const api::Job& part) {
-  Question news;
-  api::Command::HaltJob& halt = *news.mutable_command()->mutable_halt_job();
-  halt.set_job(part.id());
-  halt.set_id(part.halt_id());
-  halt.set_reason(part.reason());
-  for (const std::string& other : part.cells()) {
-    if (other != cell) leaders_.ask(other, news, [](const Answer&) {});
+// Every cell is asked, since guests may also die in one whose part has ended. A halt is passed on
+// for as long as it stands, to the cells that are led here.
+void Turns::follow_halts(const api::Job& part) {
+  Question question;
+  question.mutable_command()->set_find_halt(part.id());
+  for (const std::string& cell : part.cells()) {
+    leaders_.ask(cell, question, [this, job = part.id()](const Answer& answer) {
+      if (answer.jobs().empty() || answer.jobs(0).halt_id().empty()) return;
+      Question news;
+      api::Command::HaltJob& halt = *news.mutable_command()->mutable_halt_job();
+      halt.set_job(job);
+      halt.set_id(answer.jobs(0).halt_id());
+      halt.set_reason(answer.jobs(0).reason());
+      const auto leadership = election_.leadership();
+      for (const auto& [other, leader] : leadership->cells) {
+        if (leader.term_name.empty() || other.value == answer.cell()) continue;
+        leaders_.ask(other.value, news, [](const Answer&) {});
+      }
+    });
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "programs/controller/cells/leaders.h"
@@ -7,7 +8,7 @@
 namespace ferry::controller {
 
 // Keeps the parts of a job in step, for the cells led here: it releases those that wait for another
-// cell's part to end or for its canary, and tells the other cells of a part that has halted.
+// cell's part to end or for its canary, and halts them when another cell finds harm.
 // It lives on the loop of `leaders`.
 class Turns {
  public:
@@ -18,11 +19,12 @@ class Turns {
   void release_after(const std::string& earlier_cell, const std::string& cell,
                      const std::string& job);
   void follow_canary(const std::string& cell, const api::Job& part, int index = 0);
-  void spread_halt(const std::string& cell, const api::Job& part);
+  void follow_halts(const api::Job& part);
 
   const Election& election_;
   Leaders& leaders_;
   net::Timer timer_;
+  std::set<std::string> followed_;  // the jobs whose halts this round has looked for
 };
 
 }  // namespace ferry::controller
