@@ -338,6 +338,11 @@ void release(Model& model, const Migration& migration) {
   if (intent.awaits_approval) return;
   // One adopted from another leader goes on only if both of its sides are there.
   if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
+  // The rules may have changed while it waited.
+  if (std::string why = model.treatment_of(**migration.vm).why_forbidden();
+      !why.empty() && !migration.status->committed) {
+    return withdraw_migration(model, migration, std::move(why));
+  }
   // If that leader never released it, it may have called it aborted, and the store have forgotten.
   if (!intent.ours() && !sides.source->released() && !migration.status->committed &&
       sides.figures.bytes_done() == 0) {
