@@ -108,3 +108,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A roll that was cancelled in mid-patch let the host back unchecked, and a new roll took a host that had failed its health as patched | an attack from outside | the first host fails, and the second stays cordoned until its turn |
 | A guest that had once been presumed lost could later die without halting the roll | an attack from outside | a job forgets a loss that is withdrawn |
 | Guests could die in a cell whose part of a roll had ended, and the other cells rolled on | an attack from outside | the cells that still roll ask the finished ones |
+| A stream of events went on after its token was withdrawn | an attack from outside | each batch checks the token again |

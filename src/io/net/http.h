@@ -41,6 +41,7 @@ class HttpReply {
   virtual void send(HttpResponse response) = 0;
   // or any number of this, for a 200 without end. A client that falls far behind is cut off.
   virtual void stream(std::string content_type, std::string text) = 0;
+  virtual void hang_up() = 0;
 
   virtual bool is_open() const = 0;
 };

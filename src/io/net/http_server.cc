@@ -99,6 +99,10 @@ class Connection final : public HttpReply, public std::enable_shared_from_this<C
         });
   }
 
+  void hang_up() override {
+    loop_.dispatch([self = shared_from_this()] { self->close(); });
+  }
+
  private:
   using Step = void (Connection::*)();
 

@@ -137,8 +137,8 @@ net::Monitoring monitoring_of(const Services& services) {
   Turns turns(election, leaders, api_loop);
   BudgetBroker budget_broker(services, leaders, api_loop);
   JobSampler sampler(leaders, api_loop);
-  const ApiParts api_parts{services, leaders, sampler.history(), api_loop, api_store_loop};
-  const Router router(api_parts, tokens, monitoring_of(services));
+  const ApiParts api_parts{services, leaders, tokens, sampler.history(), api_loop, api_store_loop};
+  const Router router(api_parts, monitoring_of(services));
   const auto api_server = or_exit(net::HttpServer::open(
       api_loop, {options.api_listen, credentials.get(), kApiConnections, kApiBodyBytes},
       std::bind_front(&Router::handle, &router)));

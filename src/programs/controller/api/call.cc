@@ -44,6 +44,13 @@ std::string abridged(const std::string& text) {
 
 }  // namespace
 
+Result<User> authenticate(const Tokens& tokens, const net::HttpRequest& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const auto header = request.headers.find("authorization");
+  const bool has_token = header != request.headers.end() && header->second.starts_with(kScheme);
+  return tokens.find(has_token ? std::string_view(header->second).substr(kScheme.size()) : "");
+}
+
 net::HttpResponse error_response(int status, const std::string& why) {
   return json_response(status, {{"error", why}});
 }

@@ -16,6 +16,7 @@ namespace ferry::controller {
 struct ApiParts {
   const Services& services;
   Leaders& leaders;
+  const Tokens& tokens;
   const JobHistory& job_history;
   net::EventLoop& loop;
   net::EventLoop& store_loop;  // for calls that block
@@ -60,6 +61,7 @@ class Call {
 
 using CallPtr = std::shared_ptr<Call>;
 
+Result<User> authenticate(const Tokens& tokens, const net::HttpRequest& request);
 net::HttpResponse error_response(int status, const std::string& why);
 
 }  // namespace ferry::controller

@@ -30,6 +30,8 @@ EventLog::Filter filter_of(const Call& call) {
 // tries another.
 void follow(const CallPtr& call, const EventLog::Found& found, Time last_sent) {
   if (!call->reply->is_open()) return;
+  // The token may have expired, or been withdrawn, since the stream began.
+  if (!authenticate(call->parts.tokens, call->request)) return call->reply->hang_up();
   const Services& services = call->parts.services;
   std::string lines;
   for (const api::Event& event : found.events) lines += json::serialize(to_json(event)) + "\n";

@@ -117,7 +117,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   const std::string path = request.target.path;
   if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
 
-  const Result<User> user = authenticate(request);
+  const Result<User> user = authenticate(parts_.tokens, request);
   if (!user && path != "/healthz" && path != "/readyz") {
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
     return reply->send(error_response(401, user.error()));
@@ -140,13 +140,6 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   net::HttpResponse response = error_response(405, path + " takes " + allowed);
   response.headers["Allow"] = allowed;
   reply->send(std::move(response));
-}
-
-Result<User> Router::authenticate(const net::HttpRequest& request) const {
-  constexpr std::string_view kScheme = "Bearer ";
-  const auto header = request.headers.find("authorization");
-  const bool has_token = header != request.headers.end() && header->second.starts_with(kScheme);
-  return tokens_.find(has_token ? std::string_view(header->second).substr(kScheme.size()) : "");
 }
 
 }  // namespace ferry::controller

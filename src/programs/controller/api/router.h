@@ -10,16 +10,13 @@ namespace ferry::controller {
 // Everything that the API's port serves. It lives on the loop of `parts`.
 class Router {
  public:
-  Router(const ApiParts& parts, const Tokens& tokens, net::Monitoring monitoring)
-      : parts_(parts), tokens_(tokens), monitoring_(std::move(monitoring)) {}
+  Router(const ApiParts& parts, net::Monitoring monitoring)
+      : parts_(parts), monitoring_(std::move(monitoring)) {}
 
   void handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const;
 
  private:
-  Result<User> authenticate(const net::HttpRequest& request) const;
-
   const ApiParts& parts_;
-  const Tokens& tokens_;
   const net::Monitoring monitoring_;
 };
 
