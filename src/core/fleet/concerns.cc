@@ -39,6 +39,10 @@ ConcernWords words_for(Concern::Kind kind) {
     case Concern::old_authority:
       return {"Hosts lag behind the authority's rotation",
               "Take the rotation's next step only once they have caught up.", "hosts", false};
+    case Concern::reload_failed:
+      return {"Controllers could not reload a file",
+              "They still use its last good version. Mend it, and reload them again.", "hosts",
+              false};
     case Concern::job_halted:
       return {"A job has halted itself",
               "See why with 'ferry job show'. Deal with the cause, then 'ferry job resume'.",

@@ -108,21 +108,11 @@ net::Monitoring monitoring_of(const Services& services) {
   HostCommand after_move_command(options.after_move_command, kProbesAtOnce, kMoveCommandTimeLimit);
   RulesFile rules_file;
   or_exit(rules_file.load(options.rules_file));
-  const Services services{options,
-                          name,
-                          *credentials,
-                          *store,
-                          election,
-                          events,
-                          metrics,
-                          power_probe,
-                          patch_command,
-                          patch_locks,
-                          hosts_file,
-                          host_keys,
-                          rules_file,
-                          health_command,
-                          before_move_command,
+  LastReload last_reload(name);
+  const Services services{options,           name,        *credentials,   *store,
+                          election,          events,      metrics,        power_probe,
+                          patch_command,     patch_locks, hosts_file,     host_keys,
+                          rules_file,        last_reload, health_command, before_move_command,
                           after_move_command};
   Housekeeping housekeeping(*store, election, name);
   Webhooks webhooks(services);
@@ -152,14 +142,12 @@ net::Monitoring monitoring_of(const Services& services) {
   log_info("up", {{"controller", name}, {"listen", options.listen}, {"api", options.api_listen}});
 
   for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
-    Result<> reloaded = credentials->reload();
-    if (reloaded) reloaded = store->reload();
-    if (reloaded) reloaded = tokens.load(options.tokens);
-    if (reloaded) reloaded = hosts_file.load(options.hosts_file);
-    if (reloaded) reloaded = rules_file.load(options.rules_file);
-    if (reloaded) reloaded = host_keys.load(options.tls_dir, options.revoked_keys);
-    if (reloaded) reloaded = webhooks.load(options.webhooks);
-    reloaded ? log_info("reloaded") : log_error("reload_failed", {{"reason", reloaded.error()}});
+    // Each file is read whatever is wrong with the others, or a typing error could block a
+    // revocation.
+    last_reload.note({host_keys.load(options.tls_dir, options.revoked_keys),
+                      tokens.load(options.tokens), credentials->reload(), store->reload(),
+                      hosts_file.load(options.hosts_file), rules_file.load(options.rules_file),
+                      webhooks.load(options.webhooks)});
   }
   election.withdraw();
   log_info("down");

@@ -68,7 +68,8 @@ Result<std::vector<Webhook>> read_webhooks(const std::filesystem::path& file) {
 }
 
 // Signed as standardwebhooks.com describes, so that receivers can use its libraries.
-Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>& events) {
+Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>& events,
+              const std::stop_token& stop) {
   const std::string body = json::serialize(json::object{{"events", to_json_array(events)}});
   const std::string id = events.front().id() + "_" + events.back().id();
   const int64_t time = unix_time() / 1s;
@@ -87,6 +88,14 @@ Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>&
   curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
   curl_easy_setopt(
       curl, CURLOPT_WRITEFUNCTION, +[](char*, size_t, size_t count, void*) { return count; });
+  // A receiver that hangs must not hold up a reload.
+  curl_easy_setopt(curl, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &stop);
+  curl_easy_setopt(
+      curl, CURLOPT_XFERINFOFUNCTION,
+      +[](void* token, curl_off_t, curl_off_t, curl_off_t, curl_off_t) -> int {
+        return static_cast<const std::stop_token*>(token)->stop_requested();
+      });
   if (const CURLcode code = curl_easy_perform(curl); code != CURLE_OK) {
     return fail(curl_easy_strerror(code));
   }
@@ -106,12 +115,14 @@ class Webhooks::Sender {
         webhook_(std::move(webhook)),
         thread_(std::bind_front(&Sender::run, this)) {}
 
+  void request_stop() { thread_.request_stop(); }
+
  private:
   void run(const std::stop_token& stop) {
     Mutex unused;
     MutexLock lock(unused);
     for (Duration wait{}; !stop.stop_requested();) {
-      const Result<bool> more = send_next();
+      const Result<bool> more = send_next(stop);
       if (!more)
         log_warning("webhook_failed", {{"webhook", webhook_.name}, {"reason", more.error()}});
       wait = !more   ? std::clamp(2 * wait, kPollInterval, kLongestRetryWait)
@@ -122,7 +133,7 @@ class Webhooks::Sender {
   }
 
   // Returns whether more events are waiting.
-  Result<bool> send_next() {
+  Result<bool> send_next(const std::stop_token& stop) {
     const auto leadership = services_.election.leadership();
     if (leadership->controllers.empty() || leadership->controllers[0] != services_.name) {
       cursor_.reset();
@@ -140,7 +151,7 @@ class Webhooks::Sender {
     const auto found = services_.events.after(*cursor_, kEventsInRequest,
                                               std::bind_front(&Webhook::wants, &webhook_));
     if (!found.events.empty()) {
-      if (auto sent = post(curl_.get(), webhook_, found.events); !sent) {
+      if (auto sent = post(curl_.get(), webhook_, found.events, stop); !sent) {
         services_.metrics.count_webhook_failure();
         return fail(sent.error());
       }
@@ -169,6 +180,7 @@ Webhooks::~Webhooks() = default;
 Result<> Webhooks::load(const std::filesystem::path& file) {
   const auto webhooks = read_webhooks(file);
   if (!webhooks) return fail(webhooks.error());
+  for (const auto& sender : senders_) sender->request_stop();
   senders_.clear();
   for (const Webhook& webhook : *webhooks)
     senders_.push_back(std::make_unique<Sender>(services_, webhook));

@@ -18,6 +18,12 @@ fleet::Power to_power(const Result<std::string>& printed) {
   return fleet::Power::kUnknown;
 }
 
+// Those that the state machine knows nothing of.
+void add_own_concerns(const Services& services, api::CellStatus& status) {
+  services.host_keys.add_concerns(status);
+  services.last_reload.add_concern(status);
+}
+
 }  // namespace
 
 CellLeader::CellLeader(const Services& services, net::EventLoop& loop, net::EventLoop& store_loop,
@@ -86,7 +92,7 @@ void CellLeader::begin(const Result<std::vector<store::Entry>>& entries) {
   poll_timer_.every(kPollInterval, [this] { poll_soon(); });
   metrics_timer_.every(kMetricsInterval, [this] {
     api::CellStatus status = state_machine_->status();
-    services_.host_keys.add_concerns(status);
+    add_own_concerns(services_, status);
     services_.metrics.show_cell(
         {std::move(status), state_machine_->jobs({.active = true}),
          state_machine_->migrations({.states = {"paused"}, .active = true})});
@@ -143,7 +149,7 @@ void CellLeader::answer(const Question& question, OnAnswer on_answer) {
     on_answer({});
   } else {
     Answer answer = look_up(*state_machine_, question);
-    if (answer.has_status()) services_.host_keys.add_concerns(*answer.mutable_status());
+    if (answer.has_status()) add_own_concerns(services_, *answer.mutable_status());
     new_reads_.push_back({std::move(answer), std::move(on_answer)});
   }
   poll_soon();
