@@ -110,3 +110,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | Guests could die in a cell whose part of a roll had ended, and the other cells rolled on | an attack from outside | the cells that still roll ask the finished ones |
 | A stream of events went on after its token was withdrawn | an attack from outside | each batch checks the token again |
 | A typing error in the rules file, or a webhook that hung, held up a key's revocation | an attack from outside | each file is reloaded by itself, a failure needs attention, and a reload breaks off a request |
+| A guest's command after a move could run before the command before it had ended | an attack from outside | the two share one queue |

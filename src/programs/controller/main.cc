@@ -105,7 +105,7 @@ net::Monitoring monitoring_of(const Services& services) {
   HostCommand health_command(options.health_command, kPatchesAtOnce, patch_time_limit);
   HostCommand before_move_command(options.before_move_command, kProbesAtOnce,
                                   kMoveCommandTimeLimit);
-  HostCommand after_move_command(options.after_move_command, kProbesAtOnce, kMoveCommandTimeLimit);
+  HostCommand after_move_command(options.after_move_command, before_move_command);
   RulesFile rules_file;
   or_exit(rules_file.load(options.rules_file));
   LastReload last_reload(name);

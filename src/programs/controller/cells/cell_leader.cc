@@ -179,8 +179,9 @@ void CellLeader::poll() {
   for (const fleet::Patch& wanted : effects.patches) {
     wanted.step == fleet::Patch::Step::kCheckHealth ? check_health(wanted) : patch(wanted);
   }
-  for (const MigrationId& id : effects.approvals) seek_approval(id);
+  // Events first, since a guest's last move must run its command before the next one does.
   for (api::Event& event : effects.events) announce(std::move(event));
+  for (const MigrationId& id : effects.approvals) seek_approval(id);
 }
 
 void CellLeader::write(const std::vector<fleet::Write>& writes) {

@@ -8,9 +8,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <deque>
+#include <map>
 #include <vector>
 
 #include "base/log.h"
+#include "io/net/event_loop.h"
 
 namespace ferry::controller {
 namespace {
@@ -39,23 +42,54 @@ Result<std::string> result_of(int status, const Fd& output) {
 
 }  // namespace
 
-HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
-    : command_(std::move(command)), most_at_once_(most_at_once), time_limit_(time_limit) {}
+class HostCommand::Queue {
+ public:
+  struct Request {
+    std::string command;
+    Target target;
+    Done done;
+  };
 
-// Wait for the loop, because the step that delivered the last result may still be using our
-// members.
-HostCommand::~HostCommand() {
-  loop_.run_and_wait([this] { timer_.cancel(); });
-}
+  Queue(size_t most_at_once, Duration time_limit)
+      : most_at_once_(most_at_once), time_limit_(time_limit) {}
+  // Waits for the loop, which may still be in the step that delivered the last result.
+  ~Queue() {
+    loop_.run_and_wait([this] { timer_.cancel(); });
+  }
+
+  void add(Request request) {
+    loop_.post([this, request = std::move(request)] {
+      waiting_.push_back(request);
+      if (running_.size() < most_at_once_) advance();
+    });
+  }
+
+ private:
+  struct Running {
+    pid_t process;
+    Fd output;
+    Done done;
+  };
+
+  void advance();
+  Result<Running> spawn(const Request& request) const;
+
+  const size_t most_at_once_;
+  const Duration time_limit_;
+  net::EventLoop loop_;
+  net::Timer timer_{loop_};
+  std::deque<Request> waiting_;
+  std::map<std::string, Running> running_;
+};
+
+HostCommand::HostCommand(std::string command, size_t most_at_once, Duration time_limit)
+    : command_(std::move(command)), queue_(std::make_shared<Queue>(most_at_once, time_limit)) {}
 
 void HostCommand::run(Target target, Done done) {
-  loop_.post([this, request = Request{std::move(target), std::move(done)}] {
-    waiting_.push_back(request);
-    if (running_.size() < most_at_once_) advance();
-  });
+  queue_->add({command_, std::move(target), std::move(done)});
 }
 
-void HostCommand::advance() {
+void HostCommand::Queue::advance() {
   std::erase_if(running_, [](const auto& entry) {
     const Running& running = entry.second;
     int status = 0;
@@ -81,7 +115,7 @@ void HostCommand::advance() {
   if (!running_.empty()) timer_.after(kCheckInterval, [this] { advance(); });
 }
 
-Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
+Result<HostCommand::Queue::Running> HostCommand::Queue::spawn(const Request& request) const {
   Fd output(memfd_create("output", MFD_CLOEXEC));
   if (!output) return fail_with_errno("memfd_create");
   const Target& target = request.target;
@@ -90,7 +124,7 @@ Result<HostCommand::Running> HostCommand::spawn(const Request& request) const {
                                      std::to_string(to_seconds(time_limit_)),
                                      "/bin/sh",
                                      "-c",
-                                     command_ + " \"$@\"",
+                                     request.command + " \"$@\"",
                                      "sh",
                                      target.subject()};
   std::vector<std::string> environment = target.environment;

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,7 +8,7 @@
 #include "base/fd.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "io/net/event_loop.h"
+#include "base/units.h"
 
 namespace ferry::controller {
 
@@ -35,7 +31,9 @@ class HostCommand {
 
   // A run is killed at the time limit, even if the controller has gone by then.
   HostCommand(std::string command, size_t most_at_once, Duration time_limit);
-  ~HostCommand();
+  // Its runs wait in the same queue as the other command's, so that the two keep their order.
+  HostCommand(std::string command, const HostCommand& other)
+      : command_(std::move(command)), queue_(other.queue_) {}
 
   bool exists() const { return !command_.empty(); }
 
@@ -44,26 +42,10 @@ class HostCommand {
   void run(Target target, Done done);
 
  private:
-  struct Request {
-    Target target;
-    Done done;
-  };
-  struct Running {
-    pid_t process;
-    Fd output;
-    Done done;
-  };
-
-  void advance();
-  Result<Running> spawn(const Request& request) const;
+  class Queue;
 
   const std::string command_;
-  const size_t most_at_once_;
-  const Duration time_limit_;
-  net::EventLoop loop_;
-  net::Timer timer_{loop_};
-  std::deque<Request> waiting_;
-  std::map<std::string, Running> running_;
+  const std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace ferry::controller
