@@ -281,10 +281,10 @@ void load_canaries(Model& model, Survey& survey, Index index) {
   if (!job.watch.allowance.feeding_canaries) return;
   std::vector<TrialHost> canaries;
   for (const Host* host : job.status->hosts) {
-    const records::Host& record = host->intent->record;
-    if (!record.canary() || host->phase() != Phase::DONE) continue;
+    if (!host->intent->record.canary() || host->phase() != Phase::DONE) continue;
+    const bool in_service = host->status->takes_guests || host->status->reopening;
     canaries.push_back({.host = host->index_in_plan,
-                        .memory_pages = record.cordoned() ? 0 : host->status->recorded.memory_pages,
+                        .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
                         .guests = guests_on_or_bound_for(*host)});
   }
   const Trial trial = plan_trial(survey.layout, index, canaries);

@@ -100,6 +100,16 @@ TEST(Rolls, ACanaryThatCanTakeNoGuestGivesItsPlaceToTheNextHost) {
   }
 }
 
+// As after a store has gone back to before an operator's cordon.
+TEST(Rolls, ACanaryWhoseCordonOnlyItsAgentRemembersIsNotWaitedFor) {
+  Rig rig(1, 4, 2048);
+  for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 5");
+  ASSERT_TRUE(rig.run_until([&] { return patched_hosts(rig) == 1; }));
+  rig.hosts["r0h0"].self.set_cordoned(true);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST(Rolls, ACanaryThatLosesItsOnlyGuestToADeletionIsGivenAnother) {
   Rig rig(1, 4, 2048);
   for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 512);

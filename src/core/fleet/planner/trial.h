@@ -11,7 +11,7 @@ namespace ferry::fleet {
 // A canary that is back from its patch.
 struct TrialHost {
   Index host = 0;
-  uint64_t memory_pages = 0;  // 0 if it is cordoned
+  uint64_t memory_pages = 0;  // 0 if it is out of service
   uint32_t guests = 0;        // that it runs, or that are on their way to it
 };
 
