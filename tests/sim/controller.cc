@@ -1,6 +1,5 @@
 #include "tests/sim/controller.h"
 
-#include "tests/sim/liar.h"
 #include "tests/sim/world.h"
 
 namespace ferry::sim {
@@ -159,7 +158,7 @@ void Controller::hear(wire::Report report, Time now) {
   const Machine& host = world_.machine(report.host());
   if (host.liars > 0) {
     std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
-    const wire::Report claims = invent_claims(world_, host, *cell_, seen_running_);
+    const wire::Report claims = world_.liar.claims(host, *cell_, seen_running_);
     if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
     report.MergeFrom(claims);
   }

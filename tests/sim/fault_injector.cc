@@ -46,11 +46,30 @@ FaultInjector::FaultInjector(World& world)
       {"forget host", &FaultInjector::forget_host},
       {"bury alive", &FaultInjector::bury_alive},
   };
-  const uint64_t share = world.random.one_of({15, 30, 60});
+  const std::initializer_list<Kind> chances_for_a_liar = {
+      {"ambush new leader", &FaultInjector::ambush_new_leader},
+      {"ambush new leader", &FaultInjector::ambush_new_leader},
+      {"bury alive", &FaultInjector::bury_alive},
+      {"kill guest", &FaultInjector::kill_guest},
+      {"power off", &FaultInjector::power_off},
+  };
+  for (const Kind& kind : chances_for_a_liar) {
+    if (world.mix.intruder && world.random.percent(70)) kinds_.insert(kinds_.end(), 2, kind);
+  }
+  const uint64_t share = world.mix.intruder ? 10 : world.random.one_of({15, 30, 60});
   for (const Kind& kind : every_kind) {
     if (world.random.percent(share)) kinds_.insert(kinds_.end(), world.random.between(1, 3), kind);
   }
   for (Node node = 0; node <= world.store_node; ++node) every_node_.push_back(node);
+}
+
+void FaultInjector::begin() {
+  strike_now_and_then();
+  if (!world_.mix.intruder) return;
+  intruder_ = &world_.random.pick(world_.machines);
+  world_.trace("FAULT intrude: {}", intruder_->name);
+  ++intruder_->liars;
+  undo_after(world_.mix.storm + a_while(), [this] { --intruder_->liars; });
 }
 
 bool FaultInjector::is_spent() const { return !world_.storming() && unended_ == 0; }
@@ -363,6 +382,15 @@ void FaultInjector::forget_host(Machine& host, Machine& other) {
 // Cut off for so long that a careless operator will declare it dead.
 void FaultInjector::bury_alive(Machine& host, Machine& /*other*/) {
   sever({host.node}, every_node_, false, 4s + world_.random.up_to(4s));
+}
+
+// The intruder lets a new leader hear the others first, so that it can lie in its first report.
+void FaultInjector::ambush_new_leader(Machine& host, Machine& other) {
+  world_.random.percent(50) ? roll_back_store(host, other) : some_controller().kill();
+  undo_after(world_.random.up_to(1s), [this] {
+    for (Controller& controller : world_.controllers) controller.start();
+  });
+  sever({intruder_->node}, every_node_, false, 2s + world_.random.up_to(6s));
 }
 
 void FaultInjector::lie(Machine& host, Machine& /*other*/) {

@@ -9,7 +9,7 @@ class FaultInjector {
  public:
   explicit FaultInjector(World& world);
 
-  void begin() { strike_now_and_then(); }
+  void begin();
   // A migration has taken a step, which is the likeliest time for a fault to matter.
   void on_milestone(const wire::MigrationSpec& spec);
   void on_crash(Machine& machine);
@@ -74,6 +74,7 @@ class FaultInjector {
   // Several faults at once, which would hardly ever meet by chance.
   void forget_host(Machine& host, Machine& other);
   void bury_alive(Machine& host, Machine& other);
+  void ambush_new_leader(Machine& host, Machine& other);
 
   World& world_;
   std::vector<Kind> kinds_;
@@ -82,6 +83,7 @@ class FaultInjector {
   const Duration longest_;
   const uint64_t ambush_percent_;
   uint32_t unended_ = 0;
+  Machine* intruder_ = nullptr;
   const Machine* gone_ = nullptr;
 };
 

@@ -23,7 +23,7 @@ struct Options {
   uint64_t first = 1;
   uint64_t seeds = kSeedsForEveryPath;
   std::vector<uint64_t> only;
-  bool trace = false;
+  Setup setup;
   size_t workers = std::thread::hardware_concurrency();
   uint64_t most_failures = 5;
 
@@ -38,26 +38,26 @@ struct Totals {
   std::array<std::atomic<uint64_t>, kMostWorkers> current_seed;
 };
 
-void report_failure(Totals& totals, uint64_t seed, const Violation& violation) {
+void report_failure(Totals& totals, uint64_t seed, Setup setup, const Violation& violation) {
   ++totals.failures;
-  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {}\n", violation.check,
-             violation.details, seed);
+  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {} --intruders {}\n",
+             violation.check, violation.details, seed, setup.intruder_percent);
   std::fflush(stdout);
 }
 
-void run_seed(uint64_t seed, bool trace, Totals& totals) {
+void run_seed(uint64_t seed, Setup setup, Totals& totals) {
   ::alarm(kSeedLimitS);
-  World world(seed, trace);
+  World world(seed, setup);
   try {
     world.run();
     if (seed % kRerunEvery == 0) {
-      World again(seed, false);
+      World again(seed, {.intruder_percent = setup.intruder_percent});
       again.run();
       demand(again.scheduler.digest() == world.scheduler.digest(), "one seed, one trace",
              "a second run went otherwise");
     }
   } catch (const Violation& violation) {
-    report_failure(totals, seed, violation);
+    report_failure(totals, seed, setup, violation);
   }
   ++totals.done;
   totals.steps += world.scheduler.steps();
@@ -67,25 +67,25 @@ void run_seed(uint64_t seed, bool trace, Totals& totals) {
 
 pid_t start_worker(const Options& options, Totals& totals, size_t slot) {
   if (const pid_t child = ::fork(); child != 0) return child;
-  if (options.trace) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  if (options.setup.tracing) std::setvbuf(stdout, nullptr, _IOLBF, 0);
   while (totals.failures < options.most_failures) {
     const uint64_t index = totals.taken++;
     if (index >= options.count()) break;
-    run_seed(totals.current_seed[slot] = options.seed(index), options.trace, totals);
+    run_seed(totals.current_seed[slot] = options.seed(index), options.setup, totals);
   }
   std::exit(0);
 }
 
 void run_workers(const Options& options, Totals& totals) {
   std::map<pid_t, size_t> slots;
-  const size_t workers = options.trace ? 1 : std::min(options.workers, options.count());
+  const size_t workers = options.setup.tracing ? 1 : std::min(options.workers, options.count());
   for (size_t slot = 0; slot < workers; ++slot) slots[start_worker(options, totals, slot)] = slot;
   while (!slots.empty()) {
     int status = 0;
     const auto worker = slots.extract(::wait(&status));
     if (status == 0 || worker.empty()) continue;
     const size_t slot = worker.mapped();
-    report_failure(totals, totals.current_seed[slot],
+    report_failure(totals, totals.current_seed[slot], options.setup,
                    {"no crash", WIFSIGNALED(status) ? ::strsignal(WTERMSIG(status)) : "it exited"});
     slots[start_worker(options, totals, slot)] = slot;
   }
@@ -123,7 +123,9 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--first", options.first, "The first of them");
   app.add_option("--seed", options.only, "Run just these");
-  app.add_flag("--trace", options.trace, "Print all that happens");
+  app.add_flag("--trace", options.setup.tracing, "Print all that happens");
+  app.add_option("--intruders", options.setup.intruder_percent,
+                 "The percentage of runs in which one host lies throughout");
   app.add_option("--workers", options.workers, "How many run at once")
       ->check(CLI::Range(size_t{1}, ferry::sim::kMostWorkers));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");

@@ -18,7 +18,7 @@ api::Command command_to(Fill fill) {
 
 Operator::Operator(World& world)
     : world_(world),
-      careless_(world.random.percent(15)),
+      careless_(world.random.percent(world.mix.intruder ? 60 : 15)),
       hasty_(world.random.percent(30)),
       meddle_percent_(world.random.one_of({0, 10, 40})) {}
 

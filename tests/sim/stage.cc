@@ -2,7 +2,7 @@
 
 namespace ferry::sim {
 
-Mix::Mix(Random& random)
+Mix::Mix(Random& random, uint64_t intruder_percent)
     : hosts(random.between(2, 5)),
       guests(random.between(1, 4)),
       controllers(random.between(1, 3)),
@@ -19,6 +19,11 @@ Mix::Mix(Random& random)
       access_interval(random.scale(8ms, 300ms)),
       write_percent(random.one_of({0, 10, 50, 100})),
       zeroing_percent(random.one_of({0, 15, 15, 80})),
-      storm(random.scale(2s, 16s)) {}
+      storm(random.scale(2s, 16s)),
+      intruder(random.percent(intruder_percent)) {
+  if (!intruder) return;
+  hosts = std::max<size_t>(hosts, 3);
+  storm += 10s;  // time for a silence, a declaration and a return
+}
 
 }  // namespace ferry::sim

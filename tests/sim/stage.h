@@ -12,7 +12,7 @@ namespace ferry::sim {
 
 // The conditions of one run, apart from its faults.
 struct Mix {
-  explicit Mix(Random& random);
+  Mix(Random& random, uint64_t intruder_percent);
 
   size_t hosts;
   size_t guests;
@@ -31,6 +31,14 @@ struct Mix {
   uint64_t write_percent;
   uint64_t zeroing_percent;  // of the writes
   Duration storm;            // for how long new faults and jobs come
+  // One host lies throughout the storm, and the other faults are those that give a liar its chance.
+  bool intruder;
+};
+
+// What the command line asks of every run.
+struct Setup {
+  bool tracing = false;
+  uint64_t intruder_percent = 10;  // of the runs
 };
 
 // Thrown when a check fails. It ends the run.
@@ -41,7 +49,8 @@ struct Violation {
 
 // What every part of a run shares.
 struct Stage {
-  Stage(uint64_t seed, bool tracing) : random(seed), mix(random), tracing(tracing) {}
+  Stage(uint64_t seed, Setup setup)
+      : random(seed), mix(random, setup.intruder_percent), tracing(setup.tracing) {}
 
   void reach(Path path) {
     ++paths[path.index];

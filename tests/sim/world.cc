@@ -13,7 +13,7 @@ constexpr Duration kRestLimit = 600s;
 
 }  // namespace
 
-World::World(uint64_t seed, bool tracing) : Stage(seed, tracing) {
+World::World(uint64_t seed, Setup setup) : Stage(seed, setup) {
   for (Node node = 0; node < mix.hosts; ++node) {
     const uint64_t guests = mix.roomy ? 4 * kMostGuests : random.between(1, 2);
     machines.emplace_back(*this, node, guests * kMostPages);

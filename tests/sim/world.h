@@ -3,6 +3,7 @@
 #include "tests/sim/checker.h"
 #include "tests/sim/conduct.h"
 #include "tests/sim/fault_injector.h"
+#include "tests/sim/liar.h"
 #include "tests/sim/operator.h"
 
 namespace ferry::sim {
@@ -12,7 +13,7 @@ namespace ferry::sim {
 struct World : Stage {
   static constexpr size_t kMostGuests = 6;
 
-  World(uint64_t seed, bool tracing);
+  World(uint64_t seed, Setup setup);
 
   // Throws a Violation if a promise is broken.
   void run();
@@ -31,6 +32,7 @@ struct World : Stage {
   std::deque<Controller> controllers;
   Conduct conduct{*this};
   FaultInjector fault_injector{*this};
+  Liar liar{*this};
   Operator person{*this};
 
  private:
