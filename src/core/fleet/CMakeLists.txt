@@ -19,7 +19,7 @@ ferry_library(ferry_fleet
 ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 
 ferry_test(fleet_test
-  cell_test.cc resync_test.cc dead_ends_test.cc decisions_test.cc jobs_test.cc verdicts_test.cc
+  cell_test.cc resync_test.cc dead_ends_test.cc decisions_test.cc jobs_test.cc lies_test.cc verdicts_test.cc
   planner/planner_test.cc real_vms_test.cc roll_policy_test.cc rolls_test.cc routes_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

@@ -270,6 +270,7 @@ Reply destroy(Model& model, const Vm& vm) {
   reply.mutable_vm()->set_state(api::Vm::deleting);
   reply.mutable_vm()->clear_reason();
   model.edit(vm).wish = vm.status->vanished ? Wish::kGiveUp : Wish::kDelete;
+  Observer(model).expect_deletion(vm);
   return reply;
 }
 

@@ -31,7 +31,7 @@ class Judge {
   std::string explain(const Host& host) const;
   // What it must be told of the migrations and images that it lists.
   std::vector<wire::Orders::Verdict> verdicts_for(const Host& host) const;
-  static std::vector<wire::Orders::Delete> deletions_for(const Host& host);
+  std::vector<wire::Orders::Delete> deletions_for(const Host& host) const;
 
   template <typename Entity>
   static bool is_in_store(const Entity& entity) {
@@ -66,6 +66,7 @@ class Judge {
   api::HostState state_of(const Host& host, const HostStatus& status) const;
   static std::optional<wire::Orders::Verdict> completion_of(const Vm& vm,
                                                             const wire::GuestReport& image);
+  bool is_superseded(const Host& host, const Vm& vm, const wire::GuestReport& image) const;
   std::optional<wire::Orders::Verdict> verdict_for(const Migration& migration,
                                                    const wire::MigrationReport& side) const;
 

@@ -104,7 +104,12 @@ bool Judge::destination_gone(const Migration& migration, const Vm* vm) {
 // Whether the guest can't have moved to a host that we don't know of. For a guest that is being
 // deleted or is already lost, that no longer matters.
 bool Judge::is_accounted_for(const Vm& vm) const {
-  return is<Tracked>(observed(vm).whereabouts) || vm.intent->deletes() ||
+  const VmObserved& seen = observed(vm);
+  // If nothing but its host's own word puts it there, a host that is yet to answer may dispute
+  // that.
+  const bool may_be_disputed =
+      !seen.is_corroborated && !seen.in_store && model_.cell->hosts_are_listed;
+  return (is<Tracked>(seen.whereabouts) && !may_be_disputed) || vm.intent->deletes() ||
          vm.status->recorded.life == Life::LOST ||
          (model_.cell->resynced && model_.cell->hosts_are_listed);
 }
@@ -211,7 +216,7 @@ Facts Judge::facts_of(const Migration& migration, const Vm& vm) {
 
 MigrationStatus Judge::status_of(const Migration& migration) const {
   MigrationStatus status = *migration.status;
-  status.listed = true;
+  status.listed = !observed(migration).is_contradicted;
   status.committed = observed(migration).committed_at > 0;
   status.stall_s = migration.progress->figures.stall_s();
   status.ranges_missing = migration.progress->figures.missing_ranges_size();
@@ -242,6 +247,7 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
 
   const Rule& rule =
       decide(Question::kEnding, facts_of(migration, vm) | when(!abort.empty(), kAborting));
+  status.unconfirmed = !seen.is_vouched;
   if (rule.answer == Answer::kInFlight) {
     status.state = state_in_flight(migration);
     status.reason.clear();
@@ -255,7 +261,7 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
   } else {
     const bool aborted = rule.answer == Answer::kAborted;
     const bool is_doubtful = (rule.all_of & kGuestMovedOn) != 0 || seen.reported_late;
-    status.unconfirmed = is_doubtful && !before.listed && !seen.in_store;
+    status.unconfirmed |= is_doubtful && !before.listed && !seen.in_store;
     const std::string reason = rule.all_of & kSourceAborted  ? seen.source.reason
                                : rule.all_of & kOvertaken    ? "another migration moved the guest"
                                : rule.all_of & kGuestMovedOn ? "the guest has since moved on"

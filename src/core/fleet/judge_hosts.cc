@@ -85,7 +85,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
     add(image.spec());
     status.has_disobedient_guest |= disobeys(image.condition());
     const Vm* vm = images[index++];
-    status.has_guest_orders |= vm && vm->status->recorded.life == Life::DELETING;
+    status.has_guest_orders |= vm == nullptr || vm->status->recorded.life == Life::DELETING;
     status.keeps_only_lost_images &=
         is_kept(image.state()) && vm && vm->status->recorded.life == Life::LOST;
   }
@@ -188,18 +188,39 @@ std::optional<Orders::Verdict> Judge::verdict_for(const Migration& migration,
     return verdict(spec.id(), Orders::Verdict::ABORT,
                    status.ended() ? status.reason : status.abort_reason);
   }
-  if (side.role() == wire::DESTINATION || vm == nullptr || !destination_gone(migration, vm) ||
-      !is_accounted_for(*vm)) {
+  const bool is_known = vm ? is_accounted_for(*vm) : model_.deleted->contains(spec.vm().vm());
+  if (side.role() == wire::DESTINATION || !is_known || !destination_gone(migration, vm)) {
     return std::nullopt;
   }
   const auto is_proven_complete = [&](const wire::GuestReport& image) {
-    return image.leaving_by() == spec.id() && completion_of(*vm, image);
+    return vm && image.leaving_by() == spec.id() && completion_of(*vm, image);
   };
   if (std::ranges::any_of(migration.source->report->guests(), is_proven_complete)) {
     return std::nullopt;
   }
   return verdict(spec.id(), Orders::Verdict::DESTINATION_DEAD,
                  why_gone(*migration.destination, spec.destination_incarnation()));
+}
+
+// Whether the source took the guest back and sent it elsewhere, so that an orphaned image is
+// useless. The host ignores the verdict if the image has ever run. Otherwise the image is the
+// refusal that a committed source needs to resume the guest, so a third host's claim to run it is
+// not enough.
+bool Judge::is_superseded(const Host& host, const Vm& vm, const wire::GuestReport& image) const {
+  if (image.state() != wire::GuestReport::ORPHANED || !vm.status->runs_whole ||
+      vm.status->recorded.generation < image.generation() || observed(vm).contender) {
+    return false;
+  }
+  const auto awaits_refusal = [&](const Copy& copy) {
+    return copy.host->report->guests(copy.index).leaving_by() == image.arrived_by();
+  };
+  const auto source_is_unheard = [&](const wire::MigrationReport& side) {
+    const Host* source = find(model_.hosts(), side.spec().source());
+    return side.spec().id() == image.arrived_by() && source &&
+           is<Unheard>(observed(*source).liveness);
+  };
+  return std::ranges::none_of(observed(vm).copies, awaits_refusal) &&
+         std::ranges::none_of(host.report->orphans(), source_is_unheard);
 }
 
 // A quarantined host is told to free no image until an operator has looked at it.
@@ -209,10 +230,7 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
     const Vm* vm = seen.images[index++];
     if (vm == nullptr || seen.quarantined) continue;
-    // The source took the guest back and sent it elsewhere, so this image is useless. The host
-    // ignores the verdict if the image has ever run.
-    if (image.state() == wire::GuestReport::ORPHANED && vm->status->runs_whole &&
-        vm->status->recorded.generation >= image.generation()) {
+    if (is_superseded(host, *vm, image)) {
       verdicts.push_back(verdict(image.arrived_by(), Orders::Verdict::SUPERSEDED, ""));
     }
     const auto completion = completion_of(*vm, image);
@@ -236,11 +254,13 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   return verdicts;
 }
 
-std::vector<Orders::Delete> Judge::deletions_for(const Host& host) {
+std::vector<Orders::Delete> Judge::deletions_for(const Host& host) const {
   std::vector<Orders::Delete> deletions;
   for (int index = 0; const Vm* vm : observed(host).images) {
     const wire::GuestReport& image = host.report->guests(index++);
-    if (vm == nullptr || !vm->intent->deletes() || observed(host).quarantined) continue;
+    const bool is_unwanted =
+        vm ? vm->intent->deletes() : model_.deleted->contains(image.spec().vm());
+    if (!is_unwanted || observed(host).quarantined) continue;
     deletions.emplace_back().set_vm(image.spec().vm());
     deletions.back().set_generation(image.generation());
   }

@@ -213,6 +213,7 @@ class Model {
   Settings settings;
   Part<CellObserved, Observer> cell;
   Part<Peaks, Observer> peaks;
+  Part<std::set<std::string>, Observer> deleted;  // the guests that this leader was asked to delete
   Part<Totals, Reconciler> totals;
 
   Effects outbox;                       // what Cell::poll has yet to hand out

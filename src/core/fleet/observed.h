@@ -94,6 +94,7 @@ struct Place {
 struct Unconfirmed {};  // it is from the store or a frozen image, so the guest may have moved on
 struct Unproven {       // a host claims it, and the store's record names other hosts
   std::vector<const Host*> overruled;  // those hosts, which may yet contradict the claim
+  bool has_run = false;                // it would be Tracked, but for them
 };
 struct Tracked {};  // the guest was seen in this term, and goes nowhere without our knowing
 using Whereabouts = std::variant<Unconfirmed, Unproven, Tracked>;
@@ -112,6 +113,9 @@ struct VmObserved {
   Place place;
   Whereabouts whereabouts;
   bool is_corroborated = false;  // its place rests on an order of ours, not on one host's claim
+  // The host that won the guest in a dispute. It is believed about its image and our moves alone.
+  const Host* contender = nullptr;
+  std::set<const Host*> displaced;  // hosts that lost a dispute by being called dead
   std::vector<Copy> copies;
   uint64_t whole_generation = 0;  // the latest known to have held every page
   std::string death;              // what a host said when an image of it went
@@ -143,6 +147,10 @@ struct MigrationObserved {
   // A host first told of it after that host's first report of the term. An earlier leader's move
   // would have been in the first, so this one is from an old disk, or invented.
   bool reported_late = false;
+  // A leader or a host with a part in the guest has told of it. Any other move is kept only so that
+  // its host gets a verdict: it is not shown, and says nothing of the guest.
+  bool is_vouched = true;
+  bool is_contradicted = false;  // it is not vouched for, and another host gives its id to another
 };
 
 struct CellObserved {

@@ -205,11 +205,10 @@ void Observer::declare_dead(const Host& host) { note_death(host, DeclaredDead{})
 
 void Observer::note_death(const Host& host, Liveness death) {
   observed(host).liveness = death;
-  for (const Vm* vm : observed(host).images) {
-    if (vm) observed(host).inherited.emplace(vm->id);
-  }
+  // If it returns, it may still have the guests that it has a part in, and no others.
+  for (const Vm* vm : *host.vms) observed(host).inherited.emplace(vm->id);
   for (const Migration* migration : *host.migrations) {
-    observed(host).inherited.insert(migration->spec.vm().vm());
+    if (is_party(host, **migration->vm)) observed(host).inherited.insert(migration->spec.vm().vm());
   }
   // Only a report that answers later orders can show that the host is alive after all.
   observed(host).believe_from = model_.ask(host);
@@ -287,7 +286,7 @@ void Observer::note_resync() {
     return;
   }
   for (const auto& [id, vm] : model_.vms()) {
-    if (!is<Tracked>(observed(vm).whereabouts)) model_.touch(vm);
+    if (!is<Tracked>(observed(vm).whereabouts) || !vm.status->runs_whole) model_.touch(vm);
   }
 }
 

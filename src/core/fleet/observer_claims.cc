@@ -9,6 +9,7 @@ using wire::Outcome;
 
 constexpr size_t kRefusalsAnnounced = 100;   // for each host, in one term
 constexpr size_t kMostUnknownGuests = 4096;  // likewise
+constexpr size_t kDeletionsRemembered = 100'000;
 constexpr Duration kSampleTime = 200ms;
 
 bool is_sound(const wire::VmSpec& spec) {
@@ -56,7 +57,13 @@ bool is_live_claim(const Host& host, const Vm& vm, const Guest& image) {
 // A move that this leader ordered has started the guest, so two hosts agree on where it was.
 void corroborate(VmObserved& guest) {
   guest.is_corroborated = true;
+  guest.contender = nullptr;
   guest.whereabouts = Tracked{};
+}
+
+bool is_seen_running(const VmObserved& guest) {
+  const Unproven* unproven = std::get_if<Unproven>(&guest.whereabouts);
+  return unproven ? unproven->has_run : is<Tracked>(guest.whereabouts);
 }
 
 Place arrival_by(const Migration& migration) {
@@ -149,6 +156,9 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     const bool is_past = image.generation() < observed(*vm).place.generation && !is_live;
     const bool believed = !has_started(image) || is_past || admit(host, *vm);
     if (!believed && !(is_live && may_dispute(host, *vm))) continue;
+    if (vm->intent->deletes() && !is_party(host, *vm) &&
+        !observed(host).inherited.contains(vm->spec->vm()))
+      continue;
     observed(*vm).copies.push_back(
         {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
     model_.touch(*vm);
@@ -158,20 +168,41 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
   return changed;
 }
 
+// A host that has no part in the guest is told to delete its image too, but is not waited for.
+void Observer::expect_deletion(const Vm& vm) {
+  std::set<std::string>& deleted = model_.deleted.value_;
+  if (deleted.size() == kDeletionsRemembered) deleted.erase(deleted.begin());
+  deleted.emplace(vm.id);
+  for (const auto& [id, host] : model_.hosts()) {
+    if (is<Heard>(observed(host).liveness)) observed(host).inherited.erase(vm.spec->vm());
+  }
+  std::erase_if(observed(vm).copies, [&](const Copy& copy) {
+    if (is_party(*copy.host, vm)) return false;
+    observed(*copy.host).images[copy.index] = nullptr;
+    model_.touch(*copy.host);
+    return true;
+  });
+}
+
 // Whether a host may contest a guest that we place elsewhere. It may if the guest was in its first
 // report, since a liar may merely have reported sooner; but not once a move that we ordered has
-// confirmed the guest's place.
+// confirmed the guest's place. A loss is final, except to a host that was called dead with the
+// guest.
 bool Observer::may_dispute(const Host& host, const Vm& vm) const {
-  return observed(host).inherited.contains(vm.spec->vm()) && !observed(vm).is_corroborated;
+  const VmObserved& seen = observed(vm);
+  return observed(host).inherited.contains(vm.spec->vm()) && !seen.is_corroborated &&
+         (vm.status->recorded.life != Life::LOST || seen.displaced.contains(&host));
 }
 
 // Moves a contested guest to this host, once the host where we place it has reported without it.
 bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
   VmObserved& seen = observed(vm);
   const HostObserved& other = observed(*seen.place.host);
-  const bool answered = is<PoweredOff, DeclaredDead>(other.liveness) ||
-                        (is<Heard>(other.liveness) && other.as_of >= seen.place.learned_at);
-  if (!answered || seen.latest_copy() != nullptr || vm.status->moving) return false;
+  const bool is_dead = is<PoweredOff, DeclaredDead>(other.liveness);
+  const bool answered = is<Heard>(other.liveness) && other.as_of >= seen.place.learned_at;
+  if (!(is_dead || answered) || seen.latest_copy() != nullptr || vm.status->moving) return false;
+  displace(seen, *seen.place.host);
+  seen.contender = &host;
   seen.place = {&host, observed(host).incarnation, image.generation()};
   seen.whole_generation = 0;
   return true;
@@ -186,10 +217,10 @@ const Migration* Observer::find_migration(const Host& host, std::string_view id)
 bool Observer::is_party(const Host& host, const Vm& vm) const {
   const Place& place = observed(vm).place;
   return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
-           return (move->source == &host || move->destination == &host) &&
-                  (move->intent->ours() || observed(*move).in_store ||
-                   move->id == place.arrived_by ||
-                   (observed(*move).source.seen && move->spec.generation() >= place.generation));
+           const MigrationObserved& seen = observed(*move);
+           return (move->source == &host || move->destination == &host) && seen.is_vouched &&
+                  (move->intent->ours() || seen.in_store || move->id == place.arrived_by ||
+                   (seen.source.seen && move->spec.generation() >= place.generation));
          });
 }
 
@@ -200,8 +231,7 @@ bool Observer::admit(const Host& host, const Vm& vm) {
   if (!observed(host).inherited.contains(vm.spec->vm())) return refuse(host, *vm.spec);
   const Unproven* doubt = std::get_if<Unproven>(&seen.whereabouts);
   if (doubt && contains(doubt->overruled, &host)) return true;
-  const Copy* placed = seen.latest_copy();
-  if (is<Tracked>(seen.whereabouts) || (placed && placed->is_live)) return refuse(host, *vm.spec);
+  if (is_seen_running(seen)) return refuse(host, *vm.spec);
   // The store may be old, and the hosts that it names dead, so we can't wait for them.
   if (is<Unconfirmed>(seen.whereabouts) && seen.in_store) {
     Unproven unproven{{seen.place.host}};
@@ -213,16 +243,24 @@ bool Observer::admit(const Host& host, const Vm& vm) {
   return true;
 }
 
-bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role,
-                     bool started) {
-  if (!is_sound(spec, role, host)) return false;
+Observer::Credit Observer::credit(const Host& host, const wire::MigrationSpec& spec,
+                                  wire::Role role, bool started) {
+  const auto full_if = [](bool is_believed) { return is_believed ? Credit::kFull : Credit::kNone; };
+  if (!is_sound(spec, role, host)) return Credit::kNone;
   const Migration* known = find_migration(host, spec.id());
-  if (known) {
-    if (!is_same_move(known->spec, spec)) return refuse(host, spec.vm());
-    if (known->status->ended() || known->intent->ours()) return true;
+  if (known && !is_same_move(known->spec, spec)) {
+    if (observed(*known).is_vouched) return full_if(refuse(host, spec.vm()));
+    // The first to tell of an id may be the liar, so we start again with the next report.
+    observed(*known).is_contradicted = true;
+    model_.touch(*known);
+    return Credit::kNone;
+  }
+  if (known && known->intent->ours()) return Credit::kFull;
+  if (known && known->status->ended()) {
+    return observed(*known).is_vouched ? Credit::kFull : Credit::kUnvouched;
   }
   const Vm* vm = find(model_.vms(), spec.vm().vm());
-  if (vm == nullptr) return admit_unknown(host, spec.vm());
+  if (vm == nullptr) return full_if(admit_unknown(host, spec.vm()));
   const VmObserved& seen = observed(*vm);
   const uint64_t latest = seen.place.generation;
   const bool is_past = spec.generation() < latest && (!started || spec.generation() + 1 < latest);
@@ -230,13 +268,26 @@ bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Ro
   const bool is_prepared = role == wire::DESTINATION && !started && spec.generation() == latest &&
                            latest <= seen.whole_generation && spec.source() == seen.place.host->id;
   const bool brought_it = spec.id() == seen.place.arrived_by && spec.generation() + 1 == latest;
-  if (!is_past && !is_prepared && !brought_it) return admit(host, *vm);
+  // A contender ran the guest and listed no move of it away, so only we can have ordered one since.
+  const bool is_contender = seen.contender == &host && !(known && observed(*known).is_vouched);
+  if (!is_past && !is_prepared && !brought_it) {
+    return full_if(is_contender ? refuse(host, spec.vm()) : admit(host, *vm));
+  }
+  if (known ? observed(*known).is_vouched
+            : !is_seen_running(seen) && observed(host).inherited.contains(spec.vm().vm()))
+    return Credit::kFull;
+  if (is_party(host, *vm) && !is_contender) return Credit::kFull;
   // A move that we have never heard of is an earlier leader's, or an invention.
-  return known || is_party(host, *vm) || observed(host).inherited.contains(spec.vm().vm());
+  const bool may_be_old =
+      known || is_contender || observed(host).inherited.contains(spec.vm().vm());
+  return may_be_old ? Credit::kUnvouched : Credit::kNone;
 }
 
 // Nobody can deny a guest that only this host tells of, so a limit keeps it from filling the store.
 bool Observer::admit_unknown(const Host& host, const wire::VmSpec& vm) {
+  // Only a host that was unheard or called dead at a guest's deletion may bring it back.
+  if (model_.deleted->contains(vm.vm()) && !observed(host).inherited.contains(vm.vm()))
+    return false;
   size_t& introduced = observed(host).introduced;
   if (std::max(introduced, host.vms->size()) >= kMostUnknownGuests) return refuse(host, vm);
   ++introduced;
@@ -279,10 +330,18 @@ void Observer::confirm(const Vm& vm) {
     return is<Unheard, RememberedDead>(observed(*host).liveness) ||
            std::ranges::count(seen.copies, host, &Copy::host) > 0;
   };
-  const Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
-  if (!unproven || std::ranges::none_of(unproven->overruled, may_object)) {
-    seen.whereabouts = Tracked{};
+  Unproven* unproven = std::get_if<Unproven>(&seen.whereabouts);
+  if (unproven) {
+    unproven->has_run = true;
+    if (std::ranges::any_of(unproven->overruled, may_object)) return;
+    for (const Host* host : unproven->overruled) displace(seen, *host);
   }
+  seen.whereabouts = Tracked{};
+}
+
+// A host that loses a guest by being called dead may be alive, and still have it.
+void Observer::displace(VmObserved& guest, const Host& host) {
+  if (is<PoweredOff, DeclaredDead>(observed(host).liveness)) guest.displaced.insert(&host);
 }
 
 void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
@@ -299,6 +358,7 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
   if (unproven && contains(unproven->overruled, &host) && is_live_claim(host, vm, image)) {
     if (seen.place.host != &host && seen.place.generation >= here.generation) {
       refuse(*seen.place.host, *vm.spec);
+      seen.contender = &host;
     }
     seen.place = here;
     seen.whole_generation = 0;
@@ -321,17 +381,18 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
   confirm(vm);
 }
 
-const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
+const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec, Credit credit) {
   const Migration* known = find_migration(host, spec.id());
   const Migration& migration = known ? *known : add_migration(spec, /*has_guest=*/true);
   if (!known) observed(migration).reported_late = host.status->as_of > 0;
+  observed(migration).is_vouched = credit == Credit::kFull;
   // It was lost with a guest that was then deleted, and a host that was called dead runs it still.
   if (!*migration.vm && migration.status->state == api::Migration::lost) {
     const Vm* vm = find(model_.vms(), spec.vm().vm());
     if (vm && is<Tracked>(observed(*vm).whereabouts)) model_.attach(migration, vm);
   }
   model_.touch(migration);
-  if (const Vm* vm = *migration.vm) {
+  if (const Vm* vm = *migration.vm; vm && credit == Credit::kFull) {
     // Only a guest with all of its pages is moved.
     note_started(*vm, {migration.source, spec.source_incarnation(), spec.generation()});
     observed(*vm).whole_generation = std::max(observed(*vm).whole_generation, spec.generation());
@@ -340,8 +401,9 @@ const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& sp
 }
 
 void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
-  if (!admit(host, report.spec(), report.role(), report.committed())) return;
-  const Migration& migration = adopt(host, report.spec());
+  const Credit given = credit(host, report.spec(), report.role(), report.committed());
+  if (given == Credit::kNone) return;
+  const Migration& migration = adopt(host, report.spec(), given);
   MigrationObserved& seen = observed(migration);
   const bool at_source = report.role() == wire::SOURCE;
   (at_source ? seen.source : seen.destination).seen = true;
@@ -354,7 +416,7 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   if (report.committed() && seen.committed_at == 0) {
     seen.committed_at = model_.ask(*migration.destination);
   }
-  if (*migration.vm == nullptr) return;
+  if (*migration.vm == nullptr || !seen.is_vouched) return;
 
   VmObserved& guest = observed(**migration.vm);
   if (auto* unproven = std::get_if<Unproven>(&guest.whereabouts);
@@ -409,9 +471,10 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                                  spec.generation() < observed(*vm).place.generation
                            : observed(host).in_store;
   if (outdated && !model_.migrations().contains(spec.id())) return;
-  if (!admit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED)) return;
+  const Credit given = credit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED);
+  if (given == Credit::kNone) return;
 
-  const Migration& migration = adopt(host, spec);
+  const Migration& migration = adopt(host, spec, given);
   const bool at_source = outcome.role() == wire::SOURCE;
   auto& side = at_source ? observed(migration).source : observed(migration).destination;
   if (std::exchange(side.result, outcome.result()) == outcome.result()) return;
@@ -427,7 +490,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                                              outcome.missing_ranges().end());
   }
   vm = *migration.vm;
-  if (vm == nullptr) return;
+  if (vm == nullptr || given != Credit::kFull) return;
 
   VmObserved& guest = observed(*vm);
   const uint64_t next = spec.generation() + 1;

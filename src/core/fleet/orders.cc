@@ -86,7 +86,8 @@ Orders orders_for(const Model& model, const Host& host) {
   orders.set_service(service_for(host));
   if (host.status->has_guest_orders) {
     for (const Vm* vm : *host.vms) add_guest(*vm, orders);
-    for (auto& deletion : Judge::deletions_for(host)) *orders.add_remove() = std::move(deletion);
+    for (auto& deletion : Judge(model).deletions_for(host))
+      *orders.add_remove() = std::move(deletion);
   }
   for (const Migration* migration : *host.migrations) {
     add_migration(host, *migration, orders);
