@@ -49,7 +49,8 @@ put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
 put deploy/grafana/ferry.json usr/share/ferry/grafana.json
-put_in $DOC docs/security.md docs/reference/{cli,agent,controller}.md docs/guides/{deployment,runbook}.md docs/reference/openapi.yaml
+put_in $DOC docs/security.md docs/reference/{{cli,agent,controller}.md,openapi.yaml}
+put_in $DOC docs/guides/{deployment,runbook}.md
 put deploy/package/copyright $DOC/copyright
 
 { cat docs/reference/cli.md && printf '\n## Reference\n' && command_reference; } |

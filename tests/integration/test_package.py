@@ -1,5 +1,6 @@
 """The Debian package, unpacked: what is in it works as the deployment guide says."""
 
+import re
 import subprocess
 
 import pytest
@@ -34,6 +35,15 @@ def test_an_example_configuration_lacks_only_its_certificate(tree, tmp_path, par
     command = ["ferry-store", "run"] if part == "store" else [f"ferry-{part}"]
     done = run(tree / "usr/bin" / command[0], *command[1:], "--config", tmp_path / "example.toml")
     assert "/nonexistent/" in done.stderr
+
+
+def test_the_units_run_only_programs_that_installing_the_package_brings(tree):
+    (package,) = tree.parent.glob("*.deb")
+    depends = run("dpkg-deb", "--field", package, "Depends").stdout.replace(",", " ").split()
+    debian_packages = {"/bin/kill": "procps"}  # a minimal Debian lacks it
+    for unit in (tree / "lib/systemd/system").glob("*.service"):
+        for program in re.findall(r"^Exec\w+=(\S+)", unit.read_text(), re.MULTILINE):
+            assert (tree / program[1:]).exists() or debian_packages[program] in depends
 
 
 def test_ferry_qemu_finds_its_library(tree):
