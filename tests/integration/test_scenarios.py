@@ -41,15 +41,19 @@ class Entry:
         self.outcome = Future()  # the finished process, or the reason that it was not started
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
         real_vms = sum(guest.is_linux for guest in self.plan.guests.values())
-        self.cores = min(CORES, 4 + processes // 30 + real_vms // 2)
         data_gib = sum(guest.data_bytes for guest in self.plan.guests.values()) / 2**30
+        # Small scenarios mostly wait: they were measured to use 0.2 to 1.7 cores on average.
+        is_small = processes < 30 and data_gib <= 1.2
+        self.cores = min(CORES, (2 if is_small else 4) + processes // 30 + real_vms // 2)
         faults_s = sum(fault.for_s or 0 for fault in self.plan.scenario.faults)
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
 
-    def rank(self):
-        """On a roomy machine the widest go first: later, they would wait for it to empty."""
+    def rank(self, memory_mib):
+        """A roomy machine starts with the largest, so that the small ones fill the gaps at the end.
+        Any other starts with the shortest, so that as many as possible fit in the time."""
         if ROOMY:
-            return self.cores < CORES, self.path != DEMO, -self.cores, -self.guessed_s
+            share = max(self.cores / CORES, self.plan.memory_mib / memory_mib)
+            return self.cores < CORES, -share * self.guessed_s
         return self.path != DEMO, self.guessed_s
 
 
@@ -63,7 +67,7 @@ class Scheduler:
         threading.Thread(target=self._schedule, daemon=True).start()
 
     def _schedule(self):
-        waiting = sorted(self.entries.values(), key=Entry.rank)
+        waiting = sorted(self.entries.values(), key=lambda entry: entry.rank(self._memory_mib))
         with self._changed:
             while waiting := [entry for entry in waiting if not self._decide(entry)]:
                 self._changed.wait()
