@@ -276,7 +276,7 @@ class Agents(Testbed):
 def midway(mode="POSTCOPY", hold=(), mib=1024, **guest):
     """A guest that runs on `b` with many pages missing. It can't finish before `bed.release()`.
 
-    In post-copy, pages are in flight. In hybrid mode, no provisional copy has been reviewed yet.
+    In post-copy, pages are in flight. In hybrid mode, the final dirty sync has not happened yet.
     """
     point = "half" if mode == "POSTCOPY" else "postcopy"
     bed = Agents(hold=sorted({point, *hold}))
