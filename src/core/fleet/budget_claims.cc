@@ -35,7 +35,7 @@ api::BudgetPlaces BudgetClaims::claim(uint64_t id, const Places& moving) {
   claimed_.clear();
   api::BudgetPlaces claim;
   claim.set_claim(id);
-  if (!granted_.empty()) return claim;  // the planner has yet to use the last one
+  if (!granted_.empty()) return claim;  // the planner has yet to use the last grant
   for (const auto& [group, request] : waiting_) {
     const uint32_t places =
         std::min(request.places, room(request.max_moving, count_in(moving, group)));

@@ -14,7 +14,8 @@ namespace ferry::fleet {
 namespace {
 
 constexpr Duration kTickInterval = 100ms;
-// With nothing changed the planner still runs, this many times less often, to see flows ending.
+// If nothing has changed, the planner runs this many times less often. It must still run, to notice
+// flows that are about to end.
 constexpr int kIdlePlanFactor = 3;
 // Planning a wave costs time in proportion to the hosts and guests, so a large cell does it less
 // often, and in between only starts moves.
@@ -57,13 +58,13 @@ struct Cell::Parts {
   Model model;
   Observer observer{model};
   Reconciler reconciler{model};
-  std::vector<std::string> writing;  // the keys of the writes that are out
-  Effects held;                      // until those have been applied
+  std::vector<std::string> writing;  // the keys of the writes that the store has yet to confirm
+  Effects held;                      // held back until those writes are confirmed
   Time ticked_at;
   Time planned_at;
   Time waved_at;
 
-  // Every input ends here, so the status is always that of the latest.
+  // Every input ends with this, so the status always reflects the latest input.
   void settle() {
     reconciler.run();
     for (const Host* host : std::exchange(model.newcomers, {})) join_covering_job(model, *host);
@@ -194,7 +195,7 @@ void Cell::handle_approval(const MigrationId& id, const std::string& failure, Ti
   parts_->settle();
 }
 
-// Whatever was decided goes out only once everything decided with it, or before it, is recorded.
+// An effect goes out only once every record decided with it, or before it, is in the store.
 Effects Cell::poll(Time now) {
   Model& model = parts_->model;
   model.advance_to(now);

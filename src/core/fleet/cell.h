@@ -28,8 +28,9 @@ class Cell {
   // Whether the host says that it has obeyed a later leader, or another one in this term. Handling
   // such a report ends the term, so a caller that may be lied to must limit how often it does.
   bool is_superseded_in(const wire::Report& report) const;
-  // The caller has checked that it comes from the host that it names. Returns a report that is no
-  // longer needed, which is best freed on the thread that made it: that costs as much as the rest.
+  // The caller has checked that the report comes from the host that it names. Returns a report that
+  // is no longer needed. Free that on the thread that made it, because freeing costs as much as
+  // handling.
   wire::Report handle_report(wire::Report report, Time now);
   // Each command gets exactly one reply, once what it did is recorded. A job's names that this cell
   // doesn't know are ignored, and the reply is not_found if it knows none.
@@ -54,8 +55,9 @@ class Cell {
   // When poll() will next plan, if anything has changed since it last did. For fake time.
   Time next_plan_at() const;
 
-  // All that may ever be given a guest. Call it before any other input, and again when it changes.
-  // Without it, a guest that this leader has never seen is at worst presumed lost.
+  // Lists every host that may ever be given a guest. Call it before any other input, and again when
+  // the list changes. Without it, a guest that this leader has never seen is at worst presumed
+  // lost.
   void set_hosts(const std::vector<ListedHost>& hosts);
   // They must have passed check_rules(). Call it before the first poll(), and when they change.
   void set_rules(api::Rules rules);
@@ -69,10 +71,11 @@ class Cell {
   // By its id, or by a name that only one guest has.
   std::optional<api::Vm> vm(const VmId& id_or_name) const;
   std::optional<api::Migration> migration(const MigrationId& id) const;
-  // Only the names of `waiting` count. A job that has ended lists all that it kept.
+  // `waiting` picks a page of the job's waiting guests, and its filters are ignored. A job that has
+  // ended lists all the guests that it left.
   std::optional<api::Job> job(const JobId& id, const Query& waiting = {}) const;
   std::vector<api::Host> hosts(const Query& query = {}) const;
-  // Guests of one name are never parted, so there may be more than the limit.
+  // Guests that share a name stay on one page, so there may be more than the limit.
   std::vector<api::Vm> vms(const Query& query = {}) const;
   std::vector<api::Migration> migrations(const Query& query = {}) const;
   std::vector<api::Job> jobs(const Query& query = {}) const;

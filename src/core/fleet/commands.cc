@@ -180,7 +180,7 @@ const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
   return best;
 }
 
-// Why the first host that is in service can't take the guest, in brackets.
+// For an error message: why the first host in service can't take the guest, in brackets.
 std::string example_objection(const Model& model, const wire::VmSpec& spec) {
   for (const auto& [id, host] : model.hosts()) {
     if (!host.status->reachable || !host.status->takes_guests) continue;

@@ -27,7 +27,7 @@ enum Fact : Facts {
   kTrailEnded = 1ULL << 10,
   kCouldThaw = 1ULL << 11,     // a frozen image may yet be told to run
   kAccountedFor = 1ULL << 12,  // it can't have gone anywhere that we don't know of
-  kResyncOver = 1ULL << 13,    // every host has answered, or we have waited as long as is any use
+  kResyncOver = 1ULL << 13,    // every host has answered, or the wait for them has run out
   kHostOverdue = 1ULL << 14,   // a host that it depends on has long been silent
   kAlive = 1ULL << 15,         // the answer to kLife was kLives
   kSettled = 1ULL << 16,
@@ -88,7 +88,7 @@ struct Rule {
 
 std::span<const Rule> rules();
 
-// The first of the question's rules that fits. The last of each always does.
+// The first of the question's rules that fits. Each question's last rule always fits.
 const Rule& decide(Question question, Facts facts);
 
 // No image of the guest runs, or ever can. This is the rule for `lost`.

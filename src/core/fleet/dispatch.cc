@@ -64,7 +64,7 @@ FlowStage stage_of(const Model& model, const Migration& migration) {
   if (!migration.intent->released && !status.committed && figures.bytes_done() == 0) {
     return FlowStage::kParked;
   }
-  // A channel is also "down" for as long as a prepare takes.
+  // A channel also counts as down while its move is being prepared, which is no pause.
   const bool had_begun =
       status.committed ? status.state == api::Migration::paused : figures.bytes_done() > 0;
   if (had_begun && figures.paused_for_s() >= to_seconds(kLongPause)) return FlowStage::kStalled;
@@ -101,7 +101,7 @@ uint32_t recent_mbit(const Table<Peaks::Recent>& table, const std::string& host,
   return static_cast<uint32_t>(std::clamp(recent->rate * 8e-6, 1.0, 1e9));
 }
 
-// A Layout, and what its indices stand for.
+// The planner's Layout, and the hosts, guests and jobs that its indices stand for.
 class Survey {
  public:
   // A `proposed` job is laid out as if it had been submitted.
@@ -211,7 +211,8 @@ class Survey {
     rules_.add_host(*host.report);
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
-    // A host that keeps a lost guest's image never goes down, so it must not hold the job's place.
+    // A host that keeps a lost guest's image never goes down, so it must not count against the
+    // job's ceiling on hosts.
     const auto kept = [](const auto& guest) { return is_kept(guest.state()); };
     if (job && job->is(api::JobRequest::rolling) && phase == Phase::EMPTYING &&
         host.report->guests_size() > 0 && std::ranges::all_of(host.report->guests(), kept)) {

@@ -58,7 +58,8 @@ struct Effects {
   std::vector<MigrationId> approvals;
   std::vector<api::Event> events;
 
-  // A host has obeyed this term, and not from us. Drop the Cell; lead again only above it.
+  // Set if a host has obeyed another leader in this term. Drop the Cell, and lead again only in a
+  // higher term.
   std::optional<Term> superseded_by;
 };
 

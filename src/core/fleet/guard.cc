@@ -19,7 +19,8 @@ bool any_is_lost(const Model& model) {
   });
 }
 
-// Even if the job has ended, until another takes the host.
+// Whether the host belongs to the job. It still does after the job ends, until another job takes
+// it.
 bool has_host(const Job& job, const Host& host) { return host.intent->record.job() == job.id; }
 
 bool is_on_trial(const Job& job, const Host& host) {

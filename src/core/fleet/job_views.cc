@@ -154,7 +154,7 @@ void add_outlook(const Model& model, const Job& job, api::Job& view) {
     view.set_reason(why_too_early(job.request(), model.unix_time()));
   }
 
-  // A job that is going nowhere has no time left to speak of.
+  // A job that is paused, stuck or waiting shows no time left.
   if (job.state() == api::Job::paused || view.stuck() || job.watch.too_early) return;
   if (job.is(api::JobRequest::rolling)) {
     view.set_time_left_s(time_left_of_roll_s(model, job, view));

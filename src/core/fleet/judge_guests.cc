@@ -75,7 +75,8 @@ std::string Judge::why_gone(const Host& host, uint64_t incarnation) {
   return host.name() + " no longer has the image";
 }
 
-// The source had the image before the migration existed, so any believed report will do.
+// The source had the image before the migration existed, so any report that we believe is new
+// enough.
 bool Judge::source_gone(const Migration& migration, const Vm* vm) {
   const Host& host = *migration.source;
   if (boot_is_over(host, migration.spec.source_incarnation())) return true;
@@ -105,8 +106,7 @@ bool Judge::destination_gone(const Migration& migration, const Vm* vm) {
 // deleted or is already lost, that no longer matters.
 bool Judge::is_accounted_for(const Vm& vm) const {
   const VmObserved& seen = observed(vm);
-  // If nothing but its host's own word puts it there, a host that is yet to answer may dispute
-  // that.
+  // If only its host's own report places it there, a host that is yet to answer may dispute that.
   const bool may_be_disputed =
       !seen.is_corroborated && !seen.in_store && model_.cell->hosts_are_listed;
   return (is<Tracked>(seen.whereabouts) && !may_be_disputed) || vm.intent->deletes() ||
@@ -296,8 +296,8 @@ View::State Judge::state_in_flight(const Migration& migration) {
   return started || witness->state() == wire::TRANSFERRING ? View::postcopy : View::handover;
 }
 
-// A lost migration is judged afresh once its guest proves to be alive. That is all there is to a
-// retraction, which only a false declaration or probe can cause.
+// A lost migration is judged afresh once its guest proves to be alive, which retracts the loss.
+// Only a false declare-dead or power probe can cause that.
 Judge::Verdict Judge::status_of(const Vm& vm) const {
   Verdict verdict = status_of(vm, /*reopen=*/false);
   const auto is_lost = [](const auto& entry) { return entry.second.state == View::lost; };

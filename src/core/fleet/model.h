@@ -48,7 +48,7 @@ class Evidence {
 };
 
 struct HostIntent {
-  records::Host record;  // less what HostStatus::Recorded has
+  records::Host record;  // without the fields in HostStatus::Recorded
   std::optional<uint64_t> evacuated_boot;
   // Lifting a cordon also lifts "safe to reboot", so it is never done from a stored record.
   bool reopen = false;
@@ -60,8 +60,8 @@ struct HostIntent {
 };
 
 struct VmIntent {
-  // What was asked of this leader. A stored wish may be older than the guest's latest life, so it
-  // is no licence to create or destroy.
+  // What an operator asked of this leader. A request read from the store may be out of date, so it
+  // never causes a guest to be created or destroyed.
   enum class Wish { kNone, kCreate, kDelete, kGiveUp } wish = Wish::kNone;
   std::string workload;
   std::string verification;  // the id of the latest that was asked for
@@ -228,7 +228,8 @@ class Model {
 
   void advance_to(Time now);
   Time now() const { return now_; }
-  // The time, less that for which this process was frozen. A host is not to blame for that silence.
+  // The time, not counting any for which this process was frozen, so that our own freeze doesn't
+  // look like the hosts' silence.
   Time awake() const { return now_ - frozen_; }
   Duration silence(const Host& host) const { return awake() - *host.heard_at; }
   double unix_time() const { return leadership.start_unix_s + to_seconds(now_ - leadership.start); }

@@ -163,7 +163,8 @@ struct CellObserved {
   bool isolated = false;      // most hosts have had gaps lately, so the fault is likely ours
 };
 
-// The rest is for showing and for planning. Anybody may read it, but no verdict rests on it alone.
+// The types below are for display and planning. Anybody may read them, but no verdict rests on them
+// alone.
 
 struct Progress {
   const wire::MigrationReport* source = nullptr;  // in each host's latest report

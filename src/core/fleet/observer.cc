@@ -7,7 +7,7 @@
 namespace ferry::fleet {
 namespace {
 
-// A flow that has not advanced for this long tells nothing of its links.
+// A flow that has not advanced for this long says nothing about its links' speed.
 constexpr Duration kFreshRate = 400ms;
 constexpr double kBytesToShowSpeed = 128 * kMiB;
 

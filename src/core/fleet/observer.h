@@ -29,7 +29,7 @@ class Observer {
   // Notes the silences, asks for probes, and measures the links.
   void tick();
 
-  // What this leader is about to order, so that the hosts' answers are taken as answers.
+  // Notes what this leader is about to order, so that the hosts' reports of it are believed.
   const Vm& expect_guest(const wire::VmSpec& spec, const Host& host);
   const Migration& expect_migration(const wire::MigrationSpec& spec);
   void expect_deletion(const Vm& vm);  // observer_claims.cc

@@ -39,7 +39,7 @@ void add_guest(const Vm& vm, Orders& orders) {
   }
 }
 
-// The ticket goes to a side only until it answers, so a late order can't bring a migration back.
+// A side is sent the ticket only until it answers, so a late order can't bring a migration back.
 void add_migration(const Host& host, const Migration& migration, Orders& orders) {
   const MigrationIntent& intent = *migration.intent;
   const MigrationStatus& status = *migration.status;

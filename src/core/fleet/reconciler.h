@@ -14,7 +14,8 @@ class Reconciler {
  public:
   explicit Reconciler(Model& model) : model_(model), totals_(model.totals.value_) {}
 
-  // Takes the stored verdicts as the status before the first. The Observer has loaded the rest.
+  // Loads the stored verdicts as the previous status, for the first run(). The Observer has loaded
+  // the rest.
   void load(const std::vector<records::Record>& records);
   // May erase guests and migrations.
   void run();

@@ -32,7 +32,7 @@ struct Treatment {
   api::Rules::Policy policy;  // the first that selects it; or one with no name
   std::vector<Group> groups;
 
-  // Why it may not be moved at all; else empty.
+  // Why the guest may not be moved at all; empty if it may.
   std::string why_forbidden() const;
   wire::Mode mode(const api::JobRequest& request) const;
   uint32_t bandwidth_mbit(const api::JobRequest& request) const;

@@ -43,7 +43,7 @@ struct Settings {
   Duration resync_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
 
   Duration stuck_prepare = 10s;   // plus 3 s a GiB: then the guest is tried elsewhere
-  Duration stuck_precopy = 120s;  // the same, once there are pages to lose
+  Duration stuck_precopy = 120s;  // the same limit for a pre-copy, which has pages to lose
   Duration stuck_job = 300s;      // without progress, a job needs attention
   Duration plan_interval = 5ms;   // and as much again for each 200 hosts and guests
 

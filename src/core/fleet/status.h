@@ -14,7 +14,7 @@ namespace ferry::fleet {
 using Phase = records::Host;  // for its Phase values
 using Life = records::Vm;     // for its Life values
 
-// An image that is kept for an operator, since the other side of its move was called dead.
+// Whether the image is kept for an operator, since the other side of its move was called dead.
 inline bool is_kept(wire::GuestReport::State state) {
   return state == wire::GuestReport::KEPT || state == wire::GuestReport::ORPHANED;
 }

@@ -75,7 +75,7 @@ void count_flights(const Model& model, const Job& job, api::Job& view) {
   }
 }
 
-// While most of a cell's guests wait, a page of them is found sooner in the index of names.
+// While most of a cell's guests wait, it is quicker to walk the index of names than to sort them.
 std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
   std::vector<const Vm*> guests;
   const double waiting = job.status->waiting_guests;

@@ -59,7 +59,7 @@ Destination::Destination(DestinationRecord& record, PageSet held, PageSet provis
   FERRY_CHECK(phase() != Phase::kNone && bulk_lanes > 0 && lanes_ <= kMaxLanes);
   finder_.set_addresses(spec().source_address(), spec().source_fallback_address());
   puller_.window().set_cap(record_.bandwidth_mbit, now);
-  // The last agent may have died between recording a step and taking it.
+  // The last agent may have died between recording a step and carrying it out.
   if (record_.orphaned && (phase() == Phase::kStarted || phase() == Phase::kRefused)) {
     announce_orphan(now);
   } else if (committed() && phase() != Phase::kLost) {

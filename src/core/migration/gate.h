@@ -23,9 +23,9 @@ struct Install {
   uint64_t first_arrivals = 0;  // copies of pages that had no provisional copy
 };
 
-// Promise 2: the only way for bytes into an incoming image. A page is claimed, then written (by any
-// thread, outside any lock), then held, and only then mapped. A held page is never claimed again,
-// so nothing that the guest could have seen is ever overwritten.
+// Promise 2: the only way for bytes to enter an incoming image. A page is claimed, then written (by
+// any thread, outside any lock), then held, and only then mapped. A held page is never claimed
+// again, so nothing that the guest could have seen is ever overwritten.
 class Gate {
  public:
   // Both sets live in the control block.

@@ -72,8 +72,8 @@ void PageServer::read(const PageRanges& asked, const wire::Fetch& fetch, PageRan
       if (end == page) {
         append_range(data, {page, ++end});
       } else {
-        // A lone range's zeros run on to the end of their hole, so a sparse image takes few
-        // fetches.
+        // If only one range was asked for, report zeros up to the end of their hole, even beyond
+        // the range. A sparse image then takes few fetches.
         if (asked.size() > 1 || again) end = std::min(end, range.end);
         if (provisional && end > range.end) {
           begin_copy({range.end, end});

@@ -15,9 +15,9 @@ constexpr uint64_t kFewDirtyPages = 8;  // post-copy brings these in one round t
 bool another_pass_pays(double dirty, double before, double recopied, double data);
 
 // The source's decisions in hybrid mode: when to have the guest bring its dirty bits up to date (a
-// dirty sync), whether to make another pass, and when to hand over. The guest is never slowed
-// down, so pre-copy ends when it no longer gains on the guest, and post-copy brings what is left.
-// Nothing here bears on safety, and none of it needs to survive a crash.
+// dirty sync), whether to make another pass, and when to hand over. The guest is never throttled,
+// so pre-copy ends when it stops gaining on the guest's writes, and post-copy brings what is left.
+// Safety doesn't depend on any of this, so none of it needs to survive a crash.
 class Precopy {
  public:
   enum class Step { kWait, kSync, kAnotherPass, kHandOver };

@@ -50,7 +50,7 @@ struct Layout {
     uint32_t received_mbit = 0;
   };
 
-  // One that a job has yet to move.
+  // A guest that a job has yet to move.
   struct Guest {
     Index host = 0;
     Index job = 0;

@@ -3,8 +3,8 @@
 namespace ferry::fleet {
 namespace {
 
-// A link with more to spare than this takes one more flow: slowing the others a little costs less
-// than leaving it idle.
+// A link that is less full than this takes one more flow, because slowing the others a little costs
+// less than leaving part of it idle.
 constexpr double kFull = 0.9;
 
 }  // namespace

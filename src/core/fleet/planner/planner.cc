@@ -18,9 +18,11 @@ namespace {
 using Guest = Layout::Guest;
 using FlowStage = Layout::Flow::Stage;
 
-// A host whose backlog takes this share of the job's least time can't afford to wait for a turn.
+// A host is critical if its backlog alone takes this share of the job's shortest possible time.
+// Making it wait for a turn would lengthen the job.
 constexpr double kCriticalShare = 0.7;
-// If all hosts are alike, other aims decide. So its backlog must also be this many times the mean.
+// Its backlog must also be this many times the mean, or every host in a uniform fleet would be
+// critical.
 constexpr double kCriticalOverMean = 1.25;
 constexpr uint32_t kUsualLinkMbit = 10'000;  // for hosts that haven't said
 
@@ -102,7 +104,7 @@ class Planner {
     const auto sources = std::ranges::count_if(times, [](double time) { return time > 0; });
     const double mean = std::reduce(times.begin(), times.end()) / std::max<double>(sources, 1);
     least = std::max(kCriticalShare * least, kCriticalOverMean * mean);
-    // One in each rack at most, so that the others' moves are still spread over the switches.
+    // At most one host in each rack is critical, so that moves are still spread over the switches.
     std::vector<Index> slowest(layout_.racks.size(), kNone);
     for (Index index = 0; index < layout_.hosts.size(); ++index) {
       Index& best = slowest[rack_of(index)];
@@ -113,7 +115,7 @@ class Planner {
     }
   }
 
-  // Those of critical hosts first, and otherwise the oldest.
+  // Releases the moves of critical hosts first, and otherwise the oldest.
   void release_parked() {
     std::vector<Index> flows(layout_.flows.size());
     std::iota(flows.begin(), flows.end(), 0);
@@ -158,7 +160,8 @@ class Planner {
     }
   }
 
-  // Those that would have to pass a guest on come last, so that a search can stop before them.
+  // Hosts from which a guest would have to move again come last, so that a search can stop before
+  // them.
   void list_destinations() {
     uint64_t smallest = UINT64_MAX;
     for (const std::vector<Index>& queue : queues_) {
@@ -174,10 +177,11 @@ class Planner {
     }
   }
 
-  // Greatest first: urgency and priority; a critical host that would otherwise sit idle; the rack
-  // where a switch reboot would freeze fewest; the host with fewest flows, so that none takes every
-  // slot; the longest backlog, which bounds the job's time. Sending now is no reason not to
-  // prepare, or the longest backlog would get only every other turn.
+  // The source with the greatest key goes first. In order, the key has: urgency and priority; being
+  // a critical host that would otherwise sit idle; the rack where a switch's reboot would freeze
+  // the fewest guests; the fewest flows, so that no host takes every slot; and the longest backlog,
+  // which bounds the job's time. A host that is sending may still prepare its next move, or the
+  // longest backlog would get only every other turn.
   auto urgency(Index source, bool parked) const {
     const int64_t flows = parked ? 0 : host_flows_[source].out;
     const bool has_next = host_flows_[source].out > (parked ? 1 : 0);
@@ -246,8 +250,8 @@ class Planner {
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
     if (!job.fill && !links.can_send(guest.host)) return Wait::kSourceLink;
 
-    // Room and links only shrink within a pass, so once a guest is refused, so are all that are
-    // like it.
+    // Room and links only shrink within a pass, so once a guest is refused, every guest like it is
+    // too.
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           guest.shunned.empty() && !layout_.hosts[guest.host].open;
     const std::tuple likes(rack_of(guest.host), guest.job, guest.pages, guest.label,
@@ -281,8 +285,8 @@ class Planner {
     return taken == 0 ? 0 : static_cast<int>(std::bit_width(uint64_t{offered} * 2 / 3 / taken));
   }
 
-  // Least first, among hosts that are equally right for the guest. A move inside a rack takes no
-  // uplink, and only one switch can freeze it.
+  // Among equally suitable hosts, the one with the least cost wins. A move inside a rack is
+  // cheaper, as it takes no uplink and only one switch can freeze it.
   auto cost(const Guest& guest, Index host) const {
     // With `fill` no link is looked at, so spreading the load must come before all else.
     const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
@@ -293,7 +297,7 @@ class Planner {
                       UINT64_MAX - room_.free_pages(host));
   }
 
-  // A guest that can run anywhere leaves a host to those that can't, if it has a choice.
+  // Whether a guest that could run anywhere would take a host that more demanding guests need.
   bool takes_scarce_kind(const Guest& guest, const Layout::Host& host) const {
     return guest.unfit_kinds.empty() &&
            std::ranges::any_of(restrictions_, [&](const std::vector<Index>& unfit_kinds) {

@@ -52,7 +52,7 @@ Rehearsal rehearse(Layout layout, Index job) {
     guests.push_back(layout.guests[index]);
     guests.back().movable = true;
     guests.back().barred.clear();
-    guests.back().budgets.clear();  // they decide only how long it takes
+    guests.back().budgets.clear();  // budgets change only how long the job takes
   }
   layout.guests = std::move(guests);
 

@@ -5,7 +5,7 @@
 namespace ferry::fleet {
 namespace {
 
-// Only the largest kinds are watched, which bounds the work when every guest differs.
+// Only the largest kinds of guest are tracked, which bounds the work when every guest differs.
 constexpr size_t kMaxKinds = 128;
 
 // How many of a kind's places one guest takes, wherever it goes.

@@ -6,9 +6,9 @@
 
 namespace ferry::fleet {
 
-// The hosts' free memory as guests are placed, and whether those still waiting will find a hole.
-// For each kind of waiting guest (a size and a label) it counts the places left, less the places
-// needed. That is exact when sizes divide each other, and a necessary condition otherwise.
+// Tracks the hosts' free memory as guests are placed, and whether the waiting guests will still
+// fit. For each kind of waiting guest (a size and a label) it counts the places left, less the
+// places needed. That is exact when sizes divide each other, and a necessary condition otherwise.
 class Room {
  public:
   enum class Harm {

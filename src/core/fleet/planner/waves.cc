@@ -180,8 +180,8 @@ class WavePlanner {
     if (!under_way_) wave_.give_back = misfit;
   }
 
-  // How many hosts start the roll. Their guests move twice, but every later wave is that much
-  // wider.
+  // How many hosts are in the first wave. Their guests move twice, but each of them makes every
+  // later wave wider.
   uint32_t first_wave() const {
     const uint32_t width = std::min(std::max(racks_, hosts_ / 10), divide_up(hosts_, 4));
     const uint32_t ceiling = layout_.jobs[job_].max_hosts_down;
