@@ -111,3 +111,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A stream of events went on after its token was withdrawn | an attack from outside | each batch checks the token again |
 | A typing error in the rules file, or a webhook that hung, held up a key's revocation | an attack from outside | each file is reloaded by itself, a failure needs attention, and a reload breaks off a request |
 | A guest's command after a move could run before the command before it had ended | an attack from outside | the two share one queue |
+| A host that was retried, or whose second roll was cancelled, got guests while its first patch command still ran | the simulator, in 3 of 20,000 seeds as soon as it had a patch command | a failure is cleared only when the host has passed, and every way to that waits for the lock |

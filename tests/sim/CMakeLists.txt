@@ -1,7 +1,7 @@
 add_executable(ferry-sim)
 ferry_configure(ferry-sim PRIVATE
   agent.cc conduct.cc controller.cc guest.cc guest_link.cc inbound.cc liar.cc machine.cc main.cc migration.cc fault_injector.cc network.cc
-  operator.cc outbound.cc process.cc checker.cc stage.cc tenant.cc world.cc
+  operator.cc outbound.cc patch_command.cc process.cc checker.cc stage.cc tenant.cc world.cc
   LINKS ferry_fleet ferry_host ferry_migration)
 target_include_directories(ferry-sim PRIVATE ${PROJECT_SOURCE_DIR})
 

@@ -56,4 +56,9 @@ void Conduct::on_commit() const {
   demand(split <= rules_.budgets(0).max_moving(), "budgets", "{} guests are split at once", split);
 }
 
+void Conduct::on_reboot_for_patch(const Machine& host) const {
+  demand(amnesia_ || host.guests.empty(), "halts",
+         "{} was given a guest while its patch command still ran", host.name);
+}
+
 }  // namespace ferry::sim

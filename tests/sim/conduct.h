@@ -7,6 +7,7 @@
 
 namespace ferry::sim {
 
+class Machine;
 struct World;
 
 class Conduct {
@@ -21,6 +22,7 @@ class Conduct {
   // Stops checking: a store that goes back forgets halts, and moves on hosts that are silent.
   void on_amnesia() { amnesia_ = true; }
   void on_commit() const;
+  void on_reboot_for_patch(const Machine& host) const;
 
  private:
   World& world_;

@@ -86,7 +86,10 @@ void Controller::take_lease() {
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
   cell_.emplace(fleet::Leadership{CellId("default"), Term(highest_term_), process.now(), unix_s,
                                   [&random = world_.random] { return random.word(); }},
-                fleet::Settings{.power_probe = world_.mix.power_probe, .check_invariants = true},
+                fleet::Settings{.power_probe = world_.mix.power_probe,
+                                .patch_command = world_.patch_command.exists(),
+                                .health_command = world_.patch_command.exists(),
+                                .check_invariants = true},
                 records);
   if (world_.mix.hosts_file) {
     std::vector<fleet::ListedHost> hosts;
@@ -174,6 +177,10 @@ void Controller::hear(wire::Report report, Time now) {
 
 void Controller::command(const api::Command& command) {
   if (world_.tracing) world_.trace("c{} is asked: {}", node, command.ShortDebugString());
+  if (command.has_uncordon_host() &&
+      world_.patch_command.is_running(world_.machine(command.uncordon_host()))) {
+    return;  // the real controller refuses it while the host's lock is held
+  }
   cell_->handle_command(fleet::CommandId(), command, process.now());
   if (const std::string& name = command.delete_vm(); world_.checker.knows(name)) {
     const std::optional<api::Vm> vm = cell_->vm(VmId(name));
@@ -220,9 +227,11 @@ void Controller::poll() {
   for (const fleet::Probe& asked : effects.probes) probe(asked);
   for (const fleet::Patch& patch : effects.patches) {
     Machine& host = world_.machine(patch.host.value);
-    if (leading_cell() && host.state.incarnation() == patch.incarnation.value) {
+    if (leading_cell() && patch.step == fleet::Patch::Step::kPatch &&
+        host.state.incarnation() == patch.incarnation.value) {
       world_.checker.on_called_safe(host.node);
     }
+    if (world_.patch_command.exists()) run_command(patch);
   }
   if (!effects.writes.empty()) write(std::move(effects.writes));
 }
@@ -251,6 +260,25 @@ void Controller::write(std::vector<fleet::Write> writes) {
 }
 
 // The answer is true when it is given, and may be stale when it arrives.
+// As in the real controller, it waits for the host's lock, and then confirms the order again.
+void Controller::run_command(const fleet::Patch& patch) {
+  later(world_.random.up_to(500ms), [this, patch] {
+    using Step = fleet::Patch::Step;
+    Machine& host = world_.machine(patch.host.value);
+    PatchCommand& command = world_.patch_command;
+    const auto done = [this, patch, lease_id = lease_id_](const std::string& failure) {
+      if (lease_id != lease_id_) return;
+      later(0s, [=, this] { cell_->handle_patched(patch, failure, process.now()); });
+    };
+    if (patch.step == Step::kCheckHealth) return done(command.draw_failure());
+    if (command.is_running(host) || !leading_cell()) return run_command(patch);
+    if (!cell_->confirm_patch(patch, process.now())) return;
+    if (patch.step == Step::kPatch) return command.run(host, done);
+    world_.reach("earlier leader's patch awaited");
+    done("");
+  });
+}
+
 void Controller::probe(const fleet::Probe& probe) {
   later(world_.random.scale(1ms, 500ms), [this, probe] {
     fleet::Power power = fleet::Power::kUnknown;

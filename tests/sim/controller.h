@@ -60,6 +60,7 @@ class Controller {
   void poll();
   void write(std::vector<fleet::Write> writes);
   void probe(const fleet::Probe& probe);
+  void run_command(const fleet::Patch& patch);
 
   World& world_;
   uint64_t highest_term_ = 0;

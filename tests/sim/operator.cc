@@ -50,7 +50,8 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
     const bool same_boot = host.powered && view.incarnation() == host.state.incarnation();
     if (view.safe_to_reboot() && same_boot) {
       world_.checker.on_called_safe(host.node);
-      if (view.state() == api::patching || (world_.storming() && world_.random.percent(20))) {
+      const bool is_due = view.state() == api::patching && !world_.patch_command.exists();
+      if (is_due || (world_.storming() && world_.random.percent(20))) {
         reboot(host);
         continue;
       }

@@ -76,6 +76,8 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "host declared dead",
     "live host declared dead",
     "host rebooted when safe",
+    "rebooted by the patch command",
+    "earlier leader's patch awaited",
     "false proof refused",
     "false claim refused",
     "guest created",

@@ -5,6 +5,7 @@
 #include "tests/sim/fault_injector.h"
 #include "tests/sim/liar.h"
 #include "tests/sim/operator.h"
+#include "tests/sim/patch_command.h"
 
 namespace ferry::sim {
 
@@ -34,6 +35,7 @@ struct World : Stage {
   FaultInjector fault_injector{*this};
   Liar liar{*this};
   Operator person{*this};
+  PatchCommand patch_command{*this};
 
  private:
   // About how long the first leader waits for hosts before it takes commands.

@@ -291,7 +291,7 @@ Reply uncordon(Model& model, const Host& host) {
   record.set_cordoned(false);
   record.clear_cordon_reason();
   record.clear_barred();
-  if (!job) record.clear_patch_failure();
+  if (!held && (!job || host.phase() != Phase::FAILED)) record.clear_patch_failure();
   Observer(model).lift_quarantine(host);
   reconcile(model);
   if (!held) return_to_service(model, host);

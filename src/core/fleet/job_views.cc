@@ -193,10 +193,9 @@ void add_job_concerns(const Model& model, api::CellStatus& status) {
   }
   for (const auto& [id, host] : model.hosts()) {
     const records::Host& record = host.intent->record;
-    if (!record.cordoned()) continue;
-    if (!record.patch_failure().empty()) {
+    if (host.status->out_for_failure) {
       add_concern(status, Concern::host_failed, id, id + ": " + record.patch_failure());
-    } else if (record.barred()) {
+    } else if (record.barred() && record.cordoned()) {
       add_concern(status, Concern::host_barred, id, id + ": " + record.cordon_reason());
     }
   }

@@ -66,7 +66,8 @@ void advance_evacuated(Model& model, const Host& host) {
 }
 
 void end_patch(Model& model, const Job& job, const Host& host) {
-  if (host.phase() == Phase::PATCHING && host.intent->phase_since >= model.leadership.start) {
+  if (host.intent->record.phase_incarnation() != 0 &&
+      host.intent->phase_since >= model.leadership.start) {
     records::Job& record = model.edit(job);
     record.set_patches(record.patches() + 1);
     record.set_patching_s(record.patching_s() +
@@ -100,10 +101,13 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
                                          : set_phase(model, host, Phase::DONE);
   }
   if (phase >= Phase::DONE || !status.reachable || status.recorded.quarantined) return;
-  // A host that failed an earlier roll stays cordoned until its turn in this one.
+  // A host that has failed stays cordoned until its turn. Even then it gets no guest, since its
+  // failure is cleared only once it has passed.
   if (has_failed(host)) {
     if (phase == Phase::WAITING) return;
-    clear_failure(model, host);
+    const records::Host& record = host.intent->record;
+    if (record.cordoned() && record.cordon_reason().empty())
+      model.edit(host).record.set_cordoned(false);
   }
 
   if (host.intent->patch == PatchStep::kDone) {
@@ -114,8 +118,10 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
     if (shows_patch(job.request(), host)) accept_patch(model, host);
   } else if (shows_patch(job.request(), host) && !report.safe_to_reboot()) {
     if (phase == Phase::WAITING) return set_phase(model, host, Phase::DONE);
+    // It goes on as if it had just come back from its patch, whose command may still be running.
     return_to_service(model, host);
-    end_patch(model, job, host);
+    set_phase(model, host, Phase::PATCHING);
+    model.edit(host).record.clear_phase_incarnation();
   } else if (!job.may_start_moves() ||
              (job.watch.allowance.only_canaries_go_down && !host.intent->record.canary())) {
     return;
@@ -304,6 +310,10 @@ void set_phase(Model& model, const Host& host, Phase::Phase phase) {
   intent.phase_batch = model.batch;
   intent.phase_since = model.awake();
   if (phase == Phase::WAITING || phase == Phase::FAILED) intent.record.clear_canary();
+  if (const Job* job = model.job_of(host);
+      phase == Phase::DONE && job && job->is(Request::rolling)) {
+    intent.record.clear_patch_failure();
+  }
   intent.patch = PatchStep::kNotAsked;
   if (phase == Phase::EMPTYING) intent.reopen = false;
 }
@@ -346,12 +356,6 @@ void fail_host(Model& model, const Host& host, const std::string& failure) {
   intent.reopen = false;
   set_phase(model, host, Phase::FAILED);
   model.announce("host", "failed", host.name() + " failed: " + failure).set_host(host.name());
-}
-
-void clear_failure(Model& model, const Host& host) {
-  records::Host& record = model.edit(host).record;
-  record.clear_patch_failure();
-  record.set_cordoned(!record.cordon_reason().empty());
 }
 
 void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason) {

@@ -33,8 +33,6 @@ void note_patch(Model& model, const Host& host, const std::string& failure);
 void accept_patch(Model& model, const Host& host);
 void fail_host(Model& model, const Host& host, const std::string& failure);
 
-// Lifts the cordon too, unless it has another reason.
-void clear_failure(Model& model, const Host& host);
 void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason = "");
 
 // Asks both sides to give up. It has no effect once they are committed.

@@ -53,8 +53,12 @@ HostStatus Judge::status_of(const Host& host) const {
   const bool in_roll = status.job && status.job->is(api::JobRequest::rolling);
   status.rebooted_for_patch =
       in_roll && phase == Phase::PATCHING && intent.record.phase_incarnation() != seen.incarnation;
+  const bool is_tried_again = in_roll && phase != Phase::WAITING && phase != Phase::FAILED;
+  const bool is_uncordoned = phase == Phase::FAILED && !intent.record.cordoned();
+  status.out_for_failure =
+      !intent.record.patch_failure().empty() && !is_tried_again && !is_uncordoned;
   status.takes_guests =
-      !status.dead() && !seen.quarantined && !intent.record.cordoned() &&
+      !status.out_for_failure && !status.dead() && !seen.quarantined && !intent.record.cordoned() &&
       !status.recorded.evacuated && !report.cordoned() && !report.safe_to_reboot() &&
       (seen.listed || !model_.cell->hosts_are_listed) &&
       (!status.job || phase == Phase::WAITING || phase == Phase::DONE || phase == Phase::FAILED);
@@ -131,7 +135,7 @@ std::string Judge::explain(const Host& host) const {
   if (status.recorded.declared_dead) {
     return "it was declared dead to an earlier leader, but may be back; look again";
   }
-  if (record.cordoned() && !record.patch_failure().empty() && state != api::quarantined) {
+  if (status.out_for_failure && state != api::quarantined) {
     return "its patch failed: " + record.patch_failure();
   }
   if (state == api::unreachable) {

@@ -41,7 +41,8 @@ struct HostStatus {
   bool powered_off = false;
   bool missed = false;  // it has been silent for long enough to say so
   bool reachable = false;
-  bool steady = false;  // reachable, and not flapping
+  bool steady = false;           // reachable, and not flapping
+  bool out_for_failure = false;  // of a patch, until it passes one or an operator uncordons it
   bool takes_guests = false;
   bool reopening = false;  // it has yet to obey an order to lift its cordon
   bool says_safe = false;  // it reports safe to reboot, and no uncordon can be on its way

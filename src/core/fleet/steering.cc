@@ -78,7 +78,6 @@ Reply retry_host(Model& model, const Host& host) {
     return refuse(Error::conflict, "{} has not failed in a rolling job that is unfinished",
                   host.id);
   }
-  clear_failure(model, host);
   model.edit(host).record.clear_skipped();
   // A host that is still away from its patch gets another deadline, and is not emptied again.
   const bool away = !host.status->reachable && host.vms->empty();
@@ -91,7 +90,9 @@ Reply skip_host(Model& model, const Host& host) {
     return refuse(Error::conflict, "no rolling job is waiting for {}", host.id);
   }
   model.edit(host).record.set_skipped(true);
-  if (host.phase() <= Phase::EMPTYING) {
+  if (!host.intent->record.patch_failure().empty()) {
+    if (host.phase() != Phase::FAILED) fail_host(model, host, host.intent->record.patch_failure());
+  } else if (host.phase() <= Phase::EMPTYING) {
     // Nothing has been done to it, so it may go on serving.
     if (host.phase() == Phase::EMPTYING && !host.report->safe_to_reboot()) {
       return_to_service(model, host);

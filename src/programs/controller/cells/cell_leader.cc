@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "core/fleet/replies.h"
 #include "programs/controller/crypto.h"
 
 namespace ferry::controller {
@@ -16,6 +17,11 @@ fleet::Power to_power(const Result<std::string>& printed) {
   if (printed && *printed == "on") return fleet::Power::kOn;
   if (printed && *printed == "off") return fleet::Power::kOff;
   return fleet::Power::kUnknown;
+}
+
+// The host that the command would put back into service, if any.
+HostId host_opened_by(const api::Command& command) {
+  return HostId(command.has_host_patched() ? command.host_patched() : command.uncordon_host());
 }
 
 // Those that the state machine knows nothing of.
@@ -137,6 +143,12 @@ void CellLeader::answer(const Question& question, OnAnswer on_answer) {
   }
   if (asks_only_names(question)) return on_answer(look_up(*state_machine_, question));
   if (question.has_command()) {
+    if (const HostId host = host_opened_by(question.command());
+        services_.patch_locks.is_held(host)) {
+      return on_answer(
+          to_answer(fleet::refuse(api::Reply::Error::conflict,
+                                  "the patch command for {} may still be running", host.value)));
+    }
     ++last_command_.value;
     commands_.emplace(last_command_, std::move(on_answer));
     state_machine_->handle_command(last_command_, question.command(), now());

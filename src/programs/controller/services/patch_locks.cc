@@ -31,6 +31,11 @@ void PatchLocks::lock(HostId host, OnLocked on_locked) {
   });
 }
 
+bool PatchLocks::is_held(const HostId& host) const {
+  const MutexLock lock(mutex_);
+  return held_.contains(host);
+}
+
 // The local lock is an abstract Unix socket. It needs no folder, and its name is taken for exactly
 // as long as some process has it open.
 PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
@@ -59,6 +64,12 @@ Result<> PatchLocks::take_turn() {
     if (Lock lock = lock_here(host)) claims.push_back({host, entry.written_at, std::move(lock)});
   }
   keys_ = std::move(keys);
+  {
+    const MutexLock lock(mutex_);
+    held_.clear();
+    for (const auto& [host, sighting] : keys_) held_.insert(host);
+    for (const auto& [host, on_locked] : waiting_) held_.insert(host);
+  }
   for (const auto& [host, on_locked] : waiting_) {
     if (keys_.contains(host)) continue;
     if (Lock lock = lock_here(host)) claims.push_back({host, 0, std::move(lock)});
@@ -85,7 +96,12 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   if (!committed) return fail(committed.error());
   if (!committed->succeeded) return fail("another controller wrote first");
   for (const Claim& claim : claims) {
-    if (const auto waiter = waiting_.extract(claim.host)) waiter.mapped()(claim.lock);
+    if (const auto waiter = waiting_.extract(claim.host)) {
+      waiter.mapped()(claim.lock);
+    } else {
+      const MutexLock lock(mutex_);
+      held_.erase(claim.host);
+    }
   }
   return {};
 }

@@ -3,11 +3,13 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/fd.h"
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "io/net/event_loop.h"
 #include "io/store/client.h"
 
@@ -28,6 +30,8 @@ class PatchLocks {
 
   // Takes the place of an earlier call for that host which is still waiting.
   void lock(HostId host, OnLocked on_locked);
+  // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
+  bool is_held(const HostId& host) const;
 
  private:
   struct Sighting {
@@ -52,6 +56,8 @@ class PatchLocks {
   net::Timer soon_{loop_};
   std::map<HostId, OnLocked> waiting_;
   std::map<HostId, Sighting> keys_;
+  mutable Mutex mutex_;
+  std::set<HostId> held_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller
