@@ -167,12 +167,13 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   return "";
 }
 
+// A canary on trial is the last resort.
 const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
   const Host* best = nullptr;
-  uint64_t most = 0;
+  std::pair<bool, uint64_t> most;
   for (const auto& [id, host] : model.hosts()) {
     const uint64_t memory = host.status->recorded.memory_pages;
-    const uint64_t room = memory - std::min(memory, host.status->used_pages);
+    const std::pair room(!is_on_trial(host), memory - std::min(memory, host.status->used_pages));
     if (room <= most || !objection(model, host, spec).empty()) continue;
     best = &host;
     most = room;

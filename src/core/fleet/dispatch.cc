@@ -207,7 +207,8 @@ class Survey {
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
          .labels = host.status->labels,
          .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
-         .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now())});
+         .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now()),
+         .on_trial = is_on_trial(host)});
     rules_.add_host(*host.report);
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
@@ -282,7 +283,7 @@ void load_canaries(Model& model, Survey& survey, Index index) {
   if (!job.watch.allowance.feeding_canaries) return;
   std::vector<TrialHost> canaries;
   for (const Host* host : job.status->hosts) {
-    if (!host->intent->record.canary() || host->phase() != Phase::DONE) continue;
+    if (!is_on_trial(*host)) continue;
     const bool in_service = host->status->takes_guests || host->status->reopening;
     canaries.push_back({.host = host->index_in_plan,
                         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,

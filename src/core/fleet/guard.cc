@@ -23,16 +23,12 @@ bool any_is_lost(const Model& model) {
 // it.
 bool has_host(const Job& job, const Host& host) { return host.intent->record.job() == job.id; }
 
-bool is_on_trial(const Job& job, const Host& host) {
-  return job.record->view().canary().state() != api::Canary::passed && has_host(job, host) &&
-         host.intent->record.canary() && host.phase() == Phase::DONE;
-}
-
 void bar_if_bad(Model& model, const Job& job, const Host& host) {
   const std::string why =
       job.watch.strikes.take_verdict(host.name(), job.request().max_host_failures());
   if (why.empty() || host.intent->record.cordoned()) return;
-  if (is_on_trial(job, host)) return fail_host(model, host, why + " after its patch");
+  if (has_host(job, host) && is_on_trial(host))
+    return fail_host(model, host, why + " after its patch");
   cordon_host(model, host, fmt::format("job {} barred it, as {}", job.id, why));
   model.edit(host).record.set_barred(true);
 }
@@ -96,7 +92,7 @@ void fail_overdue_hosts(Model& model, const Job& job) {
 // Bad firmware may hang a guest and never kill it.
 void fail_canaries_with_hung_guests(Model& model, const Job& job) {
   for (const Host* host : job.status->hosts) {
-    if (is_on_trial(job, *host) && host->status->has_disobedient_guest) {
+    if (is_on_trial(*host) && host->status->has_disobedient_guest) {
       fail_host(model, *host, "a guest is stopped or unresponsive on it after its patch");
     }
   }
@@ -227,6 +223,12 @@ void note_work(Model& model, const Job& job) {
 }
 
 }  // namespace
+
+bool is_on_trial(const Host& host) {
+  const Job* job = host.status->job;
+  return job && job->record->view().canary().state() != api::Canary::passed &&
+         host.intent->record.canary() && host.phase() == Phase::DONE;
+}
 
 void note_earlier_losses(const Model& model, records::Job& record) {
   if (!any_is_lost(model)) return;

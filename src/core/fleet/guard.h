@@ -5,6 +5,9 @@
 
 namespace ferry::fleet {
 
+// Whether it is a canary that has been patched, and has yet to pass.
+bool is_on_trial(const Host& host);
+
 // Guests that were lost before a job began are not held against it.
 void note_earlier_losses(const Model& model, records::Job& record);
 

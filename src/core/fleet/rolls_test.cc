@@ -121,6 +121,17 @@ TEST(Rolls, ACanaryThatLosesItsOnlyGuestToADeletionIsGivenAnother) {
   EXPECT_FALSE(rig.finish().canary().soaked_empty());
 }
 
+TEST(Rolls, AnotherJobKeepsItsGuestsOffTheCanary) {
+  Rig rig(1, 5, 4096);
+  for (const char* host : {"r0h1", "r0h2", "r0h3", "r0h4"}) rig.create(host, host, 512);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+  rig.command("submit_job { id: 'urgent' request { hosts: 'r0h4' urgent: true } }");
+  rig.run(20s);
+  EXPECT_EQ(rig.host("r0h4").vms(), 0U);
+  EXPECT_EQ(rig.host("r0h0").vms(), 1U);
+}
+
 TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   Rig rig(2, 4, 2048);
   populate(rig, 2);

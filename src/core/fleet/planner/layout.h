@@ -48,6 +48,7 @@ struct Layout {
     // The speed that its last large move each way has shown; 0 = none lately.
     uint32_t sent_mbit = 0;
     uint32_t received_mbit = 0;
+    bool on_trial = false;  // its patch is unproven, so other guests come only as a last resort
   };
 
   // A guest that a job has yet to move.

@@ -342,7 +342,7 @@ class Planner {
       }
       note(Wait::kDestinationsBusy);
 
-      const int kind = 4 * contains(guest.shunned, index) + kind_at_best +
+      const int kind = 8 * host.on_trial + 4 * contains(guest.shunned, index) + kind_at_best +
                        (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;
