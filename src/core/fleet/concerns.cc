@@ -43,6 +43,10 @@ ConcernWords words_for(Concern::Kind kind) {
       return {"Controllers could not reload a file",
               "They still use its last good version. Mend it, and reload them again.", "hosts",
               false};
+    case Concern::webhook_failing:
+      return {"Webhooks are not delivered",
+              "Their events are kept and tried again. Check each URL from the first cell's leader.",
+              "hosts", false};
     case Concern::job_halted:
       return {"A job has halted itself",
               "See why with 'ferry job show'. Deal with the cause, then 'ferry job resume'.",

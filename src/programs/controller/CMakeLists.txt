@@ -15,7 +15,7 @@ ferry_library(ferry_controller
   election/election.cc election/housekeeping.cc election/roster.cc
   jobs/job_history.cc jobs/job_parts.cc jobs/shares.cc
   services/event_log.cc services/host_command.cc services/host_keys.cc services/hosts_file.cc services/rules_file.cc
-  services/last_reload.cc services/metrics.cc services/patch_locks.cc
+  services/metrics.cc services/own_concerns.cc services/patch_locks.cc
   cells/answers.cc cells/cell_worker.cc cells/workers.cc cells/fleet_port.cc cells/job_sampler.cc
   cells/leaders.cc cells/paging.cc cells/cell_leader.cc cells/turns.cc cells/budget_broker.cc
   api/call.cc api/commands.cc api/console.cc api/create_vm.cc api/dashboard.cc api/events.cc

@@ -38,6 +38,14 @@ Value or_exit(Result<Value> result) {
   if constexpr (!std::is_void_v<Value>) return std::move(*result);
 }
 
+std::string join_errors(std::initializer_list<Result<>> results) {
+  std::string errors;
+  for (const Result<>& result : results) {
+    if (!result) errors += (errors.empty() ? "" : "; ") + result.error();
+  }
+  return errors;
+}
+
 // Blocks the signals that we wait for. Call it before any thread starts, so that all inherit the
 // mask.
 sigset_t hold_signals() {
@@ -108,11 +116,11 @@ net::Monitoring monitoring_of(const Services& services) {
   HostCommand after_move_command(options.after_move_command, before_move_command);
   RulesFile rules_file;
   or_exit(rules_file.load(options.rules_file));
-  LastReload last_reload(name);
-  const Services services{options,           name,        *credentials,   *store,
-                          election,          events,      metrics,        power_probe,
-                          patch_command,     patch_locks, hosts_file,     host_keys,
-                          rules_file,        last_reload, health_command, before_move_command,
+  OwnConcerns own_concerns;
+  const Services services{options,           name,         *credentials,   *store,
+                          election,          events,       metrics,        power_probe,
+                          patch_command,     patch_locks,  hosts_file,     host_keys,
+                          rules_file,        own_concerns, health_command, before_move_command,
                           after_move_command};
   Housekeeping housekeeping(*store, election, name);
   Webhooks webhooks(services);
@@ -144,10 +152,12 @@ net::Monitoring monitoring_of(const Services& services) {
   for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
     // Each file is read whatever is wrong with the others, or a typing error could block a
     // revocation.
-    last_reload.note({host_keys.load(options.tls_dir, options.revoked_keys),
-                      tokens.load(options.tokens), credentials->reload(), store->reload(),
-                      hosts_file.load(options.hosts_file), rules_file.load(options.rules_file),
-                      webhooks.load(options.webhooks)});
+    const std::string failures = join_errors(
+        {host_keys.load(options.tls_dir, options.revoked_keys), tokens.load(options.tokens),
+         credentials->reload(), store->reload(), hosts_file.load(options.hosts_file),
+         rules_file.load(options.rules_file), webhooks.load(options.webhooks)});
+    own_concerns.note(api::Concern::reload_failed, name, failures);
+    failures.empty() ? log_info("reloaded") : log_error("reload_failed", {{"reason", failures}});
   }
   election.withdraw();
   log_info("down");

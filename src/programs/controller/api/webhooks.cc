@@ -105,6 +105,14 @@ Result<> post(CURL* curl, const Webhook& webhook, const std::vector<api::Event>&
   return {};
 }
 
+// It is one that leads a cell, since only those can show a failure in the fleet's status.
+std::string sender_in(const Leadership& leadership) {
+  for (const auto& [cell, leader] : leadership.cells) {
+    if (!leader.controller.empty()) return leader.controller;
+  }
+  return leadership.controllers.empty() ? "" : leadership.controllers[0];
+}
+
 }  // namespace
 
 // Each webhook has its own thread, so a URL that hangs delays no other.
@@ -125,17 +133,23 @@ class Webhooks::Sender {
       const Result<bool> more = send_next(stop);
       if (!more)
         log_warning("webhook_failed", {{"webhook", webhook_.name}, {"reason", more.error()}});
+      note_failure(more ? "" : more.error());
       wait = !more   ? std::clamp(2 * wait, kPollInterval, kLongestRetryWait)
              : *more ? 0s
                      : kPollInterval;
       std::condition_variable_any().wait_for(lock, stop, wait, [] { return false; });
     }
+    note_failure("");
+  }
+
+  void note_failure(const std::string& failure) {
+    services_.own_concerns.note(api::Concern::webhook_failing, webhook_.name,
+                                failure.empty() ? "" : webhook_.name + ": " + failure);
   }
 
   // Returns whether more events are waiting.
   Result<bool> send_next(const std::stop_token& stop) {
-    const auto leadership = services_.election.leadership();
-    if (leadership->controllers.empty() || leadership->controllers[0] != services_.name) {
+    if (sender_in(*services_.election.leadership()) != services_.name) {
       cursor_.reset();
       return false;
     }

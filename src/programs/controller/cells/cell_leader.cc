@@ -27,7 +27,7 @@ HostId host_opened_by(const api::Command& command) {
 // Those that the state machine knows nothing of.
 void add_own_concerns(const Services& services, api::CellStatus& status) {
   services.host_keys.add_concerns(status);
-  services.last_reload.add_concern(status);
+  services.own_concerns.add_to(status);
 }
 
 }  // namespace

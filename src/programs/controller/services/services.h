@@ -10,8 +10,8 @@
 #include "programs/controller/services/host_command.h"
 #include "programs/controller/services/host_keys.h"
 #include "programs/controller/services/hosts_file.h"
-#include "programs/controller/services/last_reload.h"
 #include "programs/controller/services/metrics.h"
+#include "programs/controller/services/own_concerns.h"
 #include "programs/controller/services/patch_locks.h"
 #include "programs/controller/services/rules_file.h"
 
@@ -32,7 +32,7 @@ struct Services {
   const HostsFile& hosts_file;
   HostKeys& host_keys;
   const RulesFile& rules_file;
-  const LastReload& last_reload;
+  OwnConcerns& own_concerns;
   HostCommand& health_command;
   HostCommand& before_move_command;
   HostCommand& after_move_command;
