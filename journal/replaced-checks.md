@@ -349,3 +349,8 @@ Someone else read the change, and confirmed that a lost cordon or a lost reason 
 
 `RollPolicy.OneCanaryIsPatchedLoadedAndSoakedBeforeWavesGrow` expected a roll to begin one more host while its canary was being loaded. That host no longer
 exists in the design, so the test now expects none, which is stricter. Its other steps are unchanged.
+
+## The last job began between two reboots
+
+The simulator's operator reopens every host that has power before it submits its last job, which must complete. With the new patch command, a host could be
+off just then, and come back cordoned, so the job had no room (6 of 100,000 seeds). The operator now also waits for the command to end. What the job must do is unchanged.

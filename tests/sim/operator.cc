@@ -224,6 +224,7 @@ bool Operator::reopen_hosts() {
   bool all_open = true;
   for (const api::Host& host : world_.leading_cell()->hosts()) {
     const Machine& machine = world_.machine(host.id());
+    all_open &= !world_.patch_command.is_running(machine);
     if (!machine.powered) continue;
     // A leader shows a host in service as soon as it is asked to, and may die before it tells the
     // host.
