@@ -359,7 +359,7 @@ components:
               urgent: {type: boolean}
               count: {type: integer}
               subjects: {type: array, items: {type: string}, description: The first 20}
-              subjects_are: {type: string, enum: [hosts, vms, migrations, jobs]}
+              subjects_are: {type: string, enum: [hosts, vms, migrations, jobs, controllers, webhooks]}
               detail: {type: string, description: About the first subject}
 
     Host:

@@ -41,12 +41,12 @@ ConcernWords words_for(Concern::Kind kind) {
               "Take the rotation's next step only once they have caught up.", "hosts", false};
     case Concern::reload_failed:
       return {"Controllers could not reload a file",
-              "They still use its last good version. Mend it, and reload them again.", "hosts",
-              false};
+              "They still use its last good version. Mend it, and reload them again.",
+              "controllers", false};
     case Concern::webhook_failing:
       return {"Webhooks are not delivered",
               "Their events are kept and tried again. Check each URL from the first cell's leader.",
-              "hosts", false};
+              "webhooks", false};
     case Concern::job_halted:
       return {"A job has halted itself",
               "See why with 'ferry job show'. Deal with the cause, then 'ferry job resume'.",

@@ -11,7 +11,7 @@ namespace ferry::fleet {
 struct ConcernWords {
   std::string_view title;  // also the name of its section in docs/guides/runbook.md
   std::string_view advice;
-  std::string_view subjects;  // what they are: "hosts", "vms", "migrations" or "jobs"
+  std::string_view subjects;  // what they are, such as "hosts", "vms" or "jobs"
   bool urgent;                // worth waking somebody for
 };
 

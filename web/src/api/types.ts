@@ -21,7 +21,7 @@ export interface Concern {
   urgent: boolean;
   count: number;
   subjects: string[];
-  subjects_are: "hosts" | "vms" | "migrations" | "jobs";
+  subjects_are: "hosts" | "vms" | "migrations" | "jobs" | "controllers" | "webhooks";
   detail?: string;
 }
 

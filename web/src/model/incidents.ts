@@ -44,16 +44,21 @@ export function findIncidents(
   return [...losses(troubled), ...told(true), ...outages, ...hostsToLookAt(hosts), ...told(false)];
 }
 
-function fromConcern(concern: Concern): Incident {
-  const { title, advice, subjects, subjects_are, detail } = concern;
+function pageOf({ subjects, subjects_are, count }: Concern) {
+  if (subjects_are === "controllers" || subjects_are === "webhooks") return ""; // they have none
   const page = subjects_are === "vms" ? "guests" : subjects_are;
+  return count === 1 ? `${page}/${subjects[0]}` : page;
+}
+
+function fromConcern(concern: Concern): Incident {
+  const { title, advice, subjects, detail } = concern;
   const names = some(Object.assign(Array<string>(concern.count), subjects));
   return {
     tone: concern.urgent ? "grave" : "warning",
     title,
     detail: detail ? `${names}: ${detail}` : names,
     advice,
-    link: link(concern.count === 1 ? `${page}/${subjects[0]}` : page),
+    link: link(pageOf(concern)),
     held: [],
   };
 }
