@@ -8,10 +8,10 @@ import time
 
 import pytest
 
-from tests.lab import sandbox, system
-from tests.integration.rigs import disobedient_guest
+from tests.lab import system
 from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
+from tests.integration.rigs.disobedient_hosts import disobedient, trouble
 from tests.integration.rigs.cli_fleet import answer, create, on_fleet
 from tests.integration.rigs.peers import Wiretap
 from tests.integration.rigs.programs import ferry
@@ -22,21 +22,6 @@ LIMIT_S = 30  # a guest is given 5 s to answer
 
 def soon(condition, what):
     return system.wait_until(condition, what, LIMIT_S)
-
-
-def disobedient(hold=()):
-    bed = Agents(hold=hold, link_mbit=0, start=False)
-    (habits := sandbox.ROOT / "habits").mkdir()
-    os.environ |= {"HONEST_GUEST": system.program("ferry-guest"), "GUEST_HABITS": str(habits)}
-    for host in bed.hosts.values():
-        host.flags["guest-program"] = disobedient_guest.__file__
-    bed.start_agents()
-    return bed
-
-
-def trouble(vm, host):
-    (guest,) = [guest for guest in host.ask()["guests"] if guest["spec"]["vm"] == vm.name]
-    return guest.get("condition", {}).get("trouble", "NONE")
 
 
 def aborts(move, reason):

@@ -206,6 +206,13 @@ void Checker::on_end(const wire::Outcome& outcome, const migration::Record& spea
   }
 }
 
+void Checker::on_orphaned(const wire::Outcome& outcome, const migration::Record& speaker) const {
+  for (const Guest* image : vms_.at(outcome.vm()).images) {
+    demand(&image->block.inbound != &speaker || !image->running(), kTrueOutcome,
+           "{} runs, though its host reports it lost", image->name());
+  }
+}
+
 void Checker::on_destroyed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!needs(vm, guest)) return;

@@ -31,6 +31,7 @@ class Checker {
   void on_install(const Guest& guest, migration::PageRange range, Epoch admitted_in) const;
   void on_note(const wire::MigrationSpec& spec, const migration::Note& note);
   void on_end(const wire::Outcome& outcome, const migration::Record& speaker);
+  void on_orphaned(const wire::Outcome& outcome, const migration::Record& speaker) const;
   void on_destroyed(const Guest& guest);
 
   // Controllers.

@@ -31,6 +31,10 @@ void GuestLink::ask(migration::AskGuest request, host::Supervisor::Reply reply) 
   work();
 }
 
+void GuestLink::check_records() {
+  if (records_.take_change()) work();
+}
+
 void GuestLink::tick() {
   supervisor_.tick();
   work();

@@ -13,6 +13,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
 
   void open();
   void ask(migration::AskGuest request, host::Supervisor::Reply reply);
+  void check_records();
   void tick();
   wire::GuestCondition condition() const { return supervisor_.condition(); }
 
@@ -24,6 +25,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   Stage& stage_;
   Machine& machine_;
   Guest& guest_;
+  host::RecordWatcher records_{guest_.block.inbound, guest_.block.outbound};
   host::Supervisor supervisor_;
   uint64_t connection_;  // 0 while there is none
 };

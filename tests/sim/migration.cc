@@ -33,6 +33,7 @@ void Migration::step(const std::function<void(Time)>& input) {
     perform(effect);
   }
   set_alarm(now);
+  if (link) link->check_records();
 }
 
 void Migration::set_alarm(Time now) {
@@ -89,6 +90,7 @@ void Migration::perform(migration::Effect& effect) {
   } else if (const auto* orphan = std::get_if<migration::Orphan>(&effect)) {
     if (orphan->outcome.result() == wire::Outcome::LOST) world_.reach("split guest orphaned");
     world_.checker.on_end(orphan->outcome, record_);
+    world_.checker.on_orphaned(orphan->outcome, record_);
     machine_.process.after(
         0ns, [this, outcome = orphan->outcome] { machine_.agent->host().on_orphaned(outcome); });
   } else if (const auto* end = std::get_if<migration::End>(&effect)) {

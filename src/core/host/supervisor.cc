@@ -27,6 +27,16 @@ std::string explain(const Status& status) {
 
 }  // namespace
 
+uint32_t RecordWatcher::digest() const {
+  return static_cast<uint32_t>(inbound_.phase.load()) << 16 |
+         static_cast<uint32_t>(outbound_.phase.load()) << 8 | inbound_.orphaned;
+}
+
+bool RecordWatcher::take_change() {
+  const uint32_t now = digest();
+  return seen_ != now && seen_.exchange(now) != now;
+}
+
 Supervisor::Supervisor(const migration::DestinationRecord& inbound,
                        const migration::SourceRecord& outbound, Status status)
     : inbound_(inbound), outbound_(outbound), status_(std::move(status)) {}
@@ -36,7 +46,7 @@ Supervisor::Supervisor(const migration::DestinationRecord& inbound,
 Supervisor::Desired Supervisor::desired() const {
   const SourcePhase out = outbound_.phase;
   if (stop_wanted_ || out == SourcePhase::kCommitted || out == SourcePhase::kCompleted ||
-      out == SourcePhase::kKept || inbound_.orphaned) {
+      out == SourcePhase::kKept || must_halt()) {
     return Desired::kStop;
   }
   const DestinationPhase in = inbound_.phase;
@@ -52,6 +62,8 @@ void Supervisor::ask(migration::AskGuest asked, Reply reply) {
     return pending(Request::kStop).reset();
   }
   if (asked.request == Request::kStop) stop_wanted_ = true;
+  if (asked.request == Request::kHalt) halt_wanted_ = true;
+  if (asked.request == Request::kStart) halt_wanted_ = false;
   if (asked.request == Request::kTrack) {
     tracking_wanted_ = true;
     tracking_withdrawn_ = false;
@@ -107,6 +119,9 @@ void Supervisor::resolve_request(std::string state) {
     const bool stopped =
         status_.refusal().empty() && status_.run() == Status::STOPPED && !state.empty();
     judge(Request::kStop, stopped, std::move(state));
+  } else if (unanswered_ == Command::kHalt) {
+    // A refusal is no answer: Halt is sent again at every tick.
+    if (!refused && status_.run() != Status::RUNNING) judge(Request::kHalt, true, "");
   } else if (unanswered_ == Command::kTrack) {
     judge(Request::kTrack, !refused && status_.tracking(), "");
   } else if (unanswered_ == Command::kLoad) {
@@ -149,12 +164,19 @@ void Supervisor::tick() {
 }
 
 Supervisor::Work Supervisor::poll() {
+  if (records_.take_change()) may_correct_ = true;
   if (pending(Request::kStart) && has_run_here(status_)) answer(Request::kStart, Kind::kDone, "");
   if (outbound_.phase != SourcePhase::kOffered) {
     tracking_wanted_ = sample_considered_ = false;
     pending(Request::kTrack).reset();
   }
   if (inbound_.phase != DestinationPhase::kPrepared) pending(Request::kLoad).reset();
+  if (inbound_.phase != DestinationPhase::kStarted) halt_wanted_ = false;
+  if (!halt_wanted_) pending(Request::kHalt).reset();
+  // A Run may wait for a page that will never come, so Halt overtakes it on a new connection.
+  if (halt_wanted_ && link_ == Link::kAwaitingAnswer && unanswered_ == Command::kRun) {
+    on_disconnected("");
+  }
 
   Work work{.replies = std::exchange(replies_, {})};
   if (link_ == Link::kDown && std::exchange(may_connect_, false)) {
@@ -183,8 +205,11 @@ std::optional<wire::GuestCommand> Supervisor::next_command() {
   const bool tracks_needlessly =
       status_.tracking() && (tracking_withdrawn_ || outbound_.phase != SourcePhase::kOffered);
 
-  if (is_due(Request::kStop) ||
-      needs(desired() == Desired::kStop && !stop_wanted_ && status_.run() == Status::RUNNING)) {
+  if (needs(pending(Request::kHalt) || (must_halt() && status_.run() == Status::RUNNING))) {
+    is_due(Request::kHalt);
+    command.mutable_halt();
+  } else if (is_due(Request::kStop) || needs(desired() == Desired::kStop && !stop_wanted_ &&
+                                             status_.run() == Status::RUNNING)) {
     command.mutable_stop();
   } else if (is_due(Request::kLoad)) {
     command.mutable_load()->set_state(state_to_load_);
@@ -220,8 +245,6 @@ wire::GuestCondition Supervisor::condition() const {
   const uint32_t extra = unanswered_ == Command::kTrack ? extra_ticks_to_track() : 0;
   if (status_.run() == Status::SHUT_DOWN) {
     set(Condition::SHUT_DOWN, "the guest shut itself down");
-  } else if (inbound_.orphaned) {
-    // Its vCPUs may be blocked on pages that will never come, and then it can't answer its Stop.
   } else if (status_.hung()) {
     set(Condition::UNRESPONSIVE, "the guest's hypervisor has stopped answering");
   } else if (silent_ticks_ >= kQueryTicks + kUnresponsiveTicks + extra) {
@@ -231,7 +254,8 @@ wire::GuestCondition Supervisor::condition() const {
     set(Condition::STOPPED, run_refusal_.empty() ? "the guest has yet to run again"
                                                  : "the guest won't run: " + run_refusal_);
   } else if (lasting && desired() == Desired::kStop && status_.run() == Status::RUNNING) {
-    set(Condition::NOT_STOPPED, "the guest runs, though it has been handed over");
+    set(Condition::NOT_STOPPED, must_halt() ? "the guest runs, though its source is dead"
+                                            : "the guest runs, though it has been handed over");
   }
   return condition;
 }

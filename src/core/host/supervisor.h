@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -12,19 +13,40 @@
 
 namespace ferry::host {
 
+// Notices changes in those fields of a guest's records that decide what the guest is told. It takes
+// no lock, so a migration can afford to ask after every step. Thread-safe.
+class RecordWatcher {
+ public:
+  RecordWatcher(const migration::DestinationRecord& inbound,
+                const migration::SourceRecord& outbound)
+      : inbound_(inbound), outbound_(outbound) {}
+
+  // True if they have changed since the last call.
+  bool take_change();
+
+ private:
+  uint32_t digest() const;
+
+  const migration::DestinationRecord& inbound_;
+  const migration::SourceRecord& outbound_;
+  std::atomic<uint32_t> seen_ = digest();
+};
+
 // Keeps one guest's process doing what it should. It is level-triggered, like a Kubernetes
 // controller: it derives the desired state from the control block and the pending requests,
 // compares that with the guest's latest status, and sends one command to close the gap. So a lost
 // command, a broken socket or an agent's restart needs no special handling.
 //
 // It counts ticks instead of reading a clock, so a pause of the agent can't make the guest look
-// unresponsive. Call poll() after every input. Not thread-safe.
+// unresponsive. Call poll() after every input, and after every change of the records. Not
+// thread-safe.
 class Supervisor {
  public:
   using Reply = std::function<void(const migration::GuestAnswer&)>;
 
   struct Work {
-    bool connect = false;  // answered by on_connected() or on_disconnected()
+    // Replaces any connection, and is answered by on_connected() or on_disconnected().
+    bool connect = false;
     std::optional<wire::GuestCommand> command;
     std::vector<std::function<void()>> replies;  // to be run in order, outside any lock
   };
@@ -41,8 +63,6 @@ class Supervisor {
   void ask(migration::AskGuest request, Reply reply);
   // Withdraws kTrack, for a move that does no pre-copy.
   void stop_tracking();
-  // The records have changed what the guest should do, so correct it before the next tick.
-  void on_records_changed() { may_correct_ = true; }
   void on_connected();
   void on_disconnected(std::string reason);
   // The caller puts any device state inline in `status`, even if it came by descriptor. Fails if no
@@ -71,6 +91,7 @@ class Supervisor {
   };
 
   Desired desired() const;
+  bool must_halt() const { return halt_wanted_ || inbound_.orphaned; }
   uint32_t extra_ticks_to_track() const;
   std::optional<wire::GuestCommand> next_command();
   void resolve_request(std::string state);
@@ -81,10 +102,12 @@ class Supervisor {
 
   const migration::DestinationRecord& inbound_;
   const migration::SourceRecord& outbound_;
+  RecordWatcher records_{inbound_, outbound_};
   wire::GuestStatus status_;
 
-  std::array<std::optional<Pending>, 5> pending_;  // by request
+  std::array<std::optional<Pending>, 6> pending_;  // by request
   bool stop_wanted_ = false;
+  bool halt_wanted_ = false;
   bool tracking_wanted_ = false;
   bool tracking_withdrawn_ = false;
   bool sample_considered_ = false;  // for the move that is now offered

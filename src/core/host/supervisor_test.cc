@@ -129,23 +129,36 @@ TEST_F(SupervisorTest, DoesNotCommitOnTheAnswerToAnEarlierStop) {
   EXPECT_EQ(answers.at(0).text, "state");
 }
 
-TEST_F(SupervisorTest, DoesNotBlameAnOrphanForBeingUnableToStop) {
+TEST_F(SupervisorTest, AnswersAHaltOnlyOnceTheGuestHasHalted) {
   inbound.phase = DestinationPhase::kStarted;
-  inbound.orphaned = true;
-  attach(Status::RUNNING);
-  EXPECT_EQ(next(), Command::kStop);
-  wait(Supervisor::kOverdueTicks);
+  attach(Status::LOADED);
+  EXPECT_EQ(next(), Command::kRun);
+  ask(GuestRequest::kHalt);
+  EXPECT_EQ(next(), Command::kHalt);
+  says(Status::RUNNING, "it would rather not");
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  wait(2);
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NOT_STOPPED);
+  EXPECT_EQ(next(), Command::kHalt);
+  EXPECT_THAT(answers, testing::IsEmpty());
+  says(Status::STOPPED);
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  EXPECT_EQ(answers.size(), 1);
   EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+  ask(GuestRequest::kStart);
+  EXPECT_EQ(next(), Command::kRun);
 }
 
-TEST_F(SupervisorTest, StopsAnOrphanWithoutWaitingForATick) {
+TEST_F(SupervisorTest, ActsOnAChangeOfTheRecordsWithoutWaitingForATick) {
   inbound.phase = DestinationPhase::kStarted;
   attach(Status::LOADED);
   EXPECT_EQ(next(), Command::kRun);
   says(Status::RUNNING);
   inbound.orphaned = true;
-  supervisor->on_records_changed();
-  EXPECT_EQ(next(), Command::kStop);
+  EXPECT_EQ(next(), Command::kHalt);
+  says(Status::STOPPED);
+  inbound.orphaned = false;
+  EXPECT_EQ(next(), Command::kRun);
 }
 
 TEST_F(SupervisorTest, GivesALargeGuestLongerToBeginTracking) {

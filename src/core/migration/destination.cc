@@ -153,6 +153,10 @@ Result<> Destination::on_start(const Message::Start& start) {
 
 void Destination::on_guest_answer(const GuestAnswer& answer) {
   if (answer.request == GuestRequest::kLoad) return on_load_answer(answer);
+  if (answer.request == GuestRequest::kHalt) {
+    if (halt_ == Halt::kAsked) halt_ = Halt::kDone;
+    return;
+  }
   guest_started_ = guest_started_ || answer.kind == GuestAnswer::Kind::kDone;
 }
 
@@ -207,9 +211,20 @@ void Destination::heed_source_dead(Time now) {
   const bool split = phase() == Phase::kStarted && gate_.held().missing() > 0;
   if (record_.orphaned || connected || !(split || phase() == Phase::kRefused)) return;
 
+  if (split && halt_ != Halt::kDone) {
+    if (std::exchange(halt_, Halt::kAsked) == Halt::kNone) emit(AskGuest{GuestRequest::kHalt});
+    return;
+  }
   if (split) record_.reason.assign(printable(source_called_dead_->reason));
   record_.orphaned = true;
   announce_orphan(now);
+}
+
+// The source may have come back while the guest was being halted.
+void Destination::resume_if_not_orphaned() {
+  if (halt_ != Halt::kDone) return;
+  halt_ = Halt::kNone;
+  if (!record_.orphaned && phase() == Phase::kStarted) emit(AskGuest{GuestRequest::kStart});
 }
 
 void Destination::announce_orphan(Time now) {
@@ -271,6 +286,7 @@ void Destination::conclude(Time now) {
   // A guest that has every page needs only to finish loading.
   if (loading() && gate_.held().missing() == 0) return;
   if (source_called_dead_ && !source_gone_) heed_source_dead(now);
+  resume_if_not_orphaned();
   if (source_gone_) refuse(*source_gone_);
   if (phase() == Phase::kRefused && (source_gone_ || (record_.orphaned && guest_died_))) {
     record_.phase = Phase::kAborted;

@@ -96,6 +96,7 @@ class Destination final : public Side {
   Result<> on_start(const wire::LaneMessage::Start& start);
   void on_load_answer(const GuestAnswer& answer);
   void heed_source_dead(Time now);
+  void resume_if_not_orphaned();
   void announce_orphan(Time now);
   void on_source_answered(Time now);
   void conclude(Time now);
@@ -150,6 +151,8 @@ class Destination final : public Side {
     bool has_spoken_since = false;
   };
   std::optional<CalledDead> source_called_dead_;
+  // A split guest is halted before it is orphaned, so that it never runs after its reported loss.
+  enum class Halt { kNone, kAsked, kDone } halt_ = Halt::kNone;
   bool guest_started_ = false;  // the source may not free its image before this
   bool guest_died_ = false;
   std::minstd_rand jitter_;

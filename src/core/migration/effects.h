@@ -78,7 +78,8 @@ enum class GuestRequest {
   kStop,    // source: stop and give the state, and stay stopped until kResume
   kResume,  // source: withdraws kStop. It has no answer
   kLoad,    // destination: take the state, but don't run
-  kStart,   // destination: answered once the guest has been seen to run
+  kStart,   // destination: answered once the guest has been seen to run. It withdraws kHalt
+  kHalt,    // destination: answered once no vCPU can run, whatever it is blocked on
 };
 struct AskGuest {
   GuestRequest request;
@@ -108,8 +109,8 @@ struct Note {
   Epoch epoch;  // when it happened; by the next poll a redial may have raised it
   LogFields fields;
 };
-// The destination is orphaned: this outcome is to be reported, but the migration goes on dialling
-// and its guest is kept.
+// The destination is orphaned, and its guest is known not to run. This outcome is to be reported,
+// but the migration goes on dialling and its guest is kept.
 struct Orphan {
   wire::Outcome outcome;
 };

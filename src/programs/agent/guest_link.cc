@@ -52,9 +52,9 @@ void GuestLink::stop_tracking() {
   reply_later(work());
 }
 
-void GuestLink::on_records_changed() {
+void GuestLink::check_records() {
+  if (!records_.take_change()) return;
   const MutexLock lock(mutex_);
-  supervisor_.on_records_changed();
   reply_later(work());
 }
 
@@ -84,6 +84,7 @@ GuestLink::Replies GuestLink::work() {
     host::Supervisor::Work next = supervisor_.poll();
     std::ranges::move(next.replies, std::back_inserter(replies));
     if (next.connect) {
+      hang_up();
       Result<Fd> socket = wire::connect_to_path(socket_path_, SOCK_SEQPACKET | SOCK_NONBLOCK);
       if (socket) use(std::move(*socket));
       socket ? supervisor_.on_connected() : supervisor_.on_disconnected(socket.error());

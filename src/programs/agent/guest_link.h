@@ -24,7 +24,8 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
   void ask(migration::AskGuest request, host::Supervisor::Reply reply);
   void stop_tracking();
-  void on_records_changed();
+  // A migration calls this after every step, in case the step has changed its record.
+  void check_records();
   void tick();
   wire::GuestCondition condition();
   bool samples_on_request();
@@ -44,6 +45,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   Runtime& runtime_;
   const std::filesystem::path socket_path_;
   const std::shared_ptr<const memory::ControlBlock> block_;
+  host::RecordWatcher records_{block_->inbound(), block_->outbound()};
   Mutex mutex_;
   host::Supervisor supervisor_ FERRY_GUARDED_BY(mutex_);
   Socket socket_ FERRY_GUARDED_BY(mutex_);

@@ -48,6 +48,7 @@ net::Reactor& Migration::reactor_for(uint32_t lane) const {
 bool Migration::step(const std::function<void(Time)>& input) {
   const auto self = shared_from_this();
   std::vector<DeferredAction> deferred;
+  GuestLink* link = nullptr;
   {
     const MutexLock lock(mutex_);
     if (side().ended()) return false;
@@ -55,8 +56,10 @@ bool Migration::step(const std::function<void(Time)>& input) {
     input(now);
     for (migration::Effect& effect : side().poll(now)) plan(effect, deferred);
     plan_alarm(now, deferred);
+    link = link_.get();
   }
   for (const DeferredAction& action : deferred) action();
+  if (link != nullptr) link->check_records();
   return true;
 }
 
@@ -103,7 +106,6 @@ void Migration::plan(migration::Effect& effect, std::vector<DeferredAction>& def
     plan_promotion(promotion, deferred);
   };
   const auto orphan = [&](const migration::Orphan& orphaned) {
-    if (link_) link_->on_records_changed();   // sends the Stop before the loss is reported
     listener_.on_orphaned(orphaned.outcome);  // under the lock, so that it precedes the end
   };
   const auto send = [&](migration::Send& sent) {

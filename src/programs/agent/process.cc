@@ -71,11 +71,10 @@ Result<Process> Process::spawn(const Command& command) {
 
   std::vector<char> stack(size_t{64} * 1024);
   int pidfd = -1;
-  if (::__clone(become, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD,
-                &launch, &pidfd) < 0) {
-    return fail_with_errno("can't start a process");
-  }
-  Process process{Fd(pidfd)};
+  const pid_t pid = ::__clone(become, stack.data() + stack.size(),
+                              CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &launch, &pidfd);
+  if (pid < 0) return fail_with_errno("can't start a process");
+  Process process{Fd(pidfd), pid};
   if (launch.error == 0) return process;
   process.reap();
   errno = launch.error;
@@ -84,12 +83,17 @@ Result<Process> Process::spawn(const Command& command) {
 
 Result<std::optional<Process>> Process::find(pid_t pid) {
   Fd fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  if (fd) return Process(std::move(fd));
+  if (fd) return Process(std::move(fd), pid);
   if (errno == ESRCH) return std::nullopt;
   return fail_with_errno("can't open a process");
 }
 
-void Process::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
+// A real VM's QEMU would otherwise run on until its parent had finished exiting. The process has
+// just been seen to exist, so its id still names its own group.
+void Process::kill() const {
+  if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) ::kill(-pid_, SIGKILL);
+  ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0);
+}
 
 int Process::reap() const {
   siginfo_t info{};

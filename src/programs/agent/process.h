@@ -27,14 +27,17 @@ class Process {
 
   // Readable once it has ended.
   int fd() const { return fd_.get(); }
+  pid_t pid() const { return pid_; }
+  // Kills its whole process group.
   void kill() const;
   // Once it has ended: its exit code, or -1 if it was killed or is not our child.
   int reap() const;
 
  private:
-  explicit Process(Fd fd) : fd_(std::move(fd)) {}
+  Process(Fd fd, pid_t pid) : fd_(std::move(fd)), pid_(pid) {}
 
   Fd fd_;
+  pid_t pid_;
 };
 
 }  // namespace ferry::agent

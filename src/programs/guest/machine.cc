@@ -32,6 +32,7 @@ Result<Machine*> Machine::create(Shape shape, Memory memory, Record record) {
   try {
     for (uint32_t vcpu = 0; vcpu < shape.vcpus; ++vcpu) {
       std::thread([machine, vcpu] {
+        machine->gate_.join(vcpu);
         machine->threads_up_.count_down();
         run_vcpu(vcpu, machine->state_, machine->gate_, machine->memory_, machine->page_tables_,
                  machine->record_);
@@ -63,11 +64,15 @@ Result<> Machine::load(State state) {
 
 void Machine::set_hold(Hold hold) {
   if (!is_loaded()) return;
+  // Parked vCPUs must finish their accesses before any other kind of stop.
+  if (held_for_ == Hold::kHalt && hold != Hold::kHalt && !is_still()) release();
   if (hold == Hold::kNone) {
     if (phase_ != Phase::kRunning) release();
+  } else if (hold == Hold::kHalt && !is_still()) {
+    if (phase_ != Phase::kParked) park();
   } else if (phase_ != Phase::kStill) {
     stop(hold);
-  } else if (hold == Hold::kForAgent && held_for_ == Hold::kForVerifier) {
+  } else if (hold != Hold::kForVerifier && held_for_ == Hold::kForVerifier) {
     record_run(Event::Kind::kRunStops, hold);  // otherwise the record would show no stop
   }
   held_for_ = hold;
@@ -79,7 +84,7 @@ std::string Machine::save() const {
 }
 
 void Machine::release() {
-  if (phase_ == Phase::kStill) record_run(Event::Kind::kRunStarts, Hold::kNone);
+  if (is_halted()) record_run(Event::Kind::kRunStarts, Hold::kNone);
   phase_ = Phase::kRunning;
   gate_.open();
 }
@@ -95,6 +100,15 @@ void Machine::stop(Hold hold) {
   record_run(Event::Kind::kRunStops, hold);
 }
 
+void Machine::park() {
+  phase_ = Phase::kStopping;
+  gate_.close();
+  gate_.park();
+  if (!gate_.is_empty_or_parked()) return;
+  phase_ = Phase::kParked;
+  record_run(Event::Kind::kRunStops, Hold::kHalt);
+}
+
 void Machine::record_run(Event::Kind kind, Hold hold) const {
   std::vector<Event> events;
   events.reserve(shape_.vcpus);
@@ -102,7 +116,7 @@ void Machine::record_run(Event::Kind kind, Hold hold) const {
   for (uint32_t vcpu = 0; vcpu < shape_.vcpus; ++vcpu) {
     const uint64_t last_access_ns =
         kind == Event::Kind::kRunStops ? record_.slot(vcpu).last_access_ns.load() : 0;
-    events.push_back({kind, vcpu, now_ns, state_.vcpus[vcpu].steps, last_access_ns,
+    events.push_back({kind, vcpu, now_ns, record_.slot(vcpu).steps, last_access_ns,
                       hold == Hold::kForVerifier ? 1U : 0U});
   }
   record_.append(events);

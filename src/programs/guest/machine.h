@@ -16,7 +16,8 @@ namespace ferry::guest {
 // Machine is never destroyed, because a vCPU may be blocked on a page for ever.
 class Machine {
  public:
-  enum class Hold { kNone, kForAgent, kForVerifier };
+  // kHalt does not wait for a vCPU to finish its access, so the state can't be saved under it.
+  enum class Hold { kNone, kForAgent, kForVerifier, kHalt };
 
   // The threads are made now, so that starting them later costs one wake-up each.
   static Result<Machine*> create(Shape shape, Memory memory, Record record);
@@ -29,6 +30,7 @@ class Machine {
   // progress_fd is readable.
   void set_hold(Hold hold);
   bool is_still() const { return phase_ == Phase::kStill; }
+  bool is_halted() const { return is_still() || phase_ == Phase::kParked; }
   int progress_fd() const { return gate_.left_fd(); }
   void clear_progress_fd() const { gate_.clear_left_fd(); }
 
@@ -40,12 +42,13 @@ class Machine {
   const Record& record() const { return record_; }
 
  private:
-  enum class Phase { kStill, kRunning, kStopping };
+  enum class Phase { kStill, kRunning, kStopping, kParked };
 
   Machine(Shape shape, Memory memory, Record record, Fd eventfd);
 
   void release();
   void stop(Hold hold);
+  void park();
   void record_run(Event::Kind kind, Hold hold) const;
 
   Shape shape_;

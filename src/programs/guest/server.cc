@@ -79,7 +79,8 @@ void Server::receive(Connection& connection) {
 }
 
 Result<> Server::obey(const Command& command, Connection& connection) {
-  if (command.has_stop() || command.has_run() || command.has_load() || command.has_track()) {
+  if (command.has_stop() || command.has_run() || command.has_load() || command.has_track() ||
+      command.has_halt()) {
     if (connection.number < agent_) return fail("a newer connection has taken over");
     agent_ = connection.number;
   }
@@ -89,9 +90,13 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       return {};
     case Command::kStop:
       stopped_ = machine_.is_loaded() && !awaits_run_;
+      halted_ = false;
+      return {};
+    case Command::kHalt:
+      halted_ = machine_.is_loaded() && !awaits_run_;
       return {};
     case Command::kRun:
-      stopped_ = awaits_run_ = false;
+      stopped_ = halted_ = awaits_run_ = false;
       return {};
     case Command::kLoad:
       return load(command.load().state());
@@ -99,7 +104,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       return machine_.page_tables().track(command.track().on());
     case Command::kInspect:
       if (!machine_.is_loaded() || awaits_run_) return fail("the guest has not started");
-      if (machine_.page_tables().is_awaiting_pages())
+      if (halted_ || machine_.page_tables().is_awaiting_pages())
         return fail("the guest is still missing pages");
       connection.inspecting = true;
       return {};
@@ -128,10 +133,11 @@ Result<> Server::load(const std::string& bytes) {
 Status::Run Server::run_state(const Connection& connection) const {
   if (!machine_.is_loaded()) return load_failure_.empty() ? Status::EMPTY : Status::UNLOADABLE;
   if (awaits_run_) return Status::LOADED;
-  return stopped_ || connection.inspecting ? Status::STOPPED : Status::RUNNING;
+  return stopped_ || halted_ || connection.inspecting ? Status::STOPPED : Status::RUNNING;
 }
 
 Machine::Hold Server::hold() const {
+  if (halted_) return Machine::Hold::kHalt;
   if (stopped_ || awaits_run_) return Machine::Hold::kForAgent;
   return std::ranges::any_of(connections_, &Connection::inspecting) ? Machine::Hold::kForVerifier
                                                                     : Machine::Hold::kNone;
@@ -139,6 +145,7 @@ Machine::Hold Server::hold() const {
 
 bool Server::can_answer(const Connection& connection) const {
   if (!connection.unanswered) return false;
+  if (connection.unanswered == Command::kHalt && halted_) return machine_.is_halted();
   const bool needs_stillness =
       connection.inspecting || (connection.unanswered == Command::kStop && stopped_);
   return !needs_stillness || machine_.is_still();

@@ -48,6 +48,7 @@ class Server {
   uint64_t accepted_ = 0;
   uint64_t agent_ = 0;       // the newest connection to send a command that changes anything
   bool stopped_ = false;     // by an agent's Stop, which holds after its connection closes
+  bool halted_ = false;      // likewise by a Halt
   bool awaits_run_ = false;  // it has loaded a state, and has not run since
   Time loaded_at_;
   std::string load_failure_;

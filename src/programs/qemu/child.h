@@ -60,6 +60,9 @@ class Child {
   Handles& handles() { return handles_; }
 
   Result<> advise(uint64_t address, uint64_t bytes, int advice) const;
+  // Has the kernel stop the process. Once this has succeeded, no thread executes until thaw().
+  Result<> freeze() const;
+  void thaw() const;
   // Kills it if it still runs, and returns the errors that it has printed, as one line.
   std::string end() const;
   // For a QEMU that has failed: lets it finish exiting, and says how it ended too.

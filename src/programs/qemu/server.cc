@@ -15,6 +15,7 @@ using Command = wire::GuestCommand;
 constexpr size_t kMaxConnections = 64;
 constexpr size_t kMaxTasks = 256;
 constexpr uint64_t kMaxStateBytes = 64 * kMiB;
+constexpr const char* kSuperseded = "a newer agent has taken over";
 
 }  // namespace
 
@@ -63,11 +64,18 @@ bool Server::receive(const std::shared_ptr<const Connection>& connection) {
     if (vm_.userfaultfd() >= 0) fds.push_back(vm_.userfaultfd());
     answer(*connection, {}, fds);
   } else if (task.command.has_query()) {
+    if (vm_.is_halted()) std::ignore = vm_.halt();  // in case somebody has sent QEMU a SIGCONT
     answer(*connection, {});
   } else if (task.command.has_inspect()) {
     answer(*connection, fail("a real VM can't be checked against a replay"));
+  } else if (connection->number < agent_) {
+    answer(*connection, fail(kSuperseded));
+  } else if (task.command.has_halt()) {
+    agent_ = connection->number;
+    answer(*connection, vm_.halt());
   } else {
-    agent_ = std::max(agent_.load(), connection->number);
+    agent_ = connection->number;
+    vm_.end_halt();
     const MutexLock lock(mutex_);
     // Bound the queue: while QEMU is blocked on a page, each reconnection of the agent adds a task.
     if (tasks_.size() >= kMaxTasks) tasks_.pop_front();
@@ -99,7 +107,7 @@ std::optional<Server::Task> Server::take_task() {
 
 void Server::obey(const Task& task) {
   const Connection& connection = *task.connection;
-  if (connection.number < agent_) return answer(connection, fail("a newer agent has taken over"));
+  if (connection.number < agent_) return answer(connection, fail(kSuperseded));
   switch (task.command.command_case()) {
     case Command::kRun:
       return answer(connection, vm_.run());
@@ -134,6 +142,7 @@ Result<> Server::load(const Task& task) {
 void Server::answer(const Connection& connection, const Result<>& done, std::span<const int> fds,
                     uint64_t state_file_bytes) const {
   wire::GuestStatus status = vm_.status();
+  if (vm_.is_halted() && status.run() == status.RUNNING) status.set_run(status.STOPPED);
   status.set_state_file_bytes(state_file_bytes);
   if (!done) status.set_refusal(done.error().substr(0, kKiB));
   // A peer that lets its answers pile up is dropped like one that has gone.

@@ -10,7 +10,7 @@
 namespace ferry::qemu {
 
 // Answers the commands of wire/guest.proto. The calling thread reads them, and answers those that
-// change nothing. A second thread passes the others to the Vm one by one, and may block there.
+// need no monitor. A second thread passes the others to the Vm one by one, and may block there.
 class Server {
  public:
   explicit Server(Vm& vm);

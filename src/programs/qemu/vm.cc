@@ -296,6 +296,19 @@ Result<> Vm::load_stream(std::string_view stream) {
   return {};
 }
 
+Result<> Vm::halt() {
+  halted_ = true;
+  const Result<> frozen = child().freeze();
+  if (frozen) record_.on_stop(unix_time());
+  return frozen;
+}
+
+void Vm::end_halt() {
+  if (!halted_.exchange(false)) return;
+  if (status().run() == Status::RUNNING) record_.on_run(unix_time());
+  child().thaw();
+}
+
 Result<> Vm::track(bool on) {
   Result<> done;
   if (on) {

@@ -44,6 +44,11 @@ class Vm {
   int monitor_fd() const { return qmp_.fd(); }
 
   // Thread-safe, once connected.
+  // QEMU's monitor may be blocked on a page, so halt() freezes the whole process. No command can
+  // finish until end_halt().
+  Result<> halt();
+  void end_halt();
+  bool is_halted() const { return halted_; }
   wire::GuestStatus status() const;
   int userfaultfd() const { return ram_->userfaultfd(); }
   const Child& child() const { return launched_.child; }
@@ -84,6 +89,7 @@ class Vm {
   Time ping_at_;
   std::atomic<Time> unanswered_since_ = Time::max();  // of a ping
   std::atomic<bool> was_awaiting_pages_ = false;
+  std::atomic<bool> halted_ = false;
 
   mutable Mutex mutex_;
   wire::GuestStatus status_ FERRY_GUARDED_BY(mutex_);

@@ -141,6 +141,7 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     if (asked.request == GuestRequest::kStop) run(runs_on_source, false);
     if (asked.request == GuestRequest::kLoad) loaded_state = std::move(asked.state);
     if (asked.request == GuestRequest::kStart) run(runs_on_destination, true);
+    if (asked.request == GuestRequest::kHalt) run(runs_on_destination, false);
     (role == SOURCE ? asked_of_source_ : asked_of_destination_).push_back(asked.request);
   };
   const auto note = [&](Note& noted) {
@@ -152,7 +153,7 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     (role == SOURCE ? source_outcome : destination_outcome) = std::move(ended.outcome);
   };
   const auto orphan = [&](Orphan& orphaned) {
-    run(runs_on_destination, false);
+    FERRY_CHECK(!runs_on_destination);
     tell(role, "orphaned");
     destination_outcome = std::move(orphaned.outcome);
   };
