@@ -9,7 +9,7 @@ import time
 import pytest
 
 from tests.lab import system
-from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
+from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient, trouble
 from tests.integration.rigs.cli_fleet import answer, create, on_fleet
@@ -210,19 +210,4 @@ def test_the_destinations_agent_crashes_while_its_guest_is_slow(step):
     soon(slow.was_shown, f"the command to {step}")
     bed.heal(bed.fault("crash", bed.b.name))
     slow.end()
-    move.completes()
-
-
-@sandboxed
-def test_a_guest_whose_socket_is_missing_is_not_taken_for_dead():
-    bed, move = midway(mib=64)
-    restart = bed.fault("crash", bed.a.name)
-    (socket,) = bed.a.run_dir.glob("guests/*/socket")
-    hidden = socket.rename(socket.with_name("hidden"))
-    bed.heal(restart)
-    trouble = lambda: [guest.get("condition", {}).get("trouble") for guest in bed.a.ask()["guests"]]
-    until(lambda: trouble() in ([], ["UNRESPONSIVE"]), "the agent's verdict")
-    assert trouble() and move.vm.state(bed.b) == "SPLIT"
-    hidden.rename(socket)
-    bed.release()
     move.completes()

@@ -5,6 +5,7 @@ import errno
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -139,17 +140,18 @@ def test_the_source_host_dies_just_after_the_last_install(mode, evidence):
 
 
 @sandboxed
-def test_a_frozen_guest_on_a_restarted_source_is_not_taken_for_gone():
+def test_a_frozen_guest_on_a_restarted_source_does_not_hold_up_its_move():
     bed, move = midway(mib=64)
     freeze = bed.fault("pause", bed.a.name)
     bed.fault("crash", bed.a.name, disk="empty").end()
     bed.a.process.send_signal(signal.SIGCONT)
     until(bed.a.ask, "the new agent")
-    until(lambda: int(move.report(bed.b)["epoch"]) > 5, "several redials")
-    assert move.vm.state(bed.a) == "BOOTING"
+    restarted = time.time()
+    assert "State:\tT" in Path(f"/proc/{move.vm.pid(bed.a)}/status").read_text()
     bed.release()
-    move.resumes(bed.heal(freeze))
+    move.resumes(restarted)
     move.completes()
+    freeze.end()
 
 
 @pytest.mark.parametrize("point", ["handover", "half"])
@@ -239,9 +241,11 @@ def test_the_destinations_guest_dies_with_pages_missing():
 
 
 @sandboxed
-def test_the_sources_guest_dies_with_pages_missing():
+def test_the_sources_guest_and_then_its_agent_die_with_pages_missing():
     bed, move = midway(mib=64)
     bed.a.kill_guest()
+    bed.feed.wait("image_outlives_guest")
+    bed.heal(bed.fault("crash", bed.a.name))
     assert move.outcome(bed.a)["result"] == "DIED"
     assert move.outcome(bed.b)["result"] == "LOST"
 

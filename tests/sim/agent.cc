@@ -126,6 +126,11 @@ Result<host::GuestPtr> Agent::make_stand_in(const wire::VmSpec& spec, Generation
   return reserve(spec, generation);
 }
 
+bool Agent::serves(const Guest& guest) const {
+  const auto found = host_.guests().find({VmId(guest.spec.vm()), Generation(guest.generation)});
+  return found != host_.guests().end() && found->second->stage() != host::Guest::Stage::kFound;
+}
+
 void Agent::on_exit(Guest& guest) {
   const auto found = host_.guests().find({VmId(guest.spec.vm()), Generation(guest.generation)});
   if (found == host_.guests().end()) return;

@@ -15,6 +15,8 @@ class Agent final : public host::Machine {
   host::Host& host() { return host_; }
   // Gives the caller's end of a new connection.
   Socket& accept_lane(sim::Machine& caller, migration::Path path);
+  // Whether it has taken charge of the guest's image.
+  bool serves(const Guest& guest) const;
   void on_exit(Guest& guest);
   std::shared_ptr<Outbound> make_outbound(Guest& guest);
   std::shared_ptr<Inbound> make_inbound(Guest& guest);

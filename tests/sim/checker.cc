@@ -213,6 +213,11 @@ void Checker::on_orphaned(const wire::Outcome& outcome, const migration::Record&
   }
 }
 
+bool Checker::has_started_elsewhere(const Guest& guest) const {
+  const Vm& vm = vms_.at(guest.spec.vm());
+  return has_committed(guest) && vm.owner->generation > guest.generation;
+}
+
 void Checker::on_destroyed(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!needs(vm, guest)) return;
@@ -252,7 +257,7 @@ void Checker::on_false_declaration(Node node) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);
     vm.wrongly_declared |= std::ranges::any_of(vm.images, [&](const Guest* image) {
-      return image->node == node && (image->process.alive() || image == receiver);
+      return image->node == node && (image->has_image() || image == receiver);
     });
   }
 }
@@ -314,7 +319,7 @@ void Checker::on_event(const api::Event& event) {
 void Checker::on_called_safe(Node node) const {
   for (const auto& [name, vm] : vms_) {
     for (const Guest* image : vm.images) {
-      if (image->node != node || !image->process.alive() || !needs(vm, *image)) continue;
+      if (image->node != node || !image->has_image() || !needs(vm, *image)) continue;
       demand(false, "safe to reboot", "a host is called safe while {} is needed", image->name());
     }
   }
@@ -324,7 +329,7 @@ void Checker::demand_progress() {
   const auto before = std::exchange(held_at_last_look_, {});
   for (const auto& [name, vm] : vms_) {
     for (const Guest* source : vm.images) {
-      if (!source->process.alive() || source->block.outbound.phase != SourcePhase::kCommitted) {
+      if (!source->has_image() || source->block.outbound.phase != SourcePhase::kCommitted) {
         continue;
       }
       const Guest* receiver = receiver_of(vm, *source);
@@ -349,7 +354,7 @@ std::string Checker::unsettled(const std::string& name, const Vm& vm,
   for (const Guest* image : vm.images) {
     const SourcePhase outbound = image->block.outbound.phase;
     const bool kept = outbound == SourcePhase::kKept || image->block.inbound.orphaned;
-    if (!image->process.alive() || (kept && !image->running() && vm.doomed && !lives(vm))) continue;
+    if (!image->has_image() || (kept && !image->running() && vm.doomed && !lives(vm))) continue;
     if (image != &owner) return "has a leftover image, " + image->name();
     if (outbound != SourcePhase::kNone || image->block.inbound.phase != DestinationPhase::kNone) {
       return "is still migrating, as " + image->name();

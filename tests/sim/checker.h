@@ -32,6 +32,7 @@ class Checker {
   void on_note(const wire::MigrationSpec& spec, const migration::Note& note);
   void on_end(const wire::Outcome& outcome, const migration::Record& speaker);
   void on_orphaned(const wire::Outcome& outcome, const migration::Record& speaker) const;
+  bool has_started_elsewhere(const Guest& guest) const;
   void on_destroyed(const Guest& guest);
 
   // Controllers.

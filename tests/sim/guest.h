@@ -74,6 +74,7 @@ class Guest final : public migration::SourceMemory {
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
   bool running() const { return run_ == Status::RUNNING && process.alive(); }
+  bool has_image() const { return process.alive() || served_by_agent; }
   bool has_shut_down() const { return run_ == Status::SHUT_DOWN; }
   bool awaits_pages() const { return registered_; }
   std::string name() const { return fmt::format("{}.{}@h{}", spec.vm(), generation, node); }
@@ -85,6 +86,7 @@ class Guest final : public migration::SourceMemory {
   ControlBlock block;
   std::vector<Contents> pages;
   wire::Outcome tombstone;
+  bool served_by_agent = false;  // its process is dead, and the agent must still serve its image
   // Breaks the present agent's connection.
   Task hang_up;
 

@@ -43,7 +43,10 @@ void Machine::kill_agent() {
   world_.trace("{}'s agent dies", name);
   process.kill();
   world_.network.close_all(node);
-  for (Guest& guest : every_guest_) guest.on_fault = nullptr;
+  for (Guest& guest : every_guest_) {
+    guest.on_fault = nullptr;
+    if (std::exchange(guest.served_by_agent, false)) world_.checker.on_killed(guest);
+  }
   agent.reset();
 }
 
@@ -64,7 +67,10 @@ Guest& Machine::make_guest(const wire::VmSpec& spec, uint64_t generation) {
 void Machine::kill_guest(Guest& guest) {
   if (!guest.process.alive()) return;
   world_.trace("{} is killed", guest.name());
-  world_.checker.on_killed(guest);
+  guest.served_by_agent =
+      agent && agent->serves(guest) && world_.checker.has_started_elsewhere(guest);
+  guest.served_by_agent ? world_.reach("image outlived its process")
+                        : world_.checker.on_killed(guest);
   guest.process.kill();
   if (agent) process.after(world_.random.up_to(2ms), [this, &guest] { agent->on_exit(guest); });
 }

@@ -24,6 +24,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "loss retracted",
     "vanished guest given up",
     "source died after the last install",
+    "image outlived its process",
     "completion relayed by the controller",
     "source_gone from an agent with no record",
     "source_gone withheld",

@@ -58,7 +58,8 @@ void Tenant::note_what_was_found() {
 void Tenant::kill() {
   machine_.record([&] {
     world_.trace("{} is destroyed", guest_.name());
-    if (guest_.process.alive()) world_.checker.on_destroyed(guest_);
+    if (guest_.has_image()) world_.checker.on_destroyed(guest_);
+    guest_.served_by_agent = false;
     guest_.process.kill();
   });
 }

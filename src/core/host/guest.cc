@@ -43,6 +43,11 @@ bool Guest::is_at_rest() const {
   return stage_ == Stage::kAttached && state() == wire::GuestReport::RUNNING && !outbound_;
 }
 
+bool Guest::is_handed_over() const {
+  const wire::GuestReport::State now = state();
+  return now == wire::GuestReport::FROZEN || now == wire::GuestReport::KEPT;
+}
+
 wire::GuestReport::State Guest::state() const {
   using migration::DestinationPhase;
   using migration::SourcePhase;
@@ -67,12 +72,13 @@ wire::GuestReport::State Guest::state() const {
 void Guest::tick() {
   if (stage_ == Stage::kFound) {
     ++ticks_unheard_;
-  } else if (stage_ != Stage::kLaunched) {
+  } else if (stage_ != Stage::kLaunched && has_process()) {
     supervise();
   }
 }
 
 wire::GuestCondition Guest::condition() const {
+  if (!has_process()) return {};
   if (stage_ != Stage::kFound && stage_ != Stage::kLaunched) return supervised_condition();
   wire::GuestCondition condition;
   if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {

@@ -46,6 +46,13 @@ class Guest {
   wire::GuestReport::State state() const;
   wire::GuestReport report() const;
 
+  // True if its source has committed, so that all that matters of it is its image.
+  bool is_handed_over() const;
+  // The agent maps the image too, so a guest that was handed over can outlive its process.
+  bool has_process() const { return !cause_of_exit_; }
+  const std::string& cause_of_exit() const { return *cause_of_exit_; }
+  void outlive_process(std::string cause) { cause_of_exit_ = std::move(cause); }
+
   // Moves to the next stage. The move must follow an arrow in the diagram above.
   void enter(Stage next);
 
@@ -81,6 +88,8 @@ class Guest {
   virtual migration::SourceRecord& outbound_record() const = 0;
   // Forgets which pages an earlier destination was given provisional copies of.
   virtual void clear_copied() = 0;
+  // False if the guest has destroyed its own memory.
+  virtual bool image_is_intact() const { return true; }
 
   // Starts the guest's process; its exit leads to Host::on_exit(). With an empty workload, the
   // process waits for an incoming migration.
@@ -114,6 +123,7 @@ class Guest {
   Stage stage_ = Stage::kNew;
   uint32_t ticks_unheard_ = 0;  // ticks spent in kFound
   std::string arrived_by_;      // the migration that made this copy, if one did
+  std::optional<std::string> cause_of_exit_;
   wire::Outcome tombstone_;
   std::optional<wire::GuestCondition> last_condition_;
   MigrationPtr inbound_;

@@ -89,6 +89,8 @@ void Host::on_attached(const GuestPtr& guest) {
     if (found) begin_inbound(*guest);
     guest->introduce_to(*guest->inbound());
   }
+  // The tombstone may have been removed together with the guest's folder.
+  if (found && guest->tombstone().id().empty()) set_tombstone(*guest, guest->inbound());
   if (found && guest->outbound_record().phase != migration::SourcePhase::kNone) {
     begin_outbound(*guest);
   }
@@ -185,6 +187,12 @@ void Host::set_tombstone(Guest& guest, const MigrationPtr& migration) {
 
 void Host::on_exit(const GuestPtr& guest, const std::string& cause) {
   if (!guest->is_ours()) return;
+  // The destination needs only the image, which lasts as long as this agent does.
+  if (guest->is_handed_over() && guest->image_is_intact()) {
+    machine_.note(Level::kWarning, "image_outlives_guest",
+                  {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
+    return guest->outlive_process(cause);
+  }
   machine_.note(Level::kWarning, "guest_died",
                 {{"vm", wire::name_of(guest->spec())}, {"reason", cause}});
 

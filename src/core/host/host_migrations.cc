@@ -169,6 +169,8 @@ void Host::on_end(const wire::Outcome& outcome) {
       if (is_source) guest->outbound_record().phase = migration::SourcePhase::kNone;
       if (!is_source) guest->inbound_record().phase = migration::DestinationPhase::kNone;
       set_tombstone(*guest, guest->outbound());
+      // A refusal has given back a guest whose process had ended.
+      if (is_source && !guest->has_process()) on_exit(guest, guest->cause_of_exit());
     }
   }
   is_source ? switchboard_.remove(MigrationId(outcome.id())) : migration->retire();

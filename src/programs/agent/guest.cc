@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "core/migration/orders.h"
+#include "programs/agent/guest_folder.h"
 #include "wire/packet.h"
 
 namespace ferry::agent {
@@ -15,11 +16,6 @@ namespace {
 std::string read_first_line(const std::filesystem::path& path) {
   const std::string text = read_file(path).value_or("");
   return migration::printable(text.substr(0, text.find('\n')));
-}
-
-bool prints_to(int pid, const std::filesystem::path& file) {
-  std::error_code ignored;
-  return std::filesystem::equivalent(fmt::format("/proc/{}/fd/1", pid), file, ignored);
 }
 
 // The name comes first, for whoever looks in the folder.
@@ -37,16 +33,16 @@ Guest::Guest(Machine& machine, wire::VmSpec vm, Generation generation)
       folder_(runtime_.options.run_dir / "guests" / folder_name(spec(), generation)) {}
 
 Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesystem::path& folder) {
-  // The process id may be another's by now, so the socket says whether the guest lives. If somebody
-  // has removed the socket, the guest is kept, and is reported as unresponsive.
+  // The process id may be another's by now, so the socket says whether the guest lives. A restored
+  // socket is reached through the process id, so then the process must show that it is this guest.
   const int pid = std::atoi(read_file(folder / "pid").value_or("").c_str());
-  if (!connect(folder)) {
-    if (errno == ECONNREFUSED) return nullptr;
-    if (errno == ENOENT) {
-      if (!prints_to(pid, folder / "output")) return nullptr;
-    } else if (errno != EAGAIN) {
-      return fail_with_errno("can't reach the guest in " + folder.string());
-    }
+  if (std::error_code ignored; std::filesystem::is_symlink(folder / "socket", ignored)) {
+    const Result<bool> lives = is_guest_of(folder, pid);
+    if (!lives) return fail(lives.error());
+    if (!*lives) return nullptr;
+  } else if (!connect(folder)) {
+    if (errno == ECONNREFUSED || errno == ENOENT) return nullptr;
+    if (errno != EAGAIN) return fail_with_errno("can't reach the guest in " + folder.string());
   }
 
   wire::GuestReport identity;
@@ -84,7 +80,10 @@ Result<Process> Guest::spawn(const std::string& workload) const {
   if (!block) return fail(block.error());
   const Fd output = create_file("output");
   const Fd pid_file = create_file("pid");
-  if (!output || !pid_file) return fail_with_errno("can't write the guest's folder");
+  const Fd socket_file(::open((folder_ / "socket").c_str(), O_PATH | O_CLOEXEC));
+  const Fd identity(::open((folder_ / "identity").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!output || !pid_file || !socket_file || !identity)
+    return fail_with_errno("can't write the guest's folder");
 
   std::vector<std::string> arguments{options.guest_program};
   if (spec().has_machine()) {
@@ -108,7 +107,8 @@ Result<Process> Guest::spawn(const std::string& workload) const {
   return Process::spawn(
       {.arguments = std::move(arguments),
        .output = output.get(),
-       .inherited = {socket->get(), memory_->image().fd(), memory_->page_log().fd(), block->get()},
+       .inherited = {socket->get(), memory_->image().fd(), memory_->page_log().fd(), block->get(),
+                     socket_file.get(), identity.get()},
        .pid_file = pid_file.get()});
 }
 

@@ -7,8 +7,6 @@
 
 namespace ferry::agent {
 
-// One guest process on this host, and its folder in the run folder. On the host's thread only.
-//
 // One guest process on this host. It has a folder under the run folder, which holds its identity,
 // its socket, its process id, its output, and its tombstone: the outcome to report if a later agent
 // finds the process gone. Use it on the host's thread only.
@@ -22,7 +20,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
 
   void set_memory(std::shared_ptr<memory::GuestMemory> memory);
   void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
-  // At every tick: notes which pages are busy, and whether the image is still whole.
+  // At every tick: notes which pages are busy, and whether the image and the folder are still
+  // whole.
   void inspect();
   // The end of its serial output, from the file that its process keeps in its folder.
   wire::ConsoleReply read_console() const;
@@ -46,6 +45,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   migration::DestinationRecord& inbound_record() const override { return block_->inbound(); }
   migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
   void clear_copied() override;
+  bool image_is_intact() const override { return !memory_->image().truncated(); }
   void attach() override;
   void supervise() override;
   wire::GuestCondition supervised_condition() const override;
@@ -54,13 +54,14 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void introduce_to(host::Migration& inbound) override;
   void reserve_holes();
   void on_attach_answer(Fd& socket);
+  void attach_without_answer();
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
   Machine& machine_;
   Runtime& runtime_;
   const std::filesystem::path folder_;
   std::optional<Process> process_;
-  // For a guest that an earlier agent left, both are null until it has answered Attach. An incoming
+  // For a guest that an earlier agent left, both are null until it has attached. An incoming
   // guest that was refused for lack of room has only the control block.
   std::shared_ptr<memory::GuestMemory> memory_;
   std::shared_ptr<const memory::ControlBlock> block_;

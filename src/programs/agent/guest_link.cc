@@ -27,7 +27,7 @@ GuestLink::GuestLink(Runtime& runtime, std::filesystem::path socket_path,
 
 void GuestLink::open(Fd socket) {
   const MutexLock lock(mutex_);
-  use(std::move(socket));
+  socket ? use(std::move(socket)) : supervisor_.on_disconnected("");
   reply_later(work());
 }
 

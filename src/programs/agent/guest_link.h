@@ -16,7 +16,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   GuestLink(Runtime& runtime, std::filesystem::path socket_path,
             std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status);
 
-  // Starts with the connection on which Attach was answered.
+  // Starts with the connection on which Attach was answered, if it was.
   void open(Fd socket);
   // Hangs up, and never reconnects. The control block is released once nobody holds the link.
   void close();

@@ -1,5 +1,8 @@
 // What a guest shares with its agent, and the migrations that use it.
+#include <fcntl.h>
+
 #include "programs/agent/guest.h"
+#include "programs/agent/guest_folder.h"
 #include "programs/agent/inbound.h"
 #include "programs/agent/outbound.h"
 #include "wire/packet.h"
@@ -11,6 +14,7 @@ namespace {
 enum { kImage, kPageLog, kControlBlock, kUserfault };
 
 constexpr Duration kReserveRetryDelay = 1s;
+constexpr Duration kPatienceToAttach = 1s;
 
 }  // namespace
 
@@ -20,6 +24,12 @@ void Guest::set_memory(std::shared_ptr<memory::GuestMemory> memory) {
 }
 
 void Guest::attach() {
+  if (link_) return;
+  if (stage() == Stage::kFound) {
+    runtime_.host.after(kPatienceToAttach, [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->attach_without_answer();
+    });
+  }
   Result<Fd> connected = connect(folder_);
   if (!connected) return machine_.host().on_unreachable(weak_from_this(), connected.error());
   wire::GuestCommand command;
@@ -31,7 +41,7 @@ void Guest::attach() {
   runtime_.host.watch(socket->get(), EPOLLIN,
                       [&host = runtime_.host, weak = weak_from_this(), socket] {
                         host.forget(socket->get());
-                        if (const auto self = weak.lock(); self && self->is_ours())
+                        if (const auto self = weak.lock(); self && self->is_ours() && !self->link_)
                           self->on_attach_answer(*socket);
                       });
 }
@@ -48,6 +58,32 @@ void Guest::on_attach_answer(Fd& socket) {
   }
   link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(status));
   link_->open(std::move(socket));
+  machine_.host().on_attached(shared_from_this());
+}
+
+// A source needs only the guest's files, so a guest that hangs need not hold up its own move. Any
+// other guest is waited for: a destination's userfaultfd can't be opened through /proc.
+void Guest::attach_without_answer() {
+  if (stage() != Stage::kFound) return;
+  const pid_t pid = process_->pid();
+  auto adopted =
+      memory::GuestMemory::adopt(spec(), open_held_file(pid, GuestFd::kImage, O_RDWR),
+                                 open_held_file(pid, GuestFd::kPageLog, O_RDWR),
+                                 open_held_file(pid, GuestFd::kControlBlock, O_RDONLY).get());
+  if (!adopted) return;
+  const migration::SourceRecord& outbound = (*adopted)->control_block().outbound();
+  const migration::DestinationPhase arrival = (*adopted)->control_block().inbound().phase;
+  const bool is_whole = arrival == migration::DestinationPhase::kNone ||
+                        arrival == migration::DestinationPhase::kFinished ||
+                        arrival == migration::DestinationPhase::kCompleted;
+  const bool is_leaving =
+      outbound.phase != migration::SourcePhase::kNone && outbound.spec().vm().vm() == spec().vm();
+  if (!is_whole || !is_leaving) return;
+  set_memory(machine_.share(std::move(*adopted)));
+  wire::GuestStatus unknown;
+  unknown.set_hung(true);
+  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(unknown));
+  link_->open(Fd());
   machine_.host().on_attached(shared_from_this());
 }
 
@@ -75,6 +111,9 @@ Result<> Guest::take_descriptors(const wire::GuestStatus& status, std::vector<Fd
 }
 
 void Guest::inspect() {
+  if (has_process() && restore_folder(folder_, process_->pid()).value_or(false)) {
+    replace_tombstone(tombstone());
+  }
   if (!memory_) return;
   memory_->watch(net::now());
   if (state() == wire::GuestReport::RUNNING) reserve_holes();
@@ -83,7 +122,9 @@ void Guest::inspect() {
   if (truncated_ || !memory_->image().truncated()) return;
   truncated_ = true;
   runtime_.counters.add(Counter::kDamagedImages);
-  kill();
+  if (has_process()) return kill();
+  runtime_.host.post(
+      [self = shared_from_this()] { self->machine_.host().on_exit(self, self->cause_of_death()); });
 }
 
 // Allocates the rest of a running guest's memory. Otherwise the guest would die of SIGBUS if it
@@ -113,8 +154,7 @@ host::MigrationPtr Guest::make_inbound() {
 }
 
 void Guest::introduce_to(host::Migration& inbound) {
-  static_cast<Inbound&>(inbound).on_attached(link_, std::move(*faults_));
-  faults_.reset();
+  static_cast<Inbound&>(inbound).on_attached(link_, std::exchange(faults_, std::nullopt));
 }
 
 }  // namespace ferry::agent

@@ -27,14 +27,15 @@ void Inbound::on_route(const wire::Orders::Route& route) {
   step([&](Time now) { destination().on_route(route, now); });
 }
 
-void Inbound::on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults) {
+void Inbound::on_attached(std::shared_ptr<GuestLink> link,
+                          std::optional<memory::Userfault> faults) {
   bool needs_memory = false;
   const bool live = step([&](Time) {
     link_ = std::move(link);
-    faults_.emplace(std::move(faults));
+    faults_ = std::move(faults);
     needs_memory = block_->inbound().phase == migration::DestinationPhase::kPrepared;
   });
-  if (!live) return;
+  if (!live || !faults_) return;
   runtime_.urgent.post([self = self()] {
     self->runtime_.urgent.watch(self->faults_->fd(), EPOLLIN, [self] { self->read_faults(); });
     self->faults_->repeat_faults();
@@ -95,7 +96,7 @@ void Inbound::carry_out(const migration::Effect& effect) {
     runtime_.counters.add(Counter::kProbes);
     dial(probe->probe, probe->to);
   } else if (std::holds_alternative<migration::ReleaseMemory>(effect)) {
-    faults_->release();
+    if (faults_) faults_->release();
   }
 }
 

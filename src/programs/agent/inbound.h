@@ -19,7 +19,8 @@ class Inbound final : public Migration {
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   // Called once the guest's process has answered Attach. It is sent no command before that.
-  void on_attached(std::shared_ptr<GuestLink> link, memory::Userfault faults);
+  // There are no `faults` for a guest that hangs, has every page, and has begun its next move.
+  void on_attached(std::shared_ptr<GuestLink> link, std::optional<memory::Userfault> faults);
   // Stops reading the guest's page faults.
   void retire() override;
 

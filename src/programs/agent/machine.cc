@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "programs/agent/guest.h"
+#include "programs/agent/guest_folder.h"
 #include "programs/agent/hypervisor_probe.h"
 #include "programs/agent/outcome_files.h"
 #include "wire/labels.h"
@@ -109,9 +110,10 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
 }
 
 Result<> Machine::adopt_guests() {
+  const std::filesystem::path guests = runtime_.options.run_dir / "guests";
+  if (const Result<> restored = restore_folders(guests); !restored) return restored;
   std::error_code error;
-  for (const std::filesystem::path& folder :
-       std::filesystem::directory_iterator(runtime_.options.run_dir / "guests", error)) {
+  for (const std::filesystem::path& folder : std::filesystem::directory_iterator(guests, error)) {
     const Result<std::shared_ptr<Guest>> guest = Guest::find(*this, folder);
     if (!guest) return fail(guest.error());
     if (*guest) {

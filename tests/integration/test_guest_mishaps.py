@@ -1,0 +1,96 @@
+"""A guest's process hangs or dies, or its folder is removed, and no page is lost for that."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
+from tests.integration.rigs.disobedient_guest import Habit
+from tests.integration.rigs.disobedient_hosts import disobedient
+from tests.integration.rigs.real_vms import LinuxAgents, with_linux
+
+
+def kill(bed, pid):
+    os.kill(pid, signal.SIGKILL)
+    noticed = lambda: any(map(bed.feed.find, ("image_outlives_guest", "guest_died")))
+    until(noticed, "the agent to notice")
+
+
+@both_modes
+@sandboxed
+def test_the_sources_guest_is_killed_while_it_is_split(mode):
+    bed, move = midway(mode, mib=64)
+    cut = bed.fault("cut", move.path)
+    kill(bed, move.vm.pid(bed.a))
+    bed.release()
+    move.resumes(bed.heal(cut))
+    move.completes()
+
+
+@with_linux
+def test_the_sources_qemu_is_killed_while_its_vm_is_split():
+    bed = LinuxAgents(hold=["postcopy"])
+    vm = bed.boot_linux(disk=bed.make_disk(), loads=["disk"])
+    move = bed.move(vm)
+    bed.reach("postcopy")
+    kill(bed, vm.qemu(bed.a))
+    bed.release()
+    move.completes()
+
+
+@sandboxed
+def test_a_refusal_gives_back_a_guest_that_has_been_killed():
+    bed = disobedient(hold=["handover"])
+    Habit(bed.b, "garbles_state")
+    move = bed.move(bed.boot(8))
+    bed.reach("handover")
+    kill(bed, move.vm.pid(bed.a))
+    bed.release()
+    until(lambda: move.vm.state(bed.a) is None, "the source to let go")
+    assert "DIED" in [outcome["result"] for outcome in bed.a.ask()["outcomes"]]
+
+
+@sandboxed
+def test_a_move_is_aborted_though_its_guest_hangs_and_its_agent_restarts():
+    bed = Agents(link_mbit=0)
+    move = Move(bed, bed.boot(8), bed.b).begin(wait=True)
+    move.wait("prepared")
+    os.kill(pid := move.vm.pid(bed.a), signal.SIGSTOP)
+    bed.heal(bed.fault("crash", bed.a.name))
+    move.tell(bed.b, "ABORT")
+    assert move.outcome(bed.b)["result"] == "ABORTED"
+    os.kill(pid, signal.SIGCONT)
+    move.aborts()
+
+
+@pytest.mark.parametrize("side", ["source", "destination"])
+@pytest.mark.parametrize("removed", ["guests", "guests/*/socket"])
+@sandboxed
+def test_files_are_removed_while_the_agent_is_down(side, removed):
+    bed, move = midway(mib=32)
+    host = getattr(move, side)
+    crash = bed.fault("crash", host.name)
+    (path,) = host.run_dir.glob(removed)
+    shutil.rmtree(path) if path.is_dir() else path.unlink()
+    bed.heal(crash)
+    bed.heal(bed.fault("crash", host.name))  # the next agent finds what this one has restored
+    bed.release()
+    move.completes()
+    bed.move(move.vm, to=bed.c).completes()
+
+
+@sandboxed
+def test_a_running_agent_restores_a_folder_and_the_next_reports_the_guests_death():
+    bed = Agents(link_mbit=0)
+    vm = bed.boot(8)
+    pid, (folder,) = vm.pid(bed.a), bed.a.run_dir.glob("guests/*")
+    folder.rename(bed.a.run_dir / "elsewhere")
+    until((folder / "tombstone").exists, "the folder to be restored")
+    bed.heal(bed.fault("crash", bed.a.name))
+    vm.verify()
+    crash = bed.fault("crash", bed.a.name)
+    os.kill(pid, signal.SIGKILL)
+    bed.heal(crash)
+    assert until(lambda: bed.a.ask()["outcomes"], "the death")[0]["result"] == "DIED"
