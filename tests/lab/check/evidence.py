@@ -12,12 +12,17 @@ _MOST_DOUBT_S = 2
 
 
 class Evidence:
-    def __init__(self, lines):
+    def __init__(self, lines, guest_records):
+        # A process can outlive its guest's name, so its own record says whose it is.
+        owners = {(record.host, record.pid): record.vm for record in guest_records}
         self._seen = collections.defaultdict(list)  # what -> (by when, not before), in order
         for line in lines:
-            for kind in ("mapped", "gone", "received"):
-                for host, name in line.get(kind, ()):
-                    self._seen[kind, host, name].append((line["time"], line["since"]))
+            span = line["time"], line["since"]
+            for host, peer in line.get("received", ()):
+                self._seen["received", host, peer].append(span)
+            for kind in ("mapped", "gone"):
+                for host, _, pid in line.get(kind, ()):
+                    self._seen[kind, host, owners.get((host, pid))].append(span)
 
     def confirm(self, claimed, healed, migration, arrival):
         """Returns the claimed time if the evidence agrees, or else the time of the next

@@ -56,8 +56,6 @@ class History:
         ]  # quick to search
         self._agent_starts = [(l["host"], l["time"]) for l in lines if l["event"] == "up"]
 
-        self.evidence = Evidence(self.read("kernel_view"))
-
         self.elections = [
             line
             for controller in self.plan.topology.controllers
@@ -81,6 +79,7 @@ class History:
         self.guest_records = guest_record.read_all(records.guests_dir)
         for record in self.guest_records:
             record.vm = namesakes.at(record.vm, record.created)
+        self.evidence = Evidence(records.read("kernel_view"), self.guest_records)
         ran = sorted((r for r in self.guest_records if r.runs), key=lambda r: r.runs[0].start)
         self.lives = _by_vm(ran, lambda record: record.vm)  # the processes that ran, in order
         self.copies = _by_vm(self.read("copies"), lambda copy: copy["vm"])  # alive at the end

@@ -26,6 +26,6 @@ class Namesakes:
             line["vm"] = who(line["vm"])
         if "guests" in line:
             line["guests"] = [who(name) for name in line["guests"]]
-        for key in line.keys() & {"killed", "mapped", "gone"}:
-            line[key] = [[host, who(name)] for host, name in line[key]]
+        if "killed" in line:
+            line["killed"] = [[host, who(name)] for host, name in line["killed"]]
         return line

@@ -7,8 +7,6 @@ from tests.lab.check import losses
 from tests.lab.check.crawl import crawls
 from tests.lab.check.recovery import RESUME_LIMIT_S, longest_gap_s
 
-_STOP_S = 1  # for an orphan's other vCPUs to obey
-
 
 def one_host_runs_each_guest(history, _):
     for vm, lives in history.lives.items():
@@ -122,24 +120,11 @@ def loss_is_reported_truly(history, _):
             yield f"{vm} was not reported lost, though {fault.do} destroyed memory that it needed"
 
 
-def _is_a_still_orphan(history, vm):
-    """A vCPU that waits for a lost page never finishes its Stop, so the record shows no stop."""
-    last = history.lives[vm][-1]
-    orphaned = [
-        line["time"]
-        for migration in history.migrations
-        if migration.vm == vm
-        for line in migration.of("orphaned")
-        if line["host"] == last.host
-    ]
-    return bool(last.blocked and orphaned and last.last_access <= max(orphaned) + _STOP_S)
-
-
 def _judge_loss(history, vm, fault):
     reported = history.reported_lost[vm]
     if fault is None or reported < fault.began:
         yield f"{vm} was reported lost, though no fault had destroyed memory that it needed"
-    if (copy := history.running_copy(vm)) and not _is_a_still_orphan(history, vm):
+    if copy := history.running_copy(vm):
         yield f"{vm} was reported lost, but still runs on {copy['host']}"
     if any(
         a["time"] > reported and a["state"] in ("running", "migrating") for a in history.answers[vm]

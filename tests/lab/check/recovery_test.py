@@ -5,7 +5,7 @@ from pytest import approx
 
 from tests.lab.check.story import DESTINATION, SOURCE, Story
 
-MAPPED = {"mapped": [[DESTINATION, "vm0"]]}
+MAPPED = {"mapped": [[DESTINATION, "vm0", 2]]}
 RECEIVED = {"received": [[DESTINATION, SOURCE]]}
 
 
@@ -33,12 +33,20 @@ def test_the_log_gives_the_exact_moment_if_the_kernel_agrees(story):
 
 @pytest.mark.parametrize(
     "time, seen",
-    [(104, MAPPED), (105.1, {"mapped": [[DESTINATION, "vm1"]]}), (105.1, RECEIVED)],
+    [(104, MAPPED), (105.1, {"mapped": [[DESTINATION, "vm1", 7]]}), (105.1, RECEIVED)],
     ids=["before the heal", "another guest", "bytes that were never mapped"],
 )
 def test_a_resume_that_only_the_agent_saw(story, time, seen):
     story.kernel_sees(time, **seen)
     assert "had not resumed 15.0 s after" in only_violation(story.finish(120, epoch=2))
+
+
+def test_an_earlier_guest_of_the_same_name_is_no_evidence(story):
+    story.guest(DESTINATION, 7, [(50, 60)], steps=(0, 5))
+    story.records.add("births", time=70, vm="vm0", seed=1)
+    story.kernel_sees(105.11, gone=[[DESTINATION, "vm0", 7]], mapped=[[DESTINATION, "vm0", 7]])
+    violations = story.finish(120, epoch=2)["violations"]
+    assert any("had not resumed 15.0 s after" in sentence for sentence in violations)
 
 
 def test_a_gap_in_the_kernels_view_excuses_nothing(story):
@@ -55,7 +63,7 @@ def test_before_the_guest_starts_its_lanes_are_evidence(story):
 
 def test_the_end_of_the_sources_image_is_evidence(story):
     story.honest = False
-    story.kernel_sees(107, gone=[[SOURCE, "vm0"]])
+    story.kernel_sees(107, gone=[[SOURCE, "vm0", 1]])
     assert story.finish(107, epoch=2)["resume_s"]["max"] == approx(2.02)
 
 

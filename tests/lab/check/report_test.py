@@ -227,7 +227,7 @@ def test_a_true_loss(story, host):
 
 def test_a_true_loss_where_none_is_allowed(story):
     story.scenario["expect"]["lost"] = "none"
-    story.fault("kill_guest", SOURCE, 101.5, 101.6, killed=[[SOURCE, "vm0"]])
+    story.fault("kill_guest", DESTINATION, 101.5, 101.6, killed=[[DESTINATION, "vm0"]])
     story.answer(104, "lost", DESTINATION)
     assert story.end_job(104)["violations"] == ["1 guests were reported lost, and none may be"]
 
@@ -263,23 +263,23 @@ def test_a_lost_guest_that_runs_on(story):
     assert_broken(story.end_job(104), 5, "still runs on r1h0")
 
 
-@pytest.mark.parametrize(
-    "orphaned, blocked_since, last_access, is_still",
-    [
-        (True, 102, 102, True),
-        (False, 102, 102, False),
-        (True, 0, 102, False),
-        (True, 102, 106, False),
-    ],
-)
-def test_an_orphan_whose_stop_cannot_finish(story, orphaned, blocked_since, last_access, is_still):
-    story.arrive(blocked_since=blocked_since, last_access=last_access)
+def test_an_orphan_that_is_blocked_but_was_never_halted(story):
+    story.arrive(blocked_since=102, last_access=102)
     story.fault("power_off", SOURCE, 101.5)
-    if orphaned:
-        story.log(104, "orphaned", result="lost")
+    story.log(104, "orphaned", result="lost")
     story.answer(104, "lost", DESTINATION)
     story.alive(DESTINATION, 2)
-    assert is_still != any("still runs" in line for line in story.end_job(104)["violations"])
+    assert_broken(story.end_job(104), 5, "still runs on r1h0")
+
+
+@pytest.mark.parametrize("agent_crashes", [False, True])
+def test_a_killed_source_explains_a_loss_only_if_its_agent_dies_too(story, agent_crashes):
+    story.fault("kill_guest", SOURCE, 101.5, 101.5, killed=[[SOURCE, "vm0"]])
+    if agent_crashes:
+        story.fault("crash", SOURCE, 102, 103)
+    story.answer(104, "lost", DESTINATION)
+    violations = story.end_job(104)["violations"]
+    assert agent_crashes != any("no fault had destroyed" in sentence for sentence in violations)
 
 
 def test_conduct(story):

@@ -39,7 +39,7 @@ class Story:
         with open(self.records.log_path(PAIR[role]), "a") as log:
             print(json.dumps(line), file=log)
         if self.honest and event in ("flowing", "progress", "finished"):
-            self.kernel_sees(time, mapped=[[DESTINATION, "vm0"]])
+            self.kernel_sees(time, mapped=[[DESTINATION, "vm0", 2]])
 
     def kernel_sees(self, time, **changes):
         self.records.add("kernel_view", since=time - 0.02, time=time + 0.02, **changes)

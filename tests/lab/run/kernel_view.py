@@ -1,8 +1,8 @@
 """Records the kernel's view of the migrations, so that the checker need not believe the agents.
 
 Each line of `kernel_view.jsonl` lists what changed between `since` and `time`:
-    mapped    [host, guest]: the number of pages in that guest's page tables
-    gone      [host, guest]: its process has ended, and its image with it
+    mapped    [host, guest, pid]: the number of pages in that guest's page tables
+    gone      [host, guest, pid]: its process has ended
     received  [host, peer]: a lane between them has brought the host another page's worth of bytes
 """
 
@@ -37,8 +37,8 @@ class KernelView:
         since, self._looked = self._looked, time.time()
         changes = {}
         for view in self._views:
-            for kind, name in view.changes():
-                changes.setdefault(kind, []).append([view.host.name, name])
+            for kind, *what in view.changes():
+                changes.setdefault(kind, []).append([view.host.name, *what])
         if changes:
             self._records.add("kernel_view", since=since, **changes)
 
@@ -49,7 +49,7 @@ class _HostView:
         self._topology = topology
         self._sockets = Sockets(host.name)
         self._folders = set()
-        self._guests = {}  # pid -> its _Process
+        self._guests = {}  # the pid that maps an image -> its _Process
         self._received = {}  # connection -> its bytes, when they were last recorded
 
     def changes(self):
@@ -58,9 +58,9 @@ class _HostView:
             before = guest.pages
             if not guest.look():
                 del self._guests[pid]
-                yield "gone", guest.vm
+                yield "gone", guest.vm, guest.pid
             elif guest.pages != before:
-                yield "mapped", guest.vm
+                yield "mapped", guest.vm, guest.pid
         yield from (("received", peer) for peer in self._busy_peers())
 
     def _find_new_guests(self):
@@ -69,12 +69,12 @@ class _HostView:
         except FileNotFoundError:
             return
         if folders != self._folders:
-            holders = ((vm, image_holder(pid)) for vm, _, pid in self.host.guests())
-            guests = [(vm, pid) for vm, pid in holders if pid]
-            for vm, pid in guests:
-                if pid not in self._guests:
+            holders = ((vm, pid, image_holder(pid)) for vm, _, pid in self.host.guests())
+            guests = [(vm, pid, holder) for vm, pid, holder in holders if holder]
+            for vm, pid, holder in guests:
+                if holder not in self._guests:
                     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                        self._guests[pid] = _Process(vm, pid)
+                        self._guests[holder] = _Process(vm, pid, holder)
             # A folder is made before its process starts, so one that has none is looked at again.
             self._folders = folders if len(guests) == len(folders) else set()
 
@@ -91,10 +91,11 @@ class _HostView:
 
 
 class _Process:
-    def __init__(self, vm, pid):
+    def __init__(self, vm, pid, holder):
         self.vm = vm
+        self.pid = pid  # as in the guest's own record
         self.pages = None
-        self._statm = open(f"/proc/{pid}/statm", "rb", buffering=0)
+        self._statm = open(f"/proc/{holder}/statm", "rb", buffering=0)
 
     def look(self):
         """Counts its shared pages, nearly all of which are its image's. False if it has ended."""
