@@ -13,7 +13,7 @@ import pytest
 
 from tests.lab import sandbox, system
 from tests.lab.linux import image
-from tests.integration.rigs.agents import until
+from tests.integration.rigs.agents import Move, until
 from tests.integration.rigs.meddling import Monitor, qemu_with
 from tests.integration.rigs.programs import ferry
 from tests.integration.rigs.real_vms import STORAGE, LinuxAgents, with_linux
@@ -71,6 +71,42 @@ def test_a_host_that_cannot_run_the_vm_refuses_it_before_it_stops():
     bed.move(vm, to=bed.hosts["r0h3"]).aborts("not on storage that both share")
     assert [run.stop for run in vm.record(bed.a).runs] == [None]
     assert "CPU model" in bed.create(bootable(STORAGE / "disk") | {"cpu": "KnightsMill"})
+
+
+@with_linux
+def test_a_replaced_read_only_disk_is_refused_though_another_vm_uses_it():
+    bed = LinuxAgents()
+    machine = {"disks": [{"path": str(bed.make_disk()), "read_only": True}]}
+    vm = bed.create(machine, mib=32)
+    bed.move(vm).completes()
+    bed.make_disk("newer").rename(STORAGE / "disk")
+    assert bed.create(machine, mib=32).state(bed.a) == "RUNNING"
+    bed.move(vm, to=bed.a).aborts("it has been replaced")
+
+
+@with_linux
+def test_the_destinations_bridge_is_checked_at_the_handover():
+    bed = LinuxAgents()
+    vm = bed.boot_linux()
+    vm.serve(mib=1)
+
+    def move_after(*changes):
+        move = Move(bed, vm, bed.b).begin(wait=True)
+        move.wait("prepared")
+        with bed.b.on_its_network():
+            system.batch("ip", changes)
+        move.repeat_order()
+        return move
+
+    move_after("link set tenants down").aborts("is down")
+    with bed.b.on_its_network():
+        system.batch("ip", ["link set tenants up"])
+    anew = [
+        "link del tenants",
+        "link add tenants up type bridge",
+        "link set uplink master tenants up",
+    ]
+    move_after(*anew).completes()
 
 
 @pytest.mark.parametrize("device", ["/dev/userfaultfd", "/dev/net/tun"])

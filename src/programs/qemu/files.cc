@@ -17,6 +17,15 @@ namespace {
 // QEMU locks byte 100 + N of a disk image while it holds permission N, and writing is permission 1.
 constexpr off_t kWriterLockByte = 101;
 
+// The byte is far from QEMU's own, and the same on every host: FNV-1a's hash of the name.
+flock lock_for_mark(short type, const VmId& vm, Generation generation) {
+  uint64_t hash = 0xcbf29ce484222325;
+  for (const char letter : vm.value) hash = (hash ^ static_cast<uint8_t>(letter)) * 0x100000001b3;
+  constexpr uint64_t kFirstByte = uint64_t{1} << 61;
+  const auto byte = static_cast<off_t>(kFirstByte + (hash + generation.value) % kFirstByte);
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
+
 // The layout is that of docs/interop/qcow2.txt in QEMU's source. Numbers are big-endian.
 bool qcow2_names_another_file(const Fd& file) {
   constexpr size_t kVersionAt = 7;
@@ -62,6 +71,17 @@ Result<Fd> open_disk(const wire::Hypervisor& host, const wire::Machine::Disk& di
     return fail(disk.path() + " has a backing file or an external data file");
   }
   return file;
+}
+
+Result<> mark_disk(const Fd& disk, const VmId& vm, Generation generation) {
+  flock lock = lock_for_mark(F_RDLCK, vm, generation);
+  if (::fcntl(disk.get(), F_OFD_SETLK, &lock) == 0) return {};
+  return fail_with_errno("can't lock a disk");
+}
+
+bool has_mark(const Fd& disk, const VmId& vm, Generation generation) {
+  flock lock = lock_for_mark(F_WRLCK, vm, generation);
+  return ::fcntl(disk.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 bool has_writer(const Fd& disk) {

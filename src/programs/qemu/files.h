@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/fd.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "wire/machine.pb.h"
 
@@ -19,5 +20,10 @@ Result<Fd> open_disk(const wire::Hypervisor& host, const wire::Machine::Disk& di
 
 // Does any QEMU, on any host that shares the file's locks, have this disk open for writing?
 bool has_writer(const Fd& disk);
+
+// Each copy of a VM marks its disks with a lock of its own, which lasts while `disk` is open. The
+// next copy looks for that mark, to know that it has opened the very same file.
+Result<> mark_disk(const Fd& disk, const VmId& vm, Generation generation);
+bool has_mark(const Fd& disk, const VmId& vm, Generation generation);
 
 }  // namespace ferry::qemu

@@ -52,15 +52,13 @@ Result<> add_kernel(Child::Plan& plan, const wire::Hypervisor& host, const Machi
 // Disks go through the host's page cache. With direct I/O the device would write guest memory
 // behind the back of the write tracker. QEMU drops the cache when it takes a disk over.
 Result<> add_disks(Child::Plan& plan, const wire::Hypervisor& host, const Machine& machine,
-                   std::vector<Launched::WritableDisk>& writable) {
+                   std::vector<Launched::Disk>& disks) {
   for (const Machine::Disk& disk : machine.disks()) {
     Result<Fd> file = open_disk(host, disk);
     if (!file) return fail(file.error());
-    if (!disk.read_only()) {
-      Result<Fd> ours = open_vm_file(host, disk.path(), true);
-      if (!ours) return fail(ours.error());
-      writable.push_back({disk.path(), std::move(*ours)});
-    }
+    Fd ours(::open(fmt::format("/proc/self/fd/{}", file->get()).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!ours) return fail_with_errno("can't open " + disk.path());
+    disks.push_back({disk.path(), !disk.read_only(), std::move(ours)});
     const bool is_device = std::filesystem::is_block_file(disk.path());
     const uint32_t slot = disk.pci_slot();
     plan.add({"-add-fd", fmt::format("fd={},set={}", plan.pass(std::move(*file)), slot)});
@@ -109,13 +107,18 @@ Result<Fd> add_guest_agent(Child::Plan& plan, const Machine& machine) {
   return channel;
 }
 
-// The source's QEMU has its disks locked. A file with no lock is some other file of that name, or
-// lies on storage that would let two hosts write to it at once.
-Result<> check_shared(const std::vector<Launched::WritableDisk>& disks) {
-  for (const auto& [path, file] : disks) {
-    if (!has_writer(file)) {
-      return fail(path + " is not locked by the source, so it is not on storage that both share");
+// A file without the source's mark is some other file of that name, or lies on storage that would
+// let two hosts write to it at once.
+Result<> mark_disks(const std::vector<Launched::Disk>& disks, const guest::Identity& identity) {
+  for (const Launched::Disk& disk : disks) {
+    if (identity.incoming &&
+        !has_mark(disk.file, identity.vm, Generation(identity.generation.value - 1))) {
+      return fail(disk.path +
+                  " is not locked by the source: it has been replaced, or is not on storage that "
+                  "both share");
     }
+    if (const Result<> marked = mark_disk(disk.file, identity.vm, identity.generation); !marked)
+      return marked;
   }
   return {};
 }
@@ -130,8 +133,8 @@ bool is_pinned(const Machine& machine) {
 
 }  // namespace
 
-Result<Launched> launch(const HostSettings& settings, const wire::VmSpec& spec, int image_fd,
-                        Origin origin) {
+Result<Launched> launch(const HostSettings& settings, const wire::VmSpec& spec,
+                        const guest::Identity& identity, int image_fd, Origin origin) {
   const Machine& machine = spec.machine();
   if (const Result<> valid = wire::check_machine(spec); !valid) return fail(valid.error());
   if (!is_pinned(machine)) return fail("the machine's description leaves some hardware open");
@@ -141,12 +144,12 @@ Result<Launched> launch(const HostSettings& settings, const wire::VmSpec& spec, 
 
   const wire::Hypervisor host = describe_settings(settings);
   Child::Plan plan(settings);
-  std::vector<Launched::WritableDisk> disks;
+  std::vector<Launched::Disk> disks;
   std::vector<Tap> taps;
   add_board(plan, spec, image_fd);
   Result<> added = add_kernel(plan, host, machine);
   if (added) added = add_disks(plan, host, machine, disks);
-  if (added && origin == Origin::kIncoming) added = check_shared(disks);
+  if (added) added = mark_disks(disks, identity);
   if (added) added = add_nics(plan, host, machine, taps);
   if (!added) return fail(added.error());
 

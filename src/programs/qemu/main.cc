@@ -87,7 +87,7 @@ void adopt(Vm& vm, const Options& options, const wire::VmSpec& spec, const std::
   Origin origin = original.empty() ? Origin::kBoot : Origin::kAdoption;
   if (options.identity.incoming) origin = Origin::kIncoming;
 
-  Launched launched = need(launch(options.host, spec, guest::kImageFd, origin));
+  Launched launched = need(launch(options.host, spec, options.identity, guest::kImageFd, origin));
   Vm vm(std::move(launched), options.identity,
         need(guest::Record::create(options.files.record_dir, options.identity)), options.files);
   need(vm.connect(origin));

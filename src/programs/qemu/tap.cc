@@ -90,6 +90,8 @@ Result<Tap> Tap::create(const wire::Machine::Nic& nic) {
   if (!fd) return fail(fd.error());
   Tap tap;
   tap.fd_ = std::move(*fd);
+  tap.name_ = port.ifr_name;
+  tap.bridge_ = nic.bridge();
   tap.index_ = static_cast<int>(::if_nametoindex(port.ifr_name));
   for (size_t i = 0; i < tap.guest_address_.size(); ++i) {
     tap.guest_address_[i] = std::stoi(nic.mac().substr(3 * i, 2), nullptr, 16);
@@ -108,13 +110,24 @@ Result<Tap> Tap::create(const wire::Machine::Nic& nic) {
   bool joined = apply(SIOCSIFHWADDR, port) && apply(SIOCGIFMTU, bridge);
   port.ifr_mtu = bridge.ifr_mtu;
   apply(SIOCSIFMTU, port);  // fails only for an MTU that is larger than any frame of a tap's
-  bridge.ifr_ifindex = tap.index_;
-  joined = joined && apply(SIOCBRADDIF, bridge);
   port.ifr_flags = IFF_UP | IFF_BROADCAST | IFF_MULTICAST;
   if (!joined || !apply(SIOCSIFFLAGS, port)) {
     return fail_with_errno(fmt::format("can't join the bridge '{}'", nic.bridge()));
   }
+  if (const Result<> added = tap.join_bridge(); !added) return fail(added.error());
   return tap;
+}
+
+Result<> Tap::join_bridge() const {
+  const Fd control(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq bridge = request_for(bridge_);
+  const bool exists = ::ioctl(control.get(), SIOCGIFFLAGS, &bridge) == 0;
+  if (exists && (bridge.ifr_flags & IFF_UP) == 0)
+    return fail(fmt::format("the bridge '{}' is down", bridge_));
+  bridge.ifr_ifindex = index_;
+  if (exists && (bridge_of(name_) == bridge_ || ::ioctl(control.get(), SIOCBRADDIF, &bridge) == 0))
+    return {};
+  return fail_with_errno(fmt::format("can't join the bridge '{}'", bridge_));
 }
 
 FrameRelay::FrameRelay(const Tap& tap)

@@ -23,6 +23,9 @@ class Tap {
   static std::string bridge_of(const std::string& device);
   static Result<Tap> create(const wire::Machine::Nic& nic);
 
+  // Does nothing if it is a port already. Fails unless the bridge exists and is up.
+  Result<> join_bridge() const;
+
   int fd() const { return fd_.get(); }
   int index() const { return index_; }
   const MacAddress& guest_address() const { return guest_address_; }
@@ -31,6 +34,8 @@ class Tap {
   Tap() = default;
 
   Fd fd_;
+  std::string name_;
+  std::string bridge_;
   int index_ = 0;
   MacAddress guest_address_{};
 };

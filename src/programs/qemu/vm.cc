@@ -191,7 +191,9 @@ Result<Fd> Vm::stop() {
 // drains the disks, and gives up their locks.
 Result<Fd> Vm::save() {
   // QEMU flushes the disks too, but only after it has stopped the VM. This leaves it less to write.
-  for (const Launched::WritableDisk& disk : launched_.disks) ::fdatasync(disk.file.get());
+  for (const Launched::Disk& disk : launched_.disks) {
+    if (disk.writable) ::fdatasync(disk.file.get());
+  }
   Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
   if (!state) return fail_with_errno("can't make a file for the VM's state");
   if (const Result<> given = qmp_.give_fd("state", state.get()); !given) return fail(given.error());
@@ -279,8 +281,9 @@ Result<> Vm::load(std::string_view state) {
 // that frames queue here until it runs. It only logs a lock that it can't get, so we look
 // ourselves.
 Result<> Vm::load_stream(std::string_view stream) {
-  for (const Launched::WritableDisk& disk : launched_.disks) {
-    if (has_writer(disk.file)) return fail(disk.path + " is being written by another VM");
+  for (const Launched::Disk& disk : launched_.disks) {
+    if (disk.writable && has_writer(disk.file))
+      return fail(disk.path + " is being written by another VM");
   }
   const Fd socket = std::move(incoming_stream_);
   while (!stream.empty()) {
@@ -289,9 +292,13 @@ Result<> Vm::load_stream(std::string_view stream) {
     stream.remove_prefix(std::max<ssize_t>(sent, 0));
   }
   ::shutdown(socket.get(), SHUT_WR);
+  // The bridge may have been removed or made anew since the move was offered. QEMU loads meanwhile.
+  for (const Tap& tap : launched_.taps) {
+    if (const Result<> joined = tap.join_bridge(); !joined) return joined;
+  }
   if (!wait_for_migration()) return fail(child().end_and_explain());
-  for (const Launched::WritableDisk& disk : launched_.disks) {
-    if (!has_writer(disk.file)) return fail("QEMU can't take over " + disk.path);
+  for (const Launched::Disk& disk : launched_.disks) {
+    if (disk.writable && !has_writer(disk.file)) return fail("QEMU can't take over " + disk.path);
   }
   return {};
 }
