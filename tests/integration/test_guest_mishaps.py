@@ -1,4 +1,4 @@
-"""A guest's process hangs or dies, or its folder is removed, and no page is lost for that."""
+"""A guest's process hangs or dies, or its host loses files or an address, and no page is lost."""
 
 import os
 import shutil
@@ -66,16 +66,18 @@ def test_a_move_is_aborted_though_its_guest_hangs_and_its_agent_restarts():
 
 
 @pytest.mark.parametrize("side", ["source", "destination"])
-@pytest.mark.parametrize("removed", ["guests", "guests/*/socket"])
+@pytest.mark.parametrize("removed", ["guests", "guests/*/socket", "host"])
 @sandboxed
 def test_files_are_removed_while_the_agent_is_down(side, removed):
     bed, move = midway(mib=32)
     host = getattr(move, side)
+    incarnation = host.ask()["incarnation"]
     crash = bed.fault("crash", host.name)
     (path,) = host.run_dir.glob(removed)
     shutil.rmtree(path) if path.is_dir() else path.unlink()
     bed.heal(crash)
     bed.heal(bed.fault("crash", host.name))  # the next agent finds what this one has restored
+    assert host.ask()["incarnation"] == incarnation
     bed.release()
     move.completes()
     bed.move(move.vm, to=bed.c).completes()
@@ -94,3 +96,13 @@ def test_a_running_agent_restores_a_folder_and_the_next_reports_the_guests_death
     os.kill(pid, signal.SIGKILL)
     bed.heal(crash)
     assert until(lambda: bed.a.ask()["outcomes"], "the death")[0]["result"] == "DIED"
+
+
+@sandboxed
+def test_an_agent_starts_while_its_address_is_missing():
+    bed, move = midway(mib=32)
+    crash = bed.fault("crash", bed.b.name)
+    bed.b.flags["fallback-listen"] = "192.0.2.1:7000"
+    bed.release()
+    move.resumes(bed.heal(crash))
+    move.completes()

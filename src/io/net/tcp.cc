@@ -50,6 +50,8 @@ Result<Fd> new_socket(const Endpoint& endpoint) {
   return socket;
 }
 
+std::atomic<bool> missing_addresses_allowed = false;
+
 }  // namespace
 
 Result<> check_address(const std::string& address) {
@@ -111,6 +113,8 @@ class Listener::State : public std::enable_shared_from_this<State> {
   const Accept on_accept_;
 };
 
+void Listener::allow_missing_addresses() { missing_addresses_allowed = true; }
+
 Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const std::string& address,
                                                  Accept on_accept) {
   const auto endpoint = parse(address);
@@ -118,6 +122,7 @@ Result<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, const std::str
   auto socket = new_socket(*endpoint);
   if (!socket) return fail(socket.error());
   enable(*socket, SOL_SOCKET, SO_REUSEADDR);
+  if (missing_addresses_allowed) enable(*socket, IPPROTO_IP, IP_FREEBIND);
   if (bind(socket->get(), endpoint->data(), endpoint->size()) != 0 ||
       listen(socket->get(), kBacklog) != 0) {
     return fail_with_errno("can't listen on " + address);

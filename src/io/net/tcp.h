@@ -23,6 +23,8 @@ class Listener {
  public:
   using Accept = std::function<void(Fd)>;
 
+  // From now on, this process may listen on an address that the machine does not have at present.
+  static void allow_missing_addresses();
   static Result<std::unique_ptr<Listener>> open(EventLoop& loop, const std::string& address,
                                                 Accept on_accept);
   ~Listener();

@@ -45,9 +45,9 @@ Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesyst
     if (errno != EAGAIN) return fail_with_errno("can't reach the guest in " + folder.string());
   }
 
-  wire::GuestReport identity;
-  if (!identity.ParseFromString(read_file(folder / "identity").value_or("")) ||
-      !migration::check_spec(identity.spec()) || pid <= 0) {
+  const wire::Report saved = read_identity(folder);
+  const wire::GuestReport identity = saved.guests().empty() ? wire::GuestReport() : saved.guests(0);
+  if (!migration::check_spec(identity.spec()) || pid <= 0) {
     return fail("can't make out the guest in " + folder.string());
   }
   Result<std::optional<Process>> process = Process::find(pid);
@@ -59,9 +59,10 @@ Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesyst
 }
 
 Result<> Guest::launch(const std::string& workload) {
-  wire::GuestReport identity;
-  *identity.mutable_spec() = spec();
-  identity.set_generation(generation().value);
+  wire::Report identity;
+  identity.set_incarnation(machine_.incarnation());
+  *identity.add_guests()->mutable_spec() = spec();
+  identity.mutable_guests(0)->set_generation(generation().value);
   Result<Process> process = fail("can't write the guest's folder");
   if (runtime_.save(folder_ / "identity", identity)) process = spawn(workload);
   if (!process) {

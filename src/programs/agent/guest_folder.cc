@@ -22,7 +22,7 @@ bool is_missing(const fs::path& path) {
 }
 
 // A stranger's descriptor may be a pipe, and reading that could block for ever.
-Result<std::string> read_identity(pid_t pid) {
+Result<std::string> read_held_identity(pid_t pid) {
   const fs::path path = held_file(pid, GuestFd::kIdentity);
   std::error_code ignored;
   return fs::is_regular_file(path, ignored) ? read_file(path) : std::string();
@@ -50,12 +50,18 @@ fs::path folder_of(pid_t pid, const fs::path& guests) {
 
 }  // namespace
 
+wire::Report read_identity(const fs::path& folder) {
+  wire::Report identity;
+  const bool parsed = identity.ParseFromString(read_file(folder / "identity").value_or(""));
+  return parsed ? identity : wire::Report();
+}
+
 Fd open_held_file(pid_t pid, GuestFd which, int flags) {
   return Fd(::open(held_file(pid, which).c_str(), flags | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
 
 Result<bool> is_guest_of(const fs::path& folder, pid_t pid) {
-  const Result<std::string> held = read_identity(pid);
+  const Result<std::string> held = read_held_identity(pid);
   if (!held) return fail(held.error());
   return !held->empty() && read_file(folder / "identity") == *held;
 }
@@ -63,7 +69,7 @@ Result<bool> is_guest_of(const fs::path& folder, pid_t pid) {
 Result<bool> restore_folder(const fs::path& folder, pid_t pid) {
   const bool lacks_files = is_missing(folder / "identity") || is_missing(folder / "pid");
   if (!lacks_files && !is_missing(folder / "socket")) return false;
-  const Result<std::string> identity = read_identity(pid);
+  const Result<std::string> identity = read_held_identity(pid);
   if (!identity || identity->empty()) return fail("can't read a guest's identity");
   Result<> written = write_file(folder / "identity", *identity, Readers::kOwner);
   if (written) written = write_file(folder / "pid", std::to_string(pid), Readers::kOwner);
@@ -77,7 +83,8 @@ Result<bool> restore_folder(const fs::path& folder, pid_t pid) {
   return true;
 }
 
-Result<> restore_folders(const fs::path& guests) {
+Result<std::vector<fs::path>> restore_folders(const fs::path& guests) {
+  std::vector<fs::path> folders;
   std::error_code error;
   const fs::path canonical = fs::canonical(guests, error);
   for (fs::directory_iterator entry("/proc", error), end; !error && entry != end;
@@ -87,8 +94,10 @@ Result<> restore_folders(const fs::path& guests) {
     if (folder.empty()) continue;
     const Result<bool> restored = restore_folder(folder, pid);
     if (!restored && !folder_of(pid, canonical).empty()) return fail(restored.error());
+    if (restored) folders.push_back(folder);
   }
-  return error ? fail("can't list the processes: " + error.message()) : Result<>();
+  if (error) return fail("can't list the processes: " + error.message());
+  return folders;
 }
 
 }  // namespace ferry::agent

@@ -13,6 +13,11 @@
 #include "wire/labels.h"
 
 namespace ferry::agent {
+namespace {
+
+std::string own_format() { return std::to_string(memory::ControlBlock::kFormatVersion) + "\n"; }
+
+}  // namespace
 
 Machine::Machine(Runtime& runtime, Publish publish)
     : runtime_(runtime),
@@ -24,15 +29,17 @@ Machine::Machine(Runtime& runtime, Publish publish)
 Result<> Machine::start() {
   if (const Result<> locked = lock_run_folder(); !locked) return locked;
   if (const Result<> readable = check_format(); !readable) return readable;
+  const auto live_guests = restore_folders(runtime_.options.run_dir / "guests");
+  if (!live_guests) return fail(live_guests.error());
   // After a restart, guests may be blocked on pages, so a disk that hangs must not hold us up.
   std::error_code ignored;
-  const bool restarted = std::filesystem::exists(state_file_, ignored);
+  const bool restarted = std::filesystem::exists(state_file_, ignored) || !live_guests->empty();
   const std::optional<Disk::Contents> on_disk =
       disk_.read(restarted ? Duration(1s) : 24h, [this](const Disk::Contents& late) {
         for (const wire::Outcome& outcome : late.outcomes) host_->recall(outcome);
       });
   Result<host::State> state =
-      open_state(on_disk ? std::optional(on_disk->patch_level) : std::nullopt);
+      open_state(on_disk ? std::optional(on_disk->patch_level) : std::nullopt, *live_guests);
   if (!state) return fail(state.error());
   std::vector<wire::Outcome> outcomes = on_disk.value_or(Disk::Contents{}).outcomes;
   std::ranges::move(read_outcomes(outcome_folder_), std::back_inserter(outcomes));
@@ -66,7 +73,7 @@ Result<> Machine::lock_run_folder() {
 // An agent that can't read its guests' control blocks would take a split guest for a broken one.
 Result<> Machine::check_format() {
   const std::filesystem::path& folder = runtime_.options.run_dir;
-  const std::string ours = std::to_string(memory::ControlBlock::kFormatVersion) + "\n";
+  const std::string ours = own_format();
   if (read_file(folder / "format") == ours) return {};
   if (std::error_code ignored; !std::filesystem::is_empty(folder / "guests", ignored)) {
     return fail(
@@ -76,7 +83,8 @@ Result<> Machine::check_format() {
   return write_file(folder / "format", ours, Readers::kEveryone);
 }
 
-Result<host::State> Machine::open_state(std::optional<std::string> patch_level) {
+Result<host::State> Machine::open_state(std::optional<std::string> patch_level,
+                                        const std::vector<std::filesystem::path>& live_guests) {
   std::optional<wire::Report> saved;
   if (std::error_code ignored; std::filesystem::exists(state_file_, ignored)) {
     if (!saved.emplace().ParseFromString(read_file(state_file_).value_or("")) ||
@@ -85,7 +93,12 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
       // guests for dead.
       return fail("can't read " + state_file_.string());
     }
+  } else if (!live_guests.empty()) {
+    // Somebody has removed the file. Guests don't outlive a reboot, so this is still their boot.
+    saved.emplace().set_incarnation(read_identity(live_guests.front()).incarnation());
+    if (saved->incarnation() == 0) return fail("can't read " + live_guests.front().string());
   }
+  saved_state_ = saved.value_or(wire::Report());
   const Options& options = runtime_.options;
   wire::Report description;
   description.set_host(runtime_.name.value);
@@ -111,7 +124,6 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level) 
 
 Result<> Machine::adopt_guests() {
   const std::filesystem::path guests = runtime_.options.run_dir / "guests";
-  if (const Result<> restored = restore_folders(guests); !restored) return restored;
   std::error_code error;
   for (const std::filesystem::path& folder : std::filesystem::directory_iterator(guests, error)) {
     const Result<std::shared_ptr<Guest>> guest = Guest::find(*this, folder);
@@ -128,7 +140,18 @@ Result<> Machine::adopt_guests() {
   return {};
 }
 
+void Machine::restore_own_files() {
+  const std::filesystem::path format = runtime_.options.run_dir / "format";
+  std::error_code ignored;
+  if (!std::filesystem::exists(format, ignored))
+    std::ignore = write_file(format, own_format(), Readers::kEveryone);
+  if (!std::filesystem::exists(state_file_, ignored)) {
+    std::ignore = write_file(state_file_, saved_state_.SerializeAsString(), Readers::kOwner);
+  }
+}
+
 void Machine::tick() {
+  restore_own_files();
   for (const auto& [key, guest] : host_->guests()) static_cast<Guest&>(*guest).inspect();
   host_->tick();
   after(host::kTickInterval, [this] { tick(); });
@@ -186,7 +209,11 @@ void Machine::note(Level level, std::string_view event, const LogFields& fields)
   if (level == Level::kError) log_error(event, fields);
 }
 
-bool Machine::save_state(const wire::Report& state) { return runtime_.save(state_file_, state); }
+bool Machine::save_state(const wire::Report& state) {
+  if (!runtime_.save(state_file_, state)) return false;
+  saved_state_ = state;
+  return true;
+}
 
 void Machine::save_outcome(const wire::Outcome& outcome) {
   runtime_.save(outcome_folder_ / outcome.id(), outcome);

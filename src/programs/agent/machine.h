@@ -21,6 +21,7 @@ class Machine final : public host::Machine {
 
   Runtime& runtime() { return runtime_; }
   host::Host& host() { return *host_; }
+  uint64_t incarnation() const { return saved_state_.incarnation(); }
   Migration::Listener migration_listener();
   wire::ConsoleReply read_console(const wire::ConsoleRequest& request);
   std::shared_ptr<memory::GuestMemory> share(std::unique_ptr<memory::GuestMemory> memory);
@@ -39,9 +40,11 @@ class Machine final : public host::Machine {
 
   Result<> lock_run_folder();
   Result<> check_format();
-  Result<host::State> open_state(std::optional<std::string> patch_level);
+  Result<host::State> open_state(std::optional<std::string> patch_level,
+                                 const std::vector<std::filesystem::path>& live_guests);
   Result<> adopt_guests();
   void tick();
+  void restore_own_files();
 
   Runtime& runtime_;
   const Publish publish_;
@@ -49,6 +52,7 @@ class Machine final : public host::Machine {
   // Outcomes are saved in the run folder, a tmpfs that can't hang. The copies on the disk are for
   // after a reboot.
   const std::filesystem::path outcome_folder_;
+  wire::Report saved_state_;
   Disk disk_;
   Fd lock_;
   std::optional<HoldSocket> holds_;

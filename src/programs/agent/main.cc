@@ -108,6 +108,9 @@ bool lock_code_in_memory() {
                  controller ? &*controller : nullptr);
   run_and_wait(runtime.host, [&] {
     or_exit(machine.start());
+    // An address may vanish with its link's carrier, and guests must be served on the other network
+    // meanwhile. An empty host can afford to take a missing address for a mistake.
+    if (!machine.host().guests().empty()) net::Listener::allow_missing_addresses();
     or_exit(lane_router.emplace(runtime, machine.host().switchboard()).listen(accept_loop));
     or_exit(serve_admin_socket(runtime, machine.host()));
   });
