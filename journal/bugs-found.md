@@ -112,3 +112,12 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A typing error in the rules file, or a webhook that hung, held up a key's revocation | an attack from outside | each file is reloaded by itself, a failure needs attention, and a reload breaks off a request |
 | A guest's command after a move could run before the command before it had ended | an attack from outside | the two share one queue |
 | A host that was retried, or whose second roll was cancelled, got guests while its first patch command still ran | the simulator, in 3 of 20,000 seeds as soon as it had a patch command | a failure is cleared only when the host has passed, and every way to that waits for the lock |
+| An orphan's loss was reported at once, but its Stop waited for the next tick, so it could run on the pages it held for 200 ms after being reported lost | chaos, once; four more runs did not show it, so this cause comes from reading the code | the Stop was sent before the report; see the next row |
+| An orphan's loss was still reported before it was known to have stopped, and a QEMU whose monitor was blocked on a page never stopped | reading | a new command, `Halt`, which needs no page, is answered first (`orphans`; [why](halting-orphans.md)) |
+| A lost VM's QEMU ran on until `ferry-qemu`, which the agent had killed, had finished exiting | reading | the agent kills the process group |
+| **A split guest was lost when its old process on the source was killed,** though the agent still mapped every page | an independent check | the image outlives the process (`guest_mishaps: the_sources_qemu_is_killed…`) |
+| A restarted source could neither resume nor abort a move while its guest hung | an independent check | it opens the guest's files through `/proc` (`endings: a_frozen_guest_on_a_restarted_source…`) |
+| **A split guest was lost if its folder, or the host's state file, was removed and the agent restarted** | an independent check | both are restored from what the guest's process holds (`guest_mishaps: files_are_removed…`) |
+| An agent would not start while one of its addresses was missing, so a split guest stayed frozen though the other network worked | an independent check | an agent that has guests listens with `IP_FREEBIND` (`guest_mishaps: an_agent_starts…`) |
+| **A real VM's read-only disk could be another file on the destination** | an independent check | each copy of a VM locks a byte of its own in each disk, and the next looks for it (`real_vm_hosts: a_replaced_read_only_disk…`) |
+| A real VM was handed over to a tap whose bridge had gone or been made anew | an independent check | `Load` joins the bridge again, or refuses (`real_vm_hosts: the_destinations_bridge…`) |

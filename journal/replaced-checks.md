@@ -354,3 +354,19 @@ exists in the design, so the test now expects none, which is stricter. Its other
 
 The simulator's operator reopens every host that has power before it submits its last job, which must complete. With the new patch command, a host could be
 off just then, and come back cordoned, so the job had no room (6 of 100,000 seeds). The operator now also waits for the command to end. What the job must do is unchanged.
+## Checks that expected a guest's mishap to be fatal
+Each of these asserted a limit that has been cured, or let one pass.
+
+| check | it expected | now |
+| --- | --- | --- |
+| `endings: a_frozen_guest_on_a_restarted_source…` | no resume, and no loss, until the guest thaws | the move resumes within 10 s and completes while the guest is still frozen |
+| `endings: the_sources_guest_dies_with_pages_missing` | a loss | the same outcomes once the agent has crashed too; without that, `guest_mishaps` demands completion |
+| `disobedient_guests: a_guest_whose_socket_is_missing…` | an unresponsive guest until the test put the socket back | `guest_mishaps: files_are_removed…` demands completion with nothing put back |
+| `cells-no-probe`, `deaths-in-recovery` | a loss from `kill_guest` on the source | a crash of that agent is added at the same moment, so that the loss still happens. The rest is unchanged |
+| the lab's `losses.py` | any `kill_guest` on a source explained a loss | only if the agent was disturbed too, or the guest had not started. A unit test that needed a true loss now kills the destination |
+| the lab's excuse for [an orphan that seemed to run](#an-orphan-that-seemed-to-run), and the Supervisor's unit test of it | an orphan might never record a stop | deleted: every lost guest must have recorded one |
+
+## The kernel's evidence, by process
+The lab told guests of one name apart by the time of each observation. So the end of an old guest's process, seen after its name had been used
+again, could confirm a resume of the new guest. Each observation now carries the process id, and that process's own record says whose it is.
+`recovery_test: an_earlier_guest_of_the_same_name_is_no_evidence` is the case. No limit changed.
