@@ -244,7 +244,10 @@ void Checker::on_recorded(const records::Vm& record) {
 }
 
 void Checker::on_rollback() {
-  for (auto& [name, vm] : vms_) vm.in_store = false;
+  for (auto& [name, vm] : vms_) {
+    vm.in_store = false;
+    if (vm.owner) vm.generation_at_rollback = vm.owner->generation + 1;
+  }
 }
 
 void Checker::on_delete_accepted(const std::string& name) {
@@ -263,10 +266,14 @@ void Checker::on_false_declaration(Node node) {
 }
 
 bool Checker::is_stranger_to(const std::string& name, Node node) const {
-  return knows(name) && std::ranges::none_of(vms_.at(name).images, [&](const Guest* image) {
-           return image->node == node ||
-                  image->block.outbound.spec().destination() == fmt::format("h{}", node);
-         });
+  if (!knows(name)) return false;
+  const Vm& vm = vms_.at(name);
+  return std::ranges::none_of(vm.images, [&](const Guest* image) {
+    const bool has_left = image->generation < vm.whole_generation && !image->process.alive();
+    if (has_left && image->generation > vm.generation_at_rollback) return false;
+    return image->node == node ||
+           image->block.outbound.spec().destination() == fmt::format("h{}", node);
+  });
 }
 
 size_t Checker::count_split_guests() const {

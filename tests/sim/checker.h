@@ -58,7 +58,8 @@ class Checker {
   void demand_progress();
   // Describes something that has yet to settle, in truth or in the leader's view; or else is empty.
   std::string unsettled(const fleet::Cell& leader) const;
-  // That host has never had an image of the guest, and no move of it is bound there.
+  // That host has no part in the guest: no move of it is bound there, and any image that it had has
+  // been handed on in full since the store last went back.
   bool is_stranger_to(const std::string& vm, Node node) const;
   // Leaves out guests that a fault has doomed, and those with a host that was wrongly called dead.
   size_t count_split_guests() const;
@@ -71,7 +72,8 @@ class Checker {
     std::vector<const Guest*> images;
     const Guest* owner = nullptr;  // the last to be started
     uint64_t whole_generation = 1;
-    bool doomed = false;  // a fault took an image that it needed
+    uint64_t generation_at_rollback = 0;  // the store may name the hosts up to this one
+    bool doomed = false;                  // a fault took an image that it needed
     bool deleted = false;
     bool called_lost = false;
     bool in_store = false;  // the store records that it has run

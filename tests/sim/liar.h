@@ -1,5 +1,5 @@
 // What an attacker with one host's key adds to that host's reports. The lies are about guests that
-// the host has had no part in.
+// the host has no part in.
 #pragma once
 
 #include <map>

@@ -200,7 +200,14 @@ bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
   const HostObserved& other = observed(*seen.place.host);
   const bool is_dead = is<PoweredOff, DeclaredDead>(other.liveness);
   const bool answered = is<Heard>(other.liveness) && other.as_of >= seen.place.learned_at;
-  if (!(is_dead || answered) || seen.latest_copy() != nullptr || vm.status->moving) return false;
+  // A move that names this host, which has never listed it, may be the other host's invention.
+  const auto is_real = [&](const Migration* move) {
+    const bool is_denied = (move->source == &host && !observed(*move).source.seen) ||
+                           (move->destination == &host && !observed(*move).destination.seen);
+    return move->status->in_flight() && (!is_denied || move->intent->ours());
+  };
+  if (!(is_dead || answered) || seen.latest_copy() || std::ranges::any_of(*vm.migrations, is_real))
+    return false;
   displace(seen, *seen.place.host);
   seen.contender = &host;
   seen.place = {&host, observed(host).incarnation, image.generation()};
