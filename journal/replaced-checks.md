@@ -370,3 +370,7 @@ Each of these asserted a limit that has been cured, or let one pass.
 The lab told guests of one name apart by the time of each observation. So the end of an old guest's process, seen after its name had been used
 again, could confirm a resume of the new guest. Each observation now carries the process id, and that process's own record says whose it is.
 `recovery_test: an_earlier_guest_of_the_same_name_is_no_evidence` is the case. No limit changed.
+## A host that claims a later leader
+`a_host_that_claims_to_know_a_later_leader_ends_only_one_term` demanded that such a host end exactly one term, which was the fault
+that remained. Its replacement demands that it end none, over 20 connections, with no proof, with the present leader's, with an altered
+one, and with one that it signed itself. `one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot` checks the honest case.

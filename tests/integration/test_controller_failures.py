@@ -3,11 +3,14 @@
 import contextlib
 import itertools
 import signal
+import tempfile
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
+from tests.integration.rigs.control_plane import ControlPlane
 from tests.integration.rigs.programs import ferry_store, wait_until
 from tests.integration.rigs.small_fleet import HOSTS, create_guests, small_fleet, verify
 
@@ -155,6 +158,32 @@ def test_a_store_that_forgets_is_rebuilt_from_the_hosts(plane, controllers_survi
     assert api.wait_for_job(api.insist("POST", "/v1/jobs", again))["vms"]["moved"] == 2
     for guest in guests:
         verify(api, guest)
+
+
+@pytest.mark.parallel
+def test_one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot():
+    def is_heard(host):
+        return api.try_call("GET", f"/v1/hosts/{host}")[1].get("reachable")
+
+    with tempfile.TemporaryDirectory(prefix="ferry-") as folder:
+        with ControlPlane(Path(folder), ["old", "new"], replicas=1) as plane:
+            api = plane.client()
+            plane.start_agent("old", rack="r", cell="a")
+            wait_until(lambda: is_heard("old"), "the host reports")
+            plane.kill("c0")
+            plane.start_controllers()
+            wait_until(lambda: is_heard("old"), "it reports in a later term")
+            plane.signal("old", signal.SIGSTOP)
+            plane.kill("c0")
+            plane.store.kill()
+            plane.store.set_disk("s0", "empty")
+            plane.store.start()
+            plane.start_controllers()
+            plane.start_agent("new", rack="r", cell="a")
+            wait_until(lambda: is_heard("new"), "the first term begins again")
+            plane.signal("old", signal.SIGCONT)
+            wait_until(lambda: is_heard("old"), "the host's proof has ended that term")
+            assert "old has obeyed a later leader" in plane.log("c0").read_text()
 
 
 def test_controllers_outlive_a_store_that_is_stopped_member_by_member(plane):

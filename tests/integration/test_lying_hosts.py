@@ -4,6 +4,7 @@ import threading
 import time
 
 import pytest
+from google.protobuf import json_format
 
 from tests.lab import system
 from tests.lab.fleet.liar import Liar
@@ -44,15 +45,21 @@ def soon(condition, what):
 
 
 @pytest.mark.parametrize(
-    "claim", [{"highest_term": 2**64 - 1}, {"orders_sequence": 2**60}], ids=str
+    "claim, proof",
+    [("highest_term", "none"), ("highest_term", "its own")]
+    + [("orders_sequence", "genuine"), ("orders_sequence", "altered")],
 )
 @managed
-def test_a_host_that_claims_to_know_a_later_leader_ends_only_one_term(claim):
+def test_a_host_that_claims_to_know_a_later_leader_ends_no_term(claim, proof):
     fleet = Fleet()
-    terms_ended = lambda: fleet.controllers["c0"].log_path.read_text().count("stepped_down")
-    fleet.keep_claiming(claim, is_heard=terms_ended)
-    time.sleep(5)
-    assert terms_ended() == 1
+    if proof == "its own":
+        fleet.liar.sign_term(2**60)
+    elif proof != "none":
+        json_format.ParseDict(fleet.a.ask()["term_proof"], fleet.liar.term_proof)
+    if proof == "altered":
+        fleet.liar.term_proof.term_name = "another"
+    fleet.keep_claiming({claim: 2**60}, is_heard=lambda: fleet.liar.calls >= 20)
+    assert "stepped_down" not in fleet.controllers["c0"].log_path.read_text()
 
 
 @pytest.mark.parametrize("new_leader", [False, True])
@@ -99,3 +106,22 @@ def test_a_host_that_claims_to_wait_for_a_guest_does_not_hide_its_loss(with_move
     else:
         fleet.a.kill_guest()
     soon(lambda: fleet.vm("vm")["state"] == "lost", "the loss")
+
+
+@managed
+def test_a_host_cannot_keep_a_deleted_guest_listed():
+    fleet = Fleet()
+    fleet.keep_claiming({"guests": [{"spec": fleet.spec, "generation": 2, "state": "INCOMING"}]})
+    fleet.api.delete_vm("vm")
+    soon(lambda: fleet.api.items("/v1/vms") == [], "the deletion")
+    heard = fleet.liar.reports_heeded
+    soon(lambda: fleet.liar.reports_heeded >= heard + 5, "the leader to hear the lie again")
+    assert fleet.api.items("/v1/vms") == []
+
+
+@managed
+def test_a_host_is_heard_only_in_the_cell_that_the_hosts_file_gives_it():
+    fleet = Fleet()
+    Liar(fleet.c.name, "r0", "cell1").report(fleet.controllers["c0"], list, for_s=5)
+    assert "puts it in cell cell0" in fleet.controllers["c0"].log_path.read_text()
+    assert [cell["id"] for cell in fleet.api.get("/v1/status")["cells"]] == ["cell0"]

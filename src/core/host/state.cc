@@ -47,6 +47,7 @@ Result<> State::admit(const wire::Orders& orders) {
   if (orders.term() < state_.highest_term()) return fail("from an old leader");
   const auto new_term = [&](wire::Report& state) {
     state.set_highest_term(orders.term());
+    *state.mutable_term_proof() = orders.term_proof();
     state.set_orders_sequence(0);
   };
   if (orders.term() > state_.highest_term() && !change(new_term)) {

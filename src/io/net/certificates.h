@@ -36,6 +36,7 @@ class Certificate {
   Certificate issue(const Subject& subject) const;
   Certificate renew(const Certificate& old) const;
 
+  X509* get() const { return certificate_.get(); }
   std::string certificate_pem() const;
   std::string key_pem() const;
   // The SHA-256 of the public key, in hexadecimal. It is what a revocation names.

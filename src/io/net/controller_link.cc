@@ -89,6 +89,8 @@ class ControllerLink::State {
     hello_.mutable_hello()->set_version(kLinkVersion);
     hello_.mutable_hello()->set_cell(message.report().cell());
     hello_.mutable_hello()->set_highest_term(message.report().highest_term());
+    hello_.mutable_hello()->set_allocated_term_proof(
+        message.mutable_report()->release_term_proof());
     newest_report_ = message.SerializeAsString();
     if (first) dial();
     if (has_leader) send_report();

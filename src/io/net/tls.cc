@@ -13,6 +13,12 @@
 namespace ferry::net {
 namespace {
 
+using Digest = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
 std::optional<Identity> identity_of(const X509* certificate) {
   if (certificate == nullptr) return std::nullopt;
   std::array<char, 128> text{};
@@ -145,6 +151,48 @@ std::shared_ptr<SSL_CTX> Credentials::context() const {
 
 Identity Credentials::identity() const {
   return identity_of(SSL_CTX_get0_certificate(context().get())).value_or(Identity{});
+}
+
+Credentials::Signed Credentials::sign(std::string_view text) const {
+  const std::shared_ptr<SSL_CTX> ours = context();
+  Signed made{Certificate(SSL_CTX_get0_certificate(ours.get())).certificate_pem()};
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(ours.get(), &chain);
+  for (int link = 0; link < sk_X509_num(chain); ++link) {
+    made.certificates_pem += Certificate(sk_X509_value(chain, link)).certificate_pem();
+  }
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(ours.get());
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  size_t size = EVP_PKEY_get_size(key);
+  std::vector<unsigned char> signature(size);
+  if (EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) == 1 &&
+      EVP_DigestSign(digest.get(), signature.data(), &size, bytes_of(text), text.size()) == 1) {
+    made.signature.assign(signature.begin(), signature.begin() + size);
+  }
+  ERR_clear_error();
+  return made;
+}
+
+std::optional<Identity> Credentials::signer_of(std::string_view text, const Signed& claim) const {
+  const std::vector<Certificate> chain = Certificate::parse_all(claim.certificates_pem);
+  if (chain.empty()) return std::nullopt;
+  const std::shared_ptr<STACK_OF(X509)> links(sk_X509_new_null(),
+                                              [](auto* stack) { sk_X509_free(stack); });
+  for (const Certificate& link : chain) sk_X509_push(links.get(), link.get());
+  const std::shared_ptr<SSL_CTX> ours = context();
+  const std::shared_ptr<X509_STORE_CTX> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  X509* signer = chain[0].get();
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(ours.get()), signer, links.get());
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool is_genuine =
+      X509_verify_cert(check.get()) == 1 &&
+      EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(signer)) ==
+          1 &&
+      EVP_DigestVerify(digest.get(), bytes_of(claim.signature), claim.signature.size(),
+                       bytes_of(text), text.size()) == 1;
+  ERR_clear_error();
+  return is_genuine ? identity_of(signer) : std::nullopt;
 }
 
 }  // namespace ferry::net

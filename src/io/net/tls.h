@@ -60,6 +60,16 @@ class Credentials {
   std::shared_ptr<SSL_CTX> context() const;
   Identity identity() const;
 
+  // A signature by our key, with the certificates that a peer needs to check it.
+  struct Signed {
+    std::string certificates_pem;
+    std::string signature;
+  };
+  Signed sign(std::string_view text) const;
+  // Who signed the text, if one of our authorities vouches for them. Dates are not checked, since a
+  // signature outlasts its certificate.
+  std::optional<Identity> signer_of(std::string_view text, const Signed& claim) const;
+
  private:
   explicit Credentials(std::filesystem::path folder) : folder_(std::move(folder)) {}
 

@@ -12,7 +12,7 @@ ferry_library(ferry_requests api/json.cc api/requests.cc
 # Lowest layer first.
 ferry_library(ferry_controller
   crypto.cc
-  election/election.cc election/housekeeping.cc election/roster.cc
+  election/election.cc election/housekeeping.cc election/roster.cc election/term_proof.cc
   jobs/job_history.cc jobs/job_parts.cc jobs/shares.cc
   services/event_log.cc services/host_command.cc services/host_keys.cc services/hosts_file.cc services/rules_file.cc
   services/metrics.cc services/own_concerns.cc services/patch_locks.cc

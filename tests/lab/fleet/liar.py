@@ -5,6 +5,7 @@ import itertools
 import socket
 import ssl
 import struct
+import subprocess
 import time
 
 from tests.lab.fleet import credentials
@@ -19,6 +20,8 @@ class Liar:
     def __init__(self, name, rack, cell, incarnation=1):
         self.name = name
         self.reports_heeded = 0  # sent in answer to orders, and so certain to be read
+        self.calls = 0  # those that a leader has answered
+        self.term_proof = message("TermProof")
         self._cell = cell
         self._self = {"host": name, "rack": rack, "cell": cell, "incarnation": incarnation}
         self._numbers = itertools.count()
@@ -43,6 +46,20 @@ class Liar:
             ]
         )
 
+    def sign_term(self, term):
+        """Makes a proof of that term, as a controller would, but with the host's key."""
+        keys = credentials.tls_dir("hosts", self.name)
+        statement = f"ferry: I lead cell {self._cell} in term {term}, named forged"
+        command = ["openssl", "dgst", "-sha256", "-sign", keys / "key.pem"]
+        signed = subprocess.run(command, input=statement.encode(), capture_output=True, check=True)
+        self.term_proof = message(
+            "TermProof",
+            term=term,
+            term_name="forged",
+            certificates_pem=(keys / "cert.pem").read_text(),
+            signature=signed.stdout,
+        )
+
     def report(self, controller, make_claims, for_s):
         """Keeps reporting what `make_claims()` gives, unless that controller does not lead."""
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -59,12 +76,14 @@ class Liar:
 
     def _converse(self, stream, version, make_claims, end):
         incoming, echo = stream.makefile("rb"), {}
-        _send(stream, message("ToController", hello={"version": version, "cell": self._cell}))
+        hello = {"version": version, "cell": self._cell, "term_proof": self.term_proof}
+        _send(stream, message("ToController", hello=hello))
         while time.monotonic() < end:
             (size,) = struct.unpack(">I", incoming.read(4))
             heard = message("ToAgent").FromString(incoming.read(size))
             if heard.HasField("leader") and not heard.leader.here:
                 return
+            self.calls += heard.HasField("leader")
             if heard.HasField("orders"):
                 echo = {"highest_term": heard.orders.term, "orders_sequence": heard.orders.sequence}
             sent = message("ToController", report=self._self | echo)

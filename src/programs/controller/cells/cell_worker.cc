@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "programs/controller/election/term_proof.h"
 #include "programs/controller/jobs/shares.h"
 #include "wire/link.pb.h"
 
@@ -15,9 +16,6 @@ constexpr Duration kFollowInterval = 250ms;
 // long. It waits first because every controller may be missing the same store, and TLS handshakes
 // are costly.
 constexpr Duration kStayWithoutStore = 2s;
-// A host may end a term only this often, or one that lies could keep its cell in elections for
-// ever.
-constexpr Duration kChallengeInterval = 60s;
 constexpr size_t kMostConsoleReaders = 64;  // of one host
 constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
 
@@ -134,6 +132,8 @@ void CellWorker::begin_leading(const Leadership::Leader& leader) {
       CellLeader::Hooks{.on_loaded = [this] { greet_all(); },
                         .send_orders = std::bind_front(&CellWorker::send_orders, this),
                         .on_over = std::bind_front(&CellWorker::end_leading, this)});
+  term_proof_ = prove_term(services_.credentials, cell_, leader.term, leader.term_name);
+  challengers_.clear();
   leader_->load();
 }
 
@@ -164,18 +164,21 @@ void CellWorker::read_report(const Link& link) {
   if (!is_leading() || !is_current(link)) return;
   services_.metrics.count_report();
   if (leader_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
+  callers_.at(link->host).echoed = Term(report.highest_term());
   report = leader_->handle_report(std::move(report));
   lock.lock();
   link->spent.Swap(&report);
 }
 
+// Two hosts are believed without proof, since one stolen key can't be both. That keeps a cell from
+// being locked out when its hosts' proofs are from an authority that has since been retired.
 void CellWorker::challenge(const HostLink& link, Term term) {
-  const auto [last, first] = last_challenges_.try_emplace(link.host, now());
-  if (!first && now() - last->second < kChallengeInterval) {
+  challengers_.insert(link.host);
+  if (challengers_.size() < 2 &&
+      !supersedes(services_.credentials, cell_, link.term_proof, term_proof_)) {
     services_.metrics.count_refusal(Metrics::Refusal::kTerm);
-    return link.channel->close("it claims again to have obeyed a later leader");
+    return link.channel->close("it claims to have obeyed a later leader, and has no proof");
   }
-  last->second = now();
   end_leading(std::min(term, Term(leader_->term().value + kLongestChallenge)),
               link.host.value + " has obeyed a later leader");
 }
@@ -183,6 +186,7 @@ void CellWorker::challenge(const HostLink& link, Term term) {
 void CellWorker::send_orders(const HostId& host, wire::Orders orders) {
   const auto caller = callers_.find(host);
   if (caller == callers_.end()) return;
+  if (caller->second.echoed.value != orders.term()) *orders.mutable_term_proof() = term_proof_;
   wire::ToAgent message;
   *message.mutable_orders() = std::move(orders);
   caller->second.link->channel->send_newest(message.SerializeAsString());

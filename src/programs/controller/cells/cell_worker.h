@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -16,6 +17,7 @@ namespace ferry::controller {
 struct HostLink {
   const HostId host;
   const net::ChannelPtr channel;
+  const wire::TermProof term_proof;  // from its hello; not yet checked
 
   // Only the newest report matters, so a host can't queue up work faster than it is done.
   Mutex mutex;
@@ -44,6 +46,7 @@ class CellWorker {
   struct Caller {
     Link link;
     Time since;
+    Term echoed;
     std::map<uint64_t, OnAnswer> console_readers;  // by the id of their request
   };
 
@@ -72,7 +75,8 @@ class CellWorker {
   Term spent_;
   uint64_t console_requests_ = 0;
   std::unordered_map<HostId, Caller> callers_;
-  std::map<HostId, Time> last_challenges_;
+  wire::TermProof term_proof_;
+  std::set<HostId> challengers_;  // of this term, without proof
 };
 
 }  // namespace ferry::controller

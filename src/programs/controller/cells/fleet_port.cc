@@ -83,12 +83,16 @@ class FleetPort::Call {
       return refuse(channel, Refusal::kBadFrame, "its cell has no valid name");
     }
     cell_ = CellId(hello.cell());
+    // Otherwise this cell would list the host's guests too, and miss them once it had gone home.
+    if (const auto home = port_.services_.hosts_file.cell_of(peer_.name); home && *home != cell_) {
+      return refuse(channel, Refusal::kIdentity, "the hosts file puts it in cell " + home->value);
+    }
     keys_ = {.cell = cell_, .host = peer_.name, .certificate = channel->peer_certificate()};
     const Result<> admitted = port_.services_.host_keys.admit(*keys_, channel->peer_validity());
     if (!admitted) return refuse(channel, Refusal::kIdentity, admitted.error());
     worker_ = port_.workers_.find_or_open(cell_);
     if (worker_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
-    link_.reset(new HostLink{HostId(peer_.name), channel});
+    link_.reset(new HostLink{HostId(peer_.name), channel, hello.term_proof()});
     worker_->attach(link_, Term(hello.highest_term()));
   }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
 #include <sstream>
 
 #include "base/files.h"
@@ -15,7 +14,7 @@ Result<> HostsFile::load(const std::filesystem::path& file) {
   if (!text) return fail(text.error());
 
   Cells cells;
-  std::set<std::string> names;
+  std::map<std::string, CellId> homes;
   std::istringstream lines(*text);
   std::string line;
   for (int number = 1; std::getline(lines, line); ++number) {
@@ -32,19 +31,26 @@ Result<> HostsFile::load(const std::filesystem::path& file) {
         !extra.empty()) {
       return at("expected the names of a host, its rack and its cell");
     }
-    if (!names.insert(host.name).second) return at("this host is listed twice");
+    if (!homes.emplace(host.name, cell).second) return at("this host is listed twice");
     cells[CellId(cell)].push_back(std::move(host));
   }
   // An empty file is more likely a failed copy than a fleet with no hosts.
-  if (names.empty()) return fail(file.string() + " lists no host");
+  if (homes.empty()) return fail(file.string() + " lists no host");
   const MutexLock lock(mutex_);
   cells_ = std::make_shared<const Cells>(std::move(cells));
+  homes_ = std::move(homes);
   return {};
 }
 
 std::shared_ptr<const HostsFile::Cells> HostsFile::cells() const {
   const MutexLock lock(mutex_);
   return cells_;
+}
+
+std::optional<CellId> HostsFile::cell_of(const std::string& host) const {
+  const MutexLock lock(mutex_);
+  const auto found = homes_.find(host);
+  return found == homes_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace ferry::controller

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/mutex.h"
@@ -23,10 +24,12 @@ class HostsFile {
   // Null if there is no file. Each load gives a new pointer, so comparing pointers detects a
   // reload.
   std::shared_ptr<const Cells> cells() const;
+  std::optional<CellId> cell_of(const std::string& host) const;
 
  private:
   mutable Mutex mutex_;
   std::shared_ptr<const Cells> cells_ FERRY_GUARDED_BY(mutex_);
+  std::map<std::string, CellId> homes_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller
