@@ -7,7 +7,7 @@ import pytest
 from tests.audit.check import guests, hosts, jobs, listings
 from tests.integration.rigs.audited import Audited, Tamperings, add_call, last_call
 
-pytestmark = pytest.mark.xdist_group("audit")  # they share one record
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("audit")]  # they share one record
 
 TAMPERINGS = Tamperings()
 caught_by = TAMPERINGS.caught_by

@@ -7,7 +7,7 @@ import pytest
 from tests.audit.check import rolls
 from tests.integration.rigs.audited import Audited, Tamperings
 
-pytestmark = pytest.mark.xdist_group("audit_rolls")  # they share one record
+pytestmark = [pytest.mark.long, pytest.mark.xdist_group("audit_rolls")]  # they share one record
 
 TAMPERINGS = Tamperings()
 caught_by = TAMPERINGS.caught_by

@@ -4,9 +4,12 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from tests.lab import system
 
 
+@pytest.mark.long
 def test_a_minute_of_chaos(tmp_path):
     path = tmp_path / "report.json"
     command = [

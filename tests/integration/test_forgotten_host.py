@@ -60,6 +60,7 @@ def check(hosts_file):
     wait_for("r0h2")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("hosts_file", [True, False])
 def test_a_guest_on_a_forgotten_host_is_not_lost(hosts_file):
     sandbox.run(lambda: check(hosts_file))

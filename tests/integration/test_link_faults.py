@@ -44,6 +44,7 @@ def test_fault_after_the_handover(mode, name):
     move.completes()
 
 
+@pytest.mark.long
 @both_modes
 @sandboxed
 def test_a_minute_with_the_switch_dark(mode):
@@ -56,6 +57,7 @@ def test_a_minute_with_the_switch_dark(mode):
     move.completes()
 
 
+@pytest.mark.long
 @sandboxed
 def test_a_cut_of_a_minute():
     bed, move = midway()

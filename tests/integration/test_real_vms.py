@@ -152,6 +152,7 @@ def test_a_frame_that_reaches_the_stopped_vm_follows_it():
     move.completes()
 
 
+@pytest.mark.long
 @with_linux
 def test_a_long_cut_and_an_agents_crash_cost_no_data_no_connection_and_no_time():
     """On the HPET, a VM that is blocked for this long loses count of the time."""

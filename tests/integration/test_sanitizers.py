@@ -13,6 +13,7 @@ from tests.lab import system
 from tests.integration.rigs.agents import Agents, Move, sandboxed
 
 AGENTS = os.environ.get("FERRY_SANITIZED", "").split()
+pytestmark = pytest.mark.skipif(not AGENTS, reason="no sanitized agent was built")
 FAULTS = [
     ("reset", {}),
     ("cut", {"for_s": 2}),
@@ -22,6 +23,7 @@ FAULTS = [
 ]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("agent", AGENTS, ids=[path.split("/")[-3] for path in AGENTS])
 @sandboxed
 def test_no_report(agent):

@@ -28,9 +28,9 @@ void return_to_service(Model& model, const Host& host);
 void cordon_host(Model& model, const Host& host, const std::string& reason);
 // How its patch ended, or else the health command, if it is at that step. Empty is success.
 void note_patch(Model& model, const Host& host, const std::string& failure);
-// Its job gives it no more guests, and leaves it to an operator.
 // Takes the host as patched, whatever level it shows.
 void accept_patch(Model& model, const Host& host);
+// Its job gives it no more guests, and leaves it to an operator.
 void fail_host(Model& model, const Host& host, const std::string& failure);
 
 void set_state(Model& model, const Job& job, api::Job::State state, const std::string& reason = "");
