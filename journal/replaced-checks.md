@@ -374,3 +374,10 @@ again, could confirm a resume of the new guest. Each observation now carries the
 `a_host_that_claims_to_know_a_later_leader_ends_only_one_term` demanded that such a host end exactly one term, which was the fault
 that remained. Its replacement demands that it end none, over 20 connections, with no proof, with the present leader's, with an altered
 one, and with one that it signed itself. `one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot` checks the honest case.
+*Review, by someone else: accepted.* The old figure described the old design and promised nothing. The new one allows less, and the test still
+demands that the soak waits for a guest.
+
+## An abandoned copy excused any later loss
+`test_a_tampered_record_is_caught[a_live_guest_is_called_lost]` failed in 1 of 8 runs. The test was right, and the audit's check was too lax: it excused a
+loss if any copy on the last destination had been killed before it ran, even one from an earlier, aborted move. Now only the copy that the latest commit chose counts.
+The kept record passes as it is, and is caught when tampered with.

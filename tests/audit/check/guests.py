@@ -107,10 +107,10 @@ def a_loss_is_true(record):
         late = runs and runs[-1].last > call.got
         yield not late, f"{told(call)} that {vm} was lost, and it ran on"
         moves = [lines for lines in record.moves.values() if lines[0]["vm"] == vm]
-        needed = runs[-1:] + [p for p in record.processes if p.vm == vm and not p.began]
+        needed = runs[-1:] + _last_committed_to(moves, [p for p in record.processes if p.vm == vm])
         if runs[1:] and not _arrived_whole(moves, runs[-1]):
             needed.append(runs[-2])
-        deaths = [record.killed_at(p) for p in needed if p.began or _was_committed_to(moves, p)]
+        deaths = [record.killed_at(p) for p in needed]
         excused = not runs or any(death and death < call.got for death in deaths)
         excused |= any(c.sent < call.got for c in record.writes("DELETE", "vms", vm))
         yield excused, f"{told(call)} that {vm} was lost, for no cause: {item.get('reason')}"
@@ -125,10 +125,14 @@ def _arrived_whole(moves, process):
     )
 
 
-def _was_committed_to(moves, process):
+def _last_committed_to(moves, processes):
+    """The copy that the latest commit chose, if it never ran. Older ones there were abandoned."""
     commits = [line for lines in moves for line in lines if line["event"] == "committed"]
-    last = max(commits, key=lambda line: line["time"], default=None)
-    return last and last["destination"] == process.host and last["time"] > process.created
+    if not commits:
+        return []
+    last = max(commits, key=lambda line: line["time"])
+    there = [p for p in processes if p.host == last["destination"] and p.created < last["time"]]
+    return [p for p in sorted(there, key=lambda p: p.created)[-1:] if not p.began]
 
 
 def lost_is_final(record):
