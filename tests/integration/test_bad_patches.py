@@ -1,0 +1,128 @@
+"""Patches, canaries and losses that behave as the lab's own patcher never does."""
+
+import threading
+import time
+
+import pytest
+
+from tests.lab import sandbox
+from tests.lab.run.runbook import PATCH_LEVEL
+from tests.integration.rigs.agents import sandboxed, until
+from tests.integration.rigs.rolling import ROLL, Fleet, script, wait_for
+
+# How long a test watches for something that must not happen. A wrong leader does it within 0.5 s.
+WATCH_S = 2
+
+
+def patched_by_command(text):
+    fleet = Fleet(flags={"patch-command": script("patch", text)}, guests=1)
+    fleet.patcher.step = lambda _: None
+    return fleet
+
+
+def reboot(fleet, host):
+    seen = lambda: fleet.api.get(f"/v1/hosts/{host.name}") or {}
+    old_boot = until(seen, "the host's record")["incarnation"]
+    fleet.heal(fleet.fault("power_off", host.name))
+    until(lambda: seen().get("incarnation", old_boot) != old_boot, "the new boot to report")
+
+
+@pytest.mark.parametrize("exit_code, leader_dies", [(0, False), (0, True), (1, False)])
+@sandboxed
+def test_a_host_gets_no_guest_between_the_reboots_of_one_patch(exit_code, leader_dies):
+    begun, end = sandbox.ROOT / "begun", sandbox.ROOT / "end"
+    fleet = patched_by_command(f"echo $1 >>{begun}; {wait_for(end)}; exit {exit_code}")
+    fleet.submit(ROLL | {"soak_s": 600})
+    (name,) = until(lambda: begun.exists() and begun.read_text().split(), "the patch to begin")
+    host = fleet.hosts[name]
+    host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")
+    if leader_dies:
+        fleet.heal(fleet.fault("crash", "c0"))
+    reboot(fleet, host)
+    time.sleep(WATCH_S)
+    assert not host.guests()
+    reboot(fleet, host)
+    end.touch()
+    job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "soaking")
+    assert job["halted"] == bool(exit_code) and not fleet.api.items("/v1/vms", "&state=lost")
+
+
+@sandboxed
+def test_a_patch_command_that_does_nothing_patches_no_host():
+    fleet = patched_by_command("exit 0")
+    fleet.submit(ROLL | {"soak_s": 0, "patch_deadline_s": 2})
+    job = fleet.await_stop()
+    assert job["halted"] and len(job["failures"]) == 1
+
+
+@sandboxed
+def test_a_canary_that_can_start_no_guest_halts_the_roll():
+    fleet = Fleet(hosts_per_rack=4)
+    fleet.patcher.firmware = lambda host: host.flags.update({"guest-program": "/bin/false"})
+    fleet.submit(ROLL | {"soak_s": 1})
+    job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "passed")
+    assert job["halted"] and len(fleet.patched()) == 1
+
+
+@pytest.mark.parametrize("why", ["cordoned", "unsuitable"])
+@sandboxed
+def test_an_empty_host_that_can_take_no_guest_proves_no_patch(why):
+    fleet = Fleet("kills_guests", hosts_per_rack=4, guests=0)
+    for host in fleet.hosts.values():
+        if host is not fleet.c:
+            fleet.create(host.name, host, host_selector="disk=hdd" * (why == "unsuitable"))
+    if why == "cordoned":
+        fleet.must(f"host cordon {fleet.c.name}")
+    fleet.submit(ROLL | {"soak_s": 600})
+    job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "soaking")
+    assert job["halted"] or job["canary"]["hosts"] != [fleet.c.name]
+    assert fleet.await_stop()["halted"] and len(set(fleet.patched()) - {fleet.c.name}) == 1
+
+
+@sandboxed
+def test_no_host_escapes_its_health_command_through_a_cancelled_roll():
+    fleet = Fleet(flags={"health-command": "false"}, guests=1)
+
+    def cancel_in_mid_patch(_):
+        fleet.must(f"job cancel {fleet.job_id}")
+        fleet.ends("cancelled")
+
+    fleet.patcher.firmware = cancel_in_mid_patch
+    fleet.submit(ROLL | {"soak_s": 0})
+    (name,) = until(fleet.patched, "the patch")
+    host = lambda: fleet.api.get(f"/v1/hosts/{name}")
+    until(lambda: host().get("patch_level") == PATCH_LEVEL and host()["reachable"], "its return")
+    assert host()["state"] != "in_service"
+
+    fleet.patcher.firmware = lambda _: None
+    fleet.submit(ROLL | {"hosts": [name], "soak_s": 0})
+    assert "health command failed" in fleet.await_stop().get("reason", "")
+
+
+@sandboxed
+def test_a_loss_in_a_cell_that_has_finished_halts_the_others():
+    fleet = Fleet(racks=2, racks_per_cell=1, hosts_per_rack=2, guests=1)
+    go_on = threading.Event()
+    fleet.patcher.firmware = lambda host: host.place.rack == "r1" and go_on.wait()
+    fleet.submit(ROLL | {"soak_s": 0})
+    ended = lambda: fleet.api.get("/v1/events?kind=job&state=completed")["items"]
+    until(ended, "the first cell to finish")
+    assert fleet.a.kill_guest() + fleet.b.kill_guest()
+    assert "guests were lost" in fleet.await_stop()["reason"]
+    go_on.set()
+    fleet.must(f"job resume {fleet.job_id}")
+    fleet.ends()
+
+
+@sandboxed
+def test_a_guest_that_was_wrongly_presumed_lost_still_counts_when_it_dies():
+    fleet = Fleet(flags={"presume-lost-after-s": 3}, guests=0)
+    fleet.create("vm", fleet.a)
+    state = lambda: fleet.api.get("/v1/vms/vm")["state"]
+    cut = fleet.fault("cut", fleet.a.name)
+    until(lambda: state() == "presumed_lost", "the guest to be missed")
+    fleet.submit(ROLL | {"not_before": time.time() + 3600, "must_fit": False})
+    cut.end()
+    until(lambda: state() == "running", "its return")
+    fleet.a.kill_guest()
+    assert "guests were lost" in fleet.await_stop()["reason"]
