@@ -12,6 +12,7 @@ from tests.integration.rigs.rolling import ROLL, Fleet, script, wait_for
 
 # How long a test watches for something that must not happen. A wrong leader does it within 0.5 s.
 WATCH_S = 2
+END = sandbox.ROOT / "end"
 
 
 def patched_by_command(text):
@@ -27,24 +28,53 @@ def reboot(fleet, host):
     until(lambda: seen().get("incarnation", old_boot) != old_boot, "the new boot to report")
 
 
+def begin_slow_patch(exit_code=0, **request):
+    """Returns the fleet, and a host whose patch command will run until END exists."""
+    begun = sandbox.ROOT / "begun"
+    fleet = patched_by_command(f"echo $1 >>{begun}; {wait_for(END)}; exit {exit_code}")
+    fleet.submit(ROLL | {"soak_s": 600} | request)
+    (name,) = until(lambda: begun.exists() and begun.read_text().split(), "the patch to begin")
+    fleet.hosts[name].patch_level_file.write_text(f"{PATCH_LEVEL}\n")
+    return fleet, fleet.hosts[name]
+
+
 @pytest.mark.parametrize("exit_code, leader_dies", [(0, False), (0, True), (1, False)])
 @sandboxed
 def test_a_host_gets_no_guest_between_the_reboots_of_one_patch(exit_code, leader_dies):
-    begun, end = sandbox.ROOT / "begun", sandbox.ROOT / "end"
-    fleet = patched_by_command(f"echo $1 >>{begun}; {wait_for(end)}; exit {exit_code}")
-    fleet.submit(ROLL | {"soak_s": 600})
-    (name,) = until(lambda: begun.exists() and begun.read_text().split(), "the patch to begin")
-    host = fleet.hosts[name]
-    host.patch_level_file.write_text(f"{PATCH_LEVEL}\n")
+    fleet, host = begin_slow_patch(exit_code)
     if leader_dies:
         fleet.heal(fleet.fault("crash", "c0"))
     reboot(fleet, host)
     time.sleep(WATCH_S)
     assert not host.guests()
     reboot(fleet, host)
-    end.touch()
+    END.touch()
     job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "soaking")
     assert job["halted"] == bool(exit_code) and not fleet.api.items("/v1/vms", "&state=lost")
+
+
+@sandboxed
+def test_an_operator_cannot_give_a_host_guests_while_its_patch_command_runs():
+    fleet, host = begin_slow_patch(patch_deadline_s=5)
+    reboot(fleet, host)
+    assert fleet.api.call("POST", f"/v1/hosts/{host.name}/patched")[0] == 409
+    assert fleet.await_stop()["halted"]
+    assert fleet.api.call("POST", f"/v1/hosts/{host.name}/uncordon")[0] == 409
+    fleet.must(f"host retry {host.name}")
+    fleet.must(f"job resume {fleet.job_id}")
+    time.sleep(WATCH_S)
+    assert not host.guests()
+
+
+@sandboxed
+def test_another_job_sends_no_guest_to_a_canary_on_trial():
+    fleet = Fleet(hosts_per_rack=4, guests=1)
+    fleet.submit(ROLL | {"soak_s": 600, "hosts": [fleet.a.name, fleet.b.name]})
+    (canary,) = fleet.await_job(lambda job: job["canary"]["state"] == "soaking")["canary"]["hosts"]
+    fleet.must(f"evacuate {fleet.c.name}")
+    assert {move["job"] for move in fleet.moves() if move["destination"] == canary} == {
+        fleet.job_id
+    }
 
 
 @sandboxed

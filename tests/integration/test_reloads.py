@@ -1,10 +1,11 @@
-"""A withdrawn token or key stops working, whatever else is wrong or under way."""
+"""A withdrawn token or key stops working whatever else is wrong, and what is wrong is shown."""
 
 import base64
 import http.client
 import os
 import socket
 import ssl
+import time
 
 from tests.lab import sandbox, system
 from tests.lab.fleet import credentials
@@ -13,6 +14,7 @@ from tests.integration.rigs.agents import PATIENCE_S, sandboxed, until
 from tests.integration.rigs.rolling import Fleet, with_rules
 
 REVOCATION_LIMIT_S = 5  # two are promised, and a webhook may hang for ten
+WEBHOOK_PORT = 8080
 
 
 def revoke_and_expect_refusal(fleet):
@@ -50,17 +52,29 @@ def test_a_bad_rules_file_needs_attention_and_holds_up_no_revocation():
     until(lambda: "rules.json" in fleet.ferry("status").stdout, "the file to be named")
 
 
+def fleet_with_a_webhook():
+    """Nothing listens at its URL yet."""
+    secret = base64.b64encode(os.urandom(32)).decode()
+    webhooks = sandbox.ROOT / "webhooks"
+    webhooks.write_text(f"pager http://{OPERATOR_ADDRESS}:{WEBHOOK_PORT}/ whsec_{secret} vm\n")
+    os.environ["no_proxy"] = "*"
+    return Fleet(guests=0, flags={"webhooks": webhooks})
+
+
+@sandboxed
+def test_a_webhook_that_cannot_be_delivered_needs_attention():
+    fleet = fleet_with_a_webhook()
+    fleet.create("vm", fleet.b)
+    until(lambda: "pager" in fleet.ferry("status").stdout, "the webhook to be named")
+
+
 @sandboxed
 def test_a_webhook_that_hangs_holds_up_no_revocation():
-    (webhooks := sandbox.ROOT / "webhooks").touch()
-    os.environ["no_proxy"] = "*"
-    fleet = Fleet(guests=0, flags={"webhooks": webhooks})
-    receiver = socket.create_server((OPERATOR_ADDRESS, 8080))
+    fleet = fleet_with_a_webhook()
+    receiver = socket.create_server((OPERATOR_ADDRESS, WEBHOOK_PORT))
     receiver.settimeout(PATIENCE_S)
-    secret = base64.b64encode(os.urandom(32)).decode()
-    webhooks.write_text(f"pager http://{OPERATOR_ADDRESS}:8080/ whsec_{secret}\n")
-    fleet.reload_and_wait()
     fleet.create("vm", fleet.b)
     with receiver.accept()[0]:  # and never answered
         fleet.reload()
+        time.sleep(0.5)  # so that the revocation comes after this reload has read its list
         revoke_and_expect_refusal(fleet)
