@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses.
-Figures here are from the day of the decision, and most have no kept report;
+Older entries name files and tests as they were called then. Figures here are from the day of the decision, and most have no kept report;
 [performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have today's. The last column says
 where to find the options that lost. *Argued* means that they were weighed on paper and never built.
 
@@ -30,7 +30,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |
 | [keys](keys.md) | revocation by a file of keys, renewal for the same key, rotation in three steps | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
-| [warm-mode](warm-mode.md) | copying before the handover without lengthening the blackout | argued |
+| [hybrid-mode](hybrid-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
 | [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [a patch](experiments/page-path/polling.patch) |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
@@ -62,7 +62,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [lab-network](lab-network.md) | links that behave like a switch, and faults on real packets | argued |
 | [outside-evidence](outside-evidence.md) | a resume counts only if the kernel or the guest saw it | argued |
 | [simulator](simulator.md) | what is real in it, and what it took to find bugs | argued |
-| [host-core](host-core.md) | the agent's decisions are one library, which the simulator and the light hosts run too | the copies, `3d6c364` |
+| [host-core](host-core.md) | the agent's decisions are one library, which the simulator and the hollow hosts run too | the copies, `3d6c364` |
 | [spin-model](spin-model.md) | making the model small enough to search in full | built, but not kept |
 | [chaos-and-fuzzing](chaos-and-fuzzing.md) | verifying every move cheaply, seeing leaks, and fuzzing past the parser | `68827a2` |
 | [test-time](test-time.md) | what `./dev test` may run side by side | the parent of `52fb76b` |

@@ -35,7 +35,7 @@ spread (stall 0.385 to 0.421 s sleeping, 0.284 to 0.303 s polling). The time is 
 CPU: about 65 µs of each fault passes outside the agents.
 
 **What is left** can't be predicted: a zipf guest's tail, and a uniform guest's everything. Only
-[warm mode](warm-mode.md) avoids those faults.
+[hybrid mode](hybrid-mode.md) avoids those faults.
 
 ## Where a fault's time goes
 The main job's faults took twice as long as a lone guest's, and we blamed queues. But at half the rate the median

@@ -20,7 +20,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | The `half` hold point overshot, as pages being written counted neither as in flight nor as arrived | `attacks: no_zeros_are_served_in_place_of_a_truncated_image` saw 32 pages too many | the gate counts them |
 | An agent refused false controllers, but did not count them | `fleet_attacks: a_host_that_poses_as_a_controller_gives_no_orders` | they are `refused_connections` |
 | ThreadSanitizer took the `clone` that starts a guest for a fork, and reported races that were not there | `sanitizers` | the same call under a name that it doesn't intercept; it then reported nothing |
-| A second control block redialled for ever | [the Spin model](spin-model.md); `second_block` | the source says farewell to it |
+| A second control block redialled for ever | [the Spin model](spin-model.md); `second_block` | the source answers it with `SourceGone` |
 | A guest that was handed over while a verifier held it recorded no stop, so its record said that it ran on two hosts. It had not | [chaos](../tests/lab/chaos/README.md), in its first minute | the agent's stop is recorded too (`Guest.RecordsAStopThatComesWhileAVerifierHoldsIt`) |
 | A guest that had escaped its seccomp filter could hand a new agent a control block of its own making. One at the last epoch stopped the agent on a check, and one with a reason that is not UTF-8 made the host's reports unreadable. Reading on showed that 0 vCPUs divided by zero, and that the migration's id, which names a file, could be any path | the [`control_block` fuzzer](../tests/fuzz/README.md), at its third input | a record is checked like an order (`ControlBlockTest.IsRefused…`, `TheEnd.AReasonInAFoundRecord…`) |
 | A blocked vCPU added no stall until it ran again, so a pause looked free | the dashboard's stall curve stayed flat through a cut | reports count the waits in progress |
@@ -32,16 +32,16 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A guest with both halves intact was stuck for good** after its live destination was declared dead: the kept image ignored the destination's hellos | the simulator, 5 in 40,000 | the source serves it again (`endings: a_destination_that_was_called_dead_by_mistake_gets_its_pages`) |
 | **A running guest was reported lost** after 5 s, not 60, when the leader that had found the store empty was itself replaced | the simulator, 1 in 200,000 | the store records that it forgot (`AfterAmnesia.TheNextLeaderTooWaits…`) |
 | The same, with no wait at all, if the leader had been frozen or its clock jumped; or if no host answered in its first minute; and after 5 s, if every host that answered had rebooted | the simulator, 4 in 540,000 | the wait begins with the first sign that the store forgot, an old outcome is such a sign, and frozen time is no wait (`AfterAmnesia.…`) |
-| The lab looked into a host that was called safe to reboot only in rolling jobs | the planted bug `safe-too-soon` passed it | it now does in evacuations too |
+| The lab looked into a host that was called safe to reboot only in rolling jobs | the mutant `safe-too-soon` passed it | it now does in evacuations too |
 | A guest on a dead host was never reported lost, and its job never ended, if a timer gave up its parked move | the simulator, 1 in 100,000 | a dead host's guests are reviewed at each watch (`DeadEnds.AGuestOnADeadHost…`) |
 | After a store went back in time, jobs never ended: a move outlived a guest that was being deleted, or that the store called new; a rolling job never emptied a host that the store called empty | the simulator, 6 in 60,000 | such moves end with their guests, and the host is emptied again (`DeadEnds.AMoveEnds…`, `…AHostThatTheStoreCallsEmpty…`) |
 | An old record of an aborted move was shown as completed, because its guest had since moved on | the simulator, 4 in 40,000 | a move whose end nobody can tell is forgotten (`DeadEnds.AnOldRecordOfAnAbortedMove…`) |
-| A warm copy that an agent died while overwriting was passed by the review. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
-| A plain cut needed the full map, if a review had named warm copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
-| A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook the farewell | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's own version of this is tested |
+| A provisional copy that an agent died while overwriting was passed by the dirty sync. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
+| A plain cut needed the full map, if a dirty sync had named provisional copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
+| A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook `SourceGone` | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's own version of this is tested |
 | **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../tests/lab/chaos/README.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
 | A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`tests/fuzz/found/outcomes/absurd-size`) |
-| **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../tests/audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the census covers it |
+| **After the store was emptied, a guest on a host that stayed silent for 60 s was reported lost**, while it ran | a known limit, judged against the design by [the audit](../tests/audit/README.md); `forgotten_host`, `VerdictsOnAForgottenHost` | hosts remember their cell's roster, and the resync covers it |
 | The runbook called a declared loss final, though a guest whose host comes back is reported running again | the audit's reading of the documents | the runbook says so |
 | After a store went back to before a guest had booted, that guest, lost since, was called `failed`, and a job on the host that kept its image never ended | the simulator, 1 seed in 6,000; `DeadEnds.AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost` | an image shows that it ran |
 | Jobs of one millisecond were listed by id, and not oldest first | the audit's `pages_are_in_order`, which is its test | the cursor has the whole time |
@@ -51,23 +51,23 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A leader answered reads with what it had not yet stored.** As the store went away it showed a job `completed` that its successor showed `running`, and listed one that was then gone | the final audit, seed 363534; `controller_failures: a_job_that_could_not_be_stored…` | an answer waits until what it shows is stored (`Reign::release_reads`) |
 | Every controller aborted when the store's members were stopped with SIGTERM: an assertion in gRPC's retries | the audit's drills; `controller_failures: controllers_outlive_a_store…` | gRPC's retries are off; we had our own |
 | After a restore from a backup, controllers showed different events for good: each kept what it had read before | the audit's drills; `controller_failures: controllers_show_one_list_of_events…` | a controller whose newest batch has left the store reads the list again |
-| **A live guest was reported lost** if the store and every host that answered had forgotten its host | the simulator, 1 in a million; 5 in 40,000 once it [aimed at it](what-lost-means.md) | hosts are configuration, and without it a census proves nothing (`Census.…`) |
+| **A live guest was reported lost** if the store and every host that answered had forgotten its host | the simulator, 1 in a million; 5 in 40,000 once it [aimed at it](what-lost-means.md) | hosts are configuration, and without it a resync proves nothing (`Census.…`) |
 | **After a rollback, a host's old declaration of death counted against its later boots**, so a split guest could be destroyed while its source lived | read | it is about the boot that it names (`OldDeclaration.IsNotAboutALaterBoot`) |
-| After a rollback, an aborted move was shown as completed if its retry was | the simulator, whose referee excused it; 40 in 40,000 | an image names the move that made it (`DeadEnds.AnAbortedMoveIsNotTaken…`) |
+| After a rollback, an aborted move was shown as completed if its retry was | the simulator, whose checker excused it; 40 in 40,000 | an image names the move that made it (`DeadEnds.AnAbortedMoveIsNotTaken…`) |
 | A guest that ran again after a false declaration left its move `lost`, and counted so in its job | the simulator, 224 in 40,000 | the loss is retracted in full (`false_losses: a_loss_is_retracted…`) |
 | **A guest was called `failed` and created all the same**, if its host had just rebooted; asking again would make a second | the simulator, 3 in 40,000 | only the boot that was meant is told (`DeadEnds.AGuestIsNotCreated…`) |
 | A quarantined host obeyed an order to delete a guest | read | the order waits for the operator (`VerdictsWithoutProbe.AQuarantinedHost…`) |
-| A plain cut needed the full map, if a fault's answer had been dropped at the gate while a warm copy was being written | the simulator, 1 in 40,000 | the ledger counts those pages (`Ledger.AgreesAfterAFaultsAnswer…`) |
+| A plain cut needed the full map, if a fault's answer had been dropped at the gate while a provisional copy was being written | the simulator, 1 in 40,000 | the ledger counts those pages (`Ledger.AgreesAfterAFaultsAnswer…`) |
 | **A cordon, drain or uncordon that met a full run disk was echoed and never carried out**, so its job hung for good | the simulator, 20 of 2,944 seeds, once it ran [the agent's own code](host-core.md) and filled disks; `attacks: a_drain_that_met_a_full_disk…` | tried again at every report (`HostService.AnOrderThatMetAFullDisk…`) |
 | A second answer from a guest, after two attempts to reach it, would have started a second source on its control block | read, while moving the code; never seen | only a guest that was found has its move taken up (`HostMigrations.ASecondAnswer…`) |
 | An agent's own death was not in its side's count of a migration's `pauses` | seen while trying the command line | the record says whether a channel was up (`DestinationChannel.AnAgentsDeathIsAPause…`) |
 | A host that the API showed in service cordoned itself a minute later, on an old order that had met a full disk | the simulator, 1 in 400,000 | such an order lapses when the leader stops giving it (`HostService.ACordonThatMet…`) |
-| In a flood of handshakes a controller ran out of descriptors, could not start the patch command, and failed the job as if the patch had | 24,000 light hosts; `HostCommand.WaitsOutAShortageOfDescriptors` | the command waits, and strangers get half of the descriptors that are left, not half of all |
-| **A guest that had moved away was reported lost**: on a full disk its source kept an old epitaph, died while freeing the image, and the next agent read that the guest had died there | the simulator, 1 in a million | an epitaph that can't be replaced is removed (`HostMigrations.AFullDiskLeavesNoWord…`) |
+| In a flood of handshakes a controller ran out of descriptors, could not start the patch command, and failed the job as if the patch had | 24,000 hollow hosts; `HostCommand.WaitsOutAShortageOfDescriptors` | the command waits, and strangers get half of the descriptors that are left, not half of all |
+| **A guest that had moved away was reported lost**: on a full disk its source kept an old tombstone, died while freeing the image, and the next agent read that the guest had died there | the simulator, 1 in a million | a tombstone that can't be replaced is removed (`HostMigrations.AFullDiskLeavesNoWord…`) |
 | A retraction missed a move, if the leader had heard of another move of that guest while it was called lost. The first fix did not store that for the next leader | the simulator, 1 in a million, twice | the record keeps both (`VerdictsWithoutProbe.ARetractionReopens…`) |
 | A lost guest was reported with 0 pages missing and no list, if its destination's agent came back with an empty disk before a leader had heard | the scenario `deaths-in-recovery`, 1 run in 4 | the list is kept in the run folder too, and a number that nobody gave is left out (`endings: the_list_of_missing_pages…`) |
 | A parked move was called aborted, and after a rollback the next leader let it go | the simulator, 1 in 700,000 | a leader lets go only what it parked itself (`DeadEnds.AParkedMove…`) |
-| **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose referee [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`OldDeclaration.LosesNothingIfItWasWithdrawn`) |
+| **A guest was lost in mid-move, with both halves alive**, if the store went back to a false `declare-dead` that an uncordon had withdrawn, and that host was silent when the next leader started | the simulator, whose checker [excused it](replaced-checks.md#a-refusal-on-a-host-wrongly-declared-dead); 1 in 220,000 | a declaration that only the store remembers proves nothing (`OldDeclaration.LosesNothingIfItWasWithdrawn`) |
 | During an outage the API, the CLI and the dashboard showed a silent destination's last figures as current: 68 s into a pause, "stall 238 ms, 0 blocked vCPUs" | an operator's trial; `tests/integration/test_old_figures.py` | the figures carry their age, and the stall becomes a range |
 | **A split guest stayed frozen after a cut** if a certificate had expired or a clock had stepped | from outside; `tests/integration/test_certificates.py` | [the migration remembers a date](certificate-dates.md) |
 | A lane kept one AES-GCM key for ever, and a 512 GiB guest is past TLS 1.3's limit for one | read, from outside; `certificates: a_lane_changes_its_key…` | a new key every 64 MiB |

@@ -4,17 +4,17 @@ The figures are in [scale.md](../docs/scale.md). The machine was shared througho
 versions are compared below they ran at the same time, side by side, on 1,500 hosts in three cells.
 
 **The first run** finished 229 migrations a second, read in 2.9 s at p99, and never recovered from a
-killed leader. Part of that was the benchmark's own. A light host took a repeated order for a new
+killed leader. Part of that was the benchmark's own. A hollow host took a repeated order for a new
 migration and erased a running guest; all of a cell's hosts shook hands on one thread; and all our
 processes shared one scheduling group, and so one small share of the machine.
 
 **Handshakes.** Hosts went unreachable 19,772 times in one run, and a sixth of the profile was
 cryptography. We read that as a loop: a thread busy with handshakes sends no heartbeats, its open
 connections time out, and they all dial again. It was fixed together with the scheduling, so we can't
-say which mattered more. Handshakes are now chores that take turns with other
+say which mattered more. Handshakes are now background work, which takes turns with other
 work, newest first, since in a flood the oldest have been given up. At 24,000 hosts the fleet still
 did not come up. We then accepted the whole backlog at once, set up TLS only when a socket's turn came,
-and gave chores 20 ms a turn instead of one step. That did not bring it up either, on a busier machine,
+and gave that work 20 ms a turn instead of one step. That did not bring it up either, on a busier machine,
 so those three changes are reasoned and not shown to help.
 
 **Where a cell's time goes.** The profile was led by string comparisons in `std::map` and by `malloc`.

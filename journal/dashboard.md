@@ -6,7 +6,7 @@ matter. So every controller samples each second, and halves its series at 600 sa
 were not built. The cost is that a restarted controller's curves begin anew. Drawing stall over time
 showed at once that it was counted wrongly in two ways ([bugs found](bugs-found.md)).
 
-**Polling.** The page asks for the same lists as the CLI. With 6,000 light hosts and about 2,000
+**Polling.** The page asks for the same lists as the CLI. With 6,000 hollow hosts and about 2,000
 migrations, a list of hosts was 1.7 MiB, of migrations 0.8 MiB, and of waiting guests 3.5 MiB, so they
 can't all come each second.
 - First, a tab rested four times as long as its last answer took (`9be130d`). That was wrong: an answer from a

@@ -13,7 +13,7 @@ host's disk can forget an outcome. Each makes a healthy guest look gone.
   never seen run is missing only when every host has been heard.
 
 **The price.** A new leader spends one round trip before it believes a host, and a silent host delays
-verdicts on guests known only by hearsay. Hosts that an emptied store has never heard of can't be counted
+verdicts on guests known only from the store or a frozen image. Hosts that an emptied store has never heard of can't be counted
 at all, so there a time remained, until [they became configuration](what-lost-means.md).
 
 Storing tickets would let a new leader finish a half-ordered migration. They are not stored: a late

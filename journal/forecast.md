@@ -2,7 +2,7 @@
 
 **The problem.** `ferry plan` ran the real planner, but a migration was a fluid with guessed constants: a
 resume took 1 s, and a guest was blocked for 25% of its split, as in the first working version. Today's
-guests are blocked for under 8%. It had no warm mode, and had never been compared with the lab.
+guests are blocked for under 8%. It had no hybrid mode, and had never been compared with the lab.
 
 All on [weekend.json](../deploy/inventories/weekend.json), on a busy machine:
 

@@ -1,8 +1,8 @@
-# One mind for the agent, the simulator and the light hosts
+# One state machine for the agent, the simulator and the hollow hosts
 
 **Problem.** The agent's decisions (orders, terms, room, the drain latch, outcomes, reports) were tied
 to processes and files, so they existed three times: in the agent, [mirrored](simulator.md) by hand in
-the simulator, and imitated by the light hosts. A million seeds checked a copy, and 6,000 light hosts
+the simulator, and imitated by the hollow hosts. A million seeds checked a copy, and 6,000 hollow hosts
 measured the controllers against hosts that never lacked room. The copies are at `3d6c364`.
 
 **Options.**
@@ -15,7 +15,7 @@ measured the controllers against hosts that never lacked room. The copies are at
    inside any call that records something.
 
 **Result.** The agent's 265 tests on real processes passed unchanged. The simulator's agent fell from
-535 lines to 333, none of them a decision. The light hosts grew from 275 lines to 328, as a model of
+535 lines to 333, none of them a decision. The hollow hosts grew from 275 lines to 328, as a model of
 a control block and of dialling takes more than a table did.
 
 **How the copies had drifted.** We expected the real code to fail in the simulator. It didn't: 20,000
@@ -30,7 +30,7 @@ showed a fault in the ledger, which was no part of the copy; the mirror passed a
 | checks every order, and remembers only 256 acknowledged outcomes | checked none, and remembered all | nothing failed |
 | can die on either side of every record | could at a few chosen places | 2,414 such deaths in 20,000 seeds, up from 1,555 |
 
-The old light hosts had no check of room, ignored creations and deletions, and forgot an outcome once it
+The old hollow hosts had no check of room, ignored creations and deletions, and forgot an outcome once it
 was acknowledged.
 
 **The bug.** With the real error paths in reach, a full disk was 20 lines of simulator, and 20 of the
@@ -43,10 +43,10 @@ That fix had a hazard of its own, which we saw by reading and no seed showed: an
 take effect long after its echo, on a host that still said it was safe to reboot. The host stops
 saying so at once, since taking that word back needs no record.
 
-**Planted bugs** now go into the code that ships. `old-leader` had been caught at seed 73 in the mirror,
+**Mutants** now go into the code that ships. `old-leader` had been caught at seed 73 in the mirror,
 but only at 118,655 in the real code, probably as the test of the sequence hides it. The simulator now
 demands the refusal itself, and catches it at seed 114. Of four new ones, it missed one in 300,000 seeds:
-an agent that deletes an image that it has handed over. We think that is because the referee expects no
+an agent that deletes an image that it has handed over. We think that is because the checker expects no
 more of a guest that an operator has deleted. That bug was left out; `host_guests_test.cc` has the rule.
 
 **Still only on real processes:** a guest that stops answering, verification, and the threads.

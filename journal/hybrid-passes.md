@@ -1,6 +1,6 @@
 # Hybrid mode's passes, reservation, and busy pages without accessed bits
 
-**The problem.** With [one pass](warm-mode.md), a busy guest of 32 GiB was still split for a second. Dirty tracking was free in the
+**The problem.** With [one pass](hybrid-mode.md), a busy guest of 32 GiB was still split for a second. Dirty tracking was free in the
 model, memory was reserved before the first byte, and the gain from busy pages rested on accessed bits that a real VM won't give.
 
 ## Copying a page twice

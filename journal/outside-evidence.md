@@ -1,7 +1,6 @@
 # Judging a resume without believing the agent
 
-**The problem.** `resume_s` came from the agents' own logs, and nothing limited `unblock_s`. The planted
-bug `frozen-after-heal` installs pages after a heal but wakes no vCPU for 15 s. The lab of `d9a3d6e`
+**The problem.** `resume_s` came from the agents' own logs, and nothing limited `unblock_s`. The mutant `frozen-after-heal` installs pages after a heal but wakes no vCPU for 15 s. The lab of `d9a3d6e`
 passes it, with a resume of 0.14 s. Today's lab says 15.0 s, for both figures.
 
 ## What can be seen from outside
@@ -30,5 +29,5 @@ that the source had already given up.
 path broke again, even more than 10 s later. And it sees only vCPUs that were blocked at the heal, so a
 separate check now fails any stop or wait of over 10 s on a whole path.
 
-**A wrong guess.** The first form of the planted bug stopped asking for pages. The old lab caught that as a
+**A wrong guess.** The first form of the mutant stopped asking for pages. The old lab caught that as a
 crawl, so it proved nothing about the new checks.

@@ -12,7 +12,7 @@ alone after a 60 s cut, it resumed 46 to 73 s after the heal ([bench/qemu](../be
 | who dials | either side, in Ceph | only the destination | one counter, and no simultaneous dials to settle |
 | reconciling | QEMU sends its whole bitmap; Ceph, the last sequence number | the unanswered fetches, a count and a digest | see [reconciliation.md](reconciliation.md) |
 | a lost start | QEMU may restart the source | only a refusal gives the guest back | silence proves nothing |
-| the last word | said once; end of stream may pass for it | `Farewell`, to any hello, at any time | it needs no memory of the migration |
+| the last word | said once; end of stream may pass for it | `SourceGone`, to any hello, at any time | it needs no memory of the migration |
 
 **Two things that we added.**
 - *The receiver.* A refusal binds only the control block that gave it. If a destination lost power

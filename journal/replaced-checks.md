@@ -12,7 +12,7 @@ the change must review it. These are the reviews, by the author of [the audit](.
 | A roll may end without a host that keeps a lost guest's image (`b0f21b2`) | yes: the design forbids rebooting it | yes: it must hold nothing else, and be named |
 | `percent_of_migrations` takes paths until the share is hit (`c3c703c`) | yes, it hit far more than the format says | it is a lighter fault, but the one that the format defines. The heavier one had passed, so it hides no failure. Figures of `main-job`, `odd-faults` and `in-flight-2000` from before and after can't be compared |
 | `slow` gives the link a new queue (`78889c9`) | yes, it could block a link for good | yes: the same rate and limit, and it now drops what was queued too |
-| A kept image is served again, in the agent and in Spin (`2807bff`) | the design changed, not a check | yes: no property or test was dropped, the planted bug is caught by the same property, and only the receiver of the commit can reopen |
+| A kept image is served again, in the agent and in Spin (`2807bff`) | the design changed, not a check | yes: no property or test was dropped, the mutant is caught by the same property, and only the receiver of the commit can reopen |
 | The late frame waits for the destination's pause (`2f91694`) | yes: the frame was not always stale | yes, it only adds a demand |
 | The emptied-store test names hosts, not their rack (`32297ba`) | yes: a rack's job stays open for 60 s by design | yes: the same limit, old disks as well, and the rack has a test of its own |
 | A hang that the channel outlives is timed to its next page (`a6ff4da`) | yes: a hang below the silence limit needs no new epoch | yes: it is still timed from the hang's start, and the last bytes of a channel that is then given up don't count |
@@ -28,7 +28,7 @@ records were not kept: this rests on its narration, and on the agent, where ever
 its count beside it. The old check wanted any count above zero. The new one wants each reading to cover
 *every* frame logged before it was asked for, and the agent now counts before it logs.
 
-**A resume inside a reset.** `foul-weather` in warm mode failed with "had not resumed 20.9 s after". The
+**A resume inside a reset.** `foul-weather` in hybrid mode failed with "had not resumed 20.9 s after". The
 logs show pages flowing 0.2 s after that reset began, while the lab was still resetting other hosts. The
 check took the new epoch for the one that was hit, and waited for another. Now an epoch that first shows
 while a fault is landing counts as new if it still delivers 3 s later, or to the end. The limit is the
@@ -82,7 +82,7 @@ was judged again, not run again.
 ## With the drills
 **A crawl no longer passes for a resume** ([crawl.py](../tests/lab/check/crawl.py)). It only adds a demand. The
 simpler rule, some share of the link in every second, is unsound: agents log progress in 64ths of a guest,
-hold points stop bulk on purpose, and pages that a warm move copies again are not counted. So it takes the
+hold points stop bulk on purpose, and pages that a hybrid move copies again are not counted. So it takes the
 most that can have arrived, and misses a crawl that is shorter than 10 s or than one such step.
 
 **`old-store-new-boot`** was wrong in its first run. It cut the power of the source's whole rack, the
@@ -102,7 +102,7 @@ operators now accept the first and uncordon the second; `lists_are_whole` still 
 until the first report, as fleet.md allows. When heard it must still be quarantined, and never gain or lose a guest.
 `patches_are_safe_and_come_once` went by a list of processes up to 0.1 s old; a guest on it must now have ended its
 move off that host, by the agent's log, before the command began. `a_loss_is_presumed_only_after_silence` takes any
-silent host of the cell as the cause for a deleted guest that a backup brought back, as the census does. Those
+silent host of the cell as the cause for a deleted guest that a backup brought back, as the resync does. Those
 records were judged again. A second reader found two of these looser than they needed to be, and both were
 tightened: the list of processes is again the last up to 0.1 s after the command, and a quarantined host may let go of
 an image (a finished source's, or an aborted destination's) only if that move ended after the declaration.
@@ -112,7 +112,7 @@ an image (a finished source's, or an aborted destination's) only if that move en
 | what changed | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
 | Four `AfterAmnesia` tests became `census_test.cc` | they tested timers that are gone | stricter: every memory is wiped, and no loss may come in 1,200 s and two terms, with the file or without |
-| The referee excuses only guests on a host wrongly declared dead (`7d6057e`, `5137dea`) | it had excused every guest of such a run | stricter, though that host's later guests are excused too. A guest that its operator gives up must be truly gone |
+| The checker excuses only guests on a host wrongly declared dead (`7d6057e`, `5137dea`) | it had excused every guest of such a run | stricter, though that host's later guests are excused too. A guest that its operator gives up must be truly gone |
 | The lab gives its controllers a hosts file | no | **no; mended.** Nothing on real processes ran without one any more, which is the default. `test_forgotten_host.py` now runs both ways, and so can the audit |
 
 ## The simulator's "back in service"
@@ -152,8 +152,8 @@ is by someone who wrote none of Ferry or its checks.
 
 **The old check was wrong**: that host keeps the receiver's binding refusal, which rightly gives the guest back when the host
 returns. **The new one is as strict as before on promises 1 to 5**, which never look at the excuse. **On losses it was looser than
-the promises**, in three ways. A copy of the referee without them ran seeds 30,000,001 to 30,220,000, at `7466232`.
-`28294ec` took the third excuse out of the referee itself; the first two remain.
+the promises**, in three ways. A copy of the checker without them ran seeds 30,000,001 to 30,220,000, at `7466232`.
+`28294ec` took the third excuse out of the checker itself; the first two remain.
 
 | what it excuses | what is promised | without that excuse |
 | --- | --- | --- |
@@ -165,7 +165,7 @@ In that seed a live host is declared dead, returns, is uncordoned and takes a ne
 store goes back to the time of the declaration. The host is silent when the next leader starts, so the leader believes the
 withdrawn declaration, and the guest is lost and its destination's image destroyed, though both halves were alive.
 `28294ec` fixes it: a declaration that only the store remembers [proves nothing](../docs/internals/fleet.md#evidence) to a new leader.
-Its author ran the same 220,000 seeds on it with the stricter referee, and none failed.
+Its author ran the same 220,000 seeds on it with the stricter checker, and none failed.
 
 ## The checks that changed with that fix
 Reviewed by someone who wrote neither the fix nor these two changes.
@@ -173,17 +173,17 @@ Reviewed by someone who wrote neither the fix nor these two changes.
 | what changed | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
 | `ARetractionReopensAMoveThatWasLostBeforeAnotherWasHeardOf` declares the host dead to the new leader, not in the store | its set-up relied on the bug | yes: it expects the same, and fails if either fix that it pins (`dcd35e2`, `9c17d67`) is taken out |
-| The referee no longer excuses guests that come to a host after its false declaration | it hid the loss above | stricter: on the code before the fix it fails seed 30029978, as the new unit test fails there too |
+| The checker no longer excuses guests that come to a host after its false declaration | it hid the loss above | stricter: on the code before the fix it fails seed 30029978, as the new unit test fails there too |
 
-**The referee was then too strict.** In fresh seeds (40013040, 40094493) an order to create a guest was on its way when its live host was
+**The checker was then too strict.** In fresh seeds (40013040, 40094493) an order to create a guest was on its way when its live host was
 declared dead. The leader called the guest `failed`, on the operator's word, and it was born 5 to 10 ms after the declaration. Born a moment
-sooner, it would have been excused; and no leader can call back an order. The referee now excuses a guest that was asked for before
+sooner, it would have been excused; and no leader can call back an order. The checker now excuses a guest that was asked for before
 the false declaration and born on that host, and no other newcomer. That changes no trace. Those seeds pass with it, to their ends, and
 seed 30029978 still fails on the code before the fix.
 A second reader, who wrote the fix but not this change, found it as strict as the promise: only that guest, on that host, is excused.
 
 ## A slow answer about the boot before
-`safe_to_reboot_is_true_and_latched` failed at `28294ec` (warm, seed 156501). In seconds after the request was sent:
+`safe_to_reboot_is_true_and_latched` failed at `28294ec` (hybrid, seed 156501). In seconds after the request was sent:
 
 | when | what |
 | --- | --- |
@@ -286,7 +286,7 @@ By someone who wrote none of Ferry or its checks, from the whole difference to `
 | what changed | was the old one wrong? | is the new one as strict? |
 | --- | --- | --- |
 | The agents' audit groups processes by guest, not by name | yes | yes: only tests that reuse a name tell it how |
-| A verdict no longer ends a split guest | yes, it demanded the fault | stricter: the referee has lost its excuse for a false declaration |
+| A verdict no longer ends a split guest | yes, it demanded the fault | stricter: the checker has lost its excuse for a false declaration |
 | A move to a revoked key | yes: it never reached the agent's rule | yes, with the same 3 s and assertions |
 | The small fleet waits for balanced leaders | yes, though its cause is only inferred | yes |
 | Waits are counted before huge mappings come back | yes: those waits are real | yes, with the same limits. Nothing limits the waits during the remapping |
@@ -296,7 +296,7 @@ By someone who wrote none of Ferry or its checks, from the whole difference to `
 | The fallback test demands ten more pages; `ends()` waits out `cancelling` | yes | stricter |
 | A crawl's fair share counts cross flows | it had no such case | the same wherever there is no cross traffic |
 | A failed patch halts a roll, and does not fail it | the behaviour changed on purpose | stricter: the next host must stay up. The audit switches the roll's guards off, so it does not check them |
-| The simulator's liar knows fewer ids | yes | **no; mended.** The referee also skipped every event that named a made-up move, even the loss of a real guest. It now skips only made-up guests, and 20,000 seeds pass |
+| The simulator's liar knows fewer ids | yes | **no; mended.** The checker also skipped every event that named a made-up move, even the loss of a real guest. It now skips only made-up guests, and 20,000 seeds pass |
 | `AHugeMappingGetsDirtyOnePageAtATime` was deleted without a note | not shown | its successor, on a real VM, demands that huge mappings are split while writes are tracked. It does not count dirty pages, but no promise rests on that |
 | The chaos client deletes a guest by its id | partly: the API did what it was asked | every check is the same, but **the workload is easier**. A `DELETE` by name that is delayed in the network can still delete a later guest of that name. The CLI is safe, and the API's description warns of it |
 | A benchmark's test went with the function that it tested | it had nothing left to test | no check on Ferry changed |

@@ -2,7 +2,7 @@
 
 **The problem.** Three wrong answers were known. A live guest on a silent host was called lost if the
 store and every host that answered had forgotten that host (1 seed in a million). After a rollback, an
-aborted move could be shown as completed, which the referee excused. And `lost` was said to be final,
+aborted move could be shown as completed, which the checker excused. And `lost` was said to be final,
 though a guest whose host was wrongly declared dead ran again, while its migration stayed `lost`.
 
 First the simulator was made to aim at them (`7d6057e`): a fault that silences one host, reboots the
@@ -17,13 +17,13 @@ cuts long enough to tempt a careless operator. With the excuses gone too, 270 of
 | a live guest is called `failed` | 1 |
 
 ## Who are all the hosts?
-A leader that knows a guest only by hearsay finds it on no host. Either it died, or it moved to a host
+A leader that knows a guest only from the store or a frozen image finds it on no host. Either it died, or it moved to a host
 that is silent and forgotten. The two look exactly alike, so the cure can't be a longer wait.
 
 - *Better memories* was the first answer, and was built: the store recorded that it forgot, the leader
   waited 60 s, and every host kept a roster of its cell (all in `354e4ac`). Each patch made the failure
   rarer, from 1 seed in 200,000 to 1 in a million, but all memory can go at once.
-- *A witness:* a new host takes no guest until every other has heard of it, and a census needs one host
+- *A witness:* a new host takes no guest until every other has heard of it, and a resync needs one host
   that has not rebooted since. Argued only. One silent host would keep new ones idle, a rolling job
   reboots every witness, and it needs two rounds of rosters.
 - *Never conclude from absence.* Sound, but no leader can tell a whole store from an old one, so every
@@ -58,13 +58,13 @@ only have repeated `presumed_lost`, which is what the operator was asked to sett
   be dead while its refusal, which gives the guest back, lives on the host that was wrongly declared dead.
 
 Campaigns on the result, some 6 million seeds with the agent's own decisions and full disks, found four more, each about
-once in a million. Two were wrong answers with no census in them: an old epitaph that a full disk had kept, which
+once in a million. Two were wrong answers with no resync in them: an old tombstone that a full disk had kept, which
 was positive evidence and false; and a parked move that was called aborted, forgotten by the store, and let go
 by the next leader. We could have waited for the source before saying `aborted`, but a silent source would then hold
 its slot. So a new leader aborts what was still parked, at the cost of preparing it again. The final million found a fifth: one of
 those fixes had changed a record and not saved it.
 
-## The referee's other excuses
+## The checker's other excuses
 | it excused | now |
 | --- | --- |
 | any loss of any guest, and any lack of progress, once one live host was declared dead | only the loss of a guest that had an image, or a refusal, on that host |

@@ -20,7 +20,7 @@ The first three are wrong by argument, so only the last was built. Blackout is 0
   seccomp keeps it from opening another; a new agent reopens it through `/proc/self/fd`.
 - Only what safety needs is recorded. The source's mirror of the held set and the list of busy pages
   are not, so a crash costs a full map (11 and 28 KiB in two runs of `main-job`) and some speed.
-- A dead guest takes its block along, so its folder keeps an *epitaph*: the outcome to report if an
+- A dead guest takes its block along, so its folder keeps a *tombstone*: the outcome to report if an
   agent finds the process gone. It is rewritten before each deliberate kill.
 
 **The limit.** An agent that was holding the image could go on serving it after the guest's process

@@ -29,7 +29,7 @@ def move(gib, mode, folder):
 
 with tempfile.TemporaryDirectory() as name:
     print("mode, GiB, split s, stall s, faults, mean fault us")
-    for mode in ("postcopy", "warm"):
+    for mode in ("postcopy", "hybrid"):
         for gib in (1, 4, 16):
             found = move(gib, mode, Path(name))
             faults = found["fault_wait_us"]

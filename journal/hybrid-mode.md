@@ -1,4 +1,4 @@
-# Warm mode
+# Hybrid mode
 
 **The problem.** A guest is exposed for as long as it is split. Copying first shortens that, but the
 destination must learn which copies are stale, and that list grows with the guest.
@@ -26,15 +26,15 @@ Medians of three runs, from [the prototype](experiments/page-path/README.md):
 | | whole move, s | split, s | stall, s |
 | --- | --- | --- | --- |
 | zipf, 4 Gbit/s, post-copy | 2.37 | 2.37 | 0.113 |
-| the same, warm | 2.41 | 0.008 | 0.001 |
+| the same, hybrid | 2.41 | 0.008 | 0.001 |
 | writing flat out, 10 Gbit/s, post-copy | 1.09 | 1.09 | 1.03 |
-| the same, warm | 1.21 | 0.65 | 0.61 |
+| the same, hybrid | 1.21 | 0.65 | 0.61 |
 
 [performance.md](../docs/performance.md) has both modes on the main job.
 
-**The trade.** Warm mode sends some pages twice, holds room on two hosts while the guest still loads the
+**The trade.** Hybrid mode sends some pages twice, holds room on two hosts while the guest still loads the
 source, and needs dirty tracking, which is free in the model but slows a real guest.
 
-**Wrong guess.** We overwrote a warm copy without first dropping its bit. That was safe only because a
+**Wrong guess.** We overwrote a provisional copy without first dropping its bit. That was safe only because a
 clean page is overwritten with the same bytes, and the simulator rightly objected. It is in
 [bugs-found.md](bugs-found.md).
