@@ -45,7 +45,7 @@ Move::Move(const Order& order, const Figures& figures, Time now)
       source_(records_.source, PageSet(pages_), image_, {}, now),
       destination_(records_.destination, PageSet(pages_), PageSet(pages_), 1, {}, now),
       path_(pages_),
-      cores_now_(now),
+      sides_now_(now),
       prepared_at_(now + figures.prepare_time(pages_ * page_bytes_)),
       awaited_page_(pages_),
       account_{.bytes = pages_ * page_bytes_} {}
@@ -56,7 +56,7 @@ void Move::release() {
 }
 
 void Move::cut(Time now, Duration length) {
-  set_cores_clock(now);
+  set_sides_clock(now);
   path_.cut(now, now + length);
   block_guest();
 }
@@ -67,7 +67,7 @@ double Move::bytes_arrived(Time now) const {
 }
 
 Time Move::advance(Time now) {
-  set_cores_clock(now);
+  set_sides_clock(now);
   if (now >= prepared_at_) {
     prepared_at_ = Time::max();
     destination_.on_prepared();
@@ -85,8 +85,8 @@ Time Move::advance(Time now) {
   const Time next =
       std::min({prepared_at_, stop_at_, dials_.empty() ? Time::max() : dials_.begin()->first,
                 path_.heals_at() > now ? path_.heals_at() : path_.next_arrival()});
-  if (cores_deadline() == Time::max() || only_heartbeats_are_due(now)) return next;
-  return std::min(next, cores_deadline() + skipped_);
+  if (sides_deadline() == Time::max() || only_heartbeats_are_due(now)) return next;
+  return std::min(next, sides_deadline() + skipped_);
 }
 
 bool Move::only_heartbeats_are_due(Time now) const {
@@ -96,9 +96,9 @@ bool Move::only_heartbeats_are_due(Time now) const {
 
 // The two sides' clock never passes their next deadline, so no timeout fires for time that was
 // skipped.
-void Move::set_cores_clock(Time now) {
-  cores_now_ = std::max(cores_now_, std::min(now - skipped_, cores_deadline()));
-  skipped_ = now - cores_now_;
+void Move::set_sides_clock(Time now) {
+  sides_now_ = std::max(sides_now_, std::min(now - skipped_, sides_deadline()));
+  skipped_ = now - sides_now_;
 }
 
 void Move::connect(Time now) {
@@ -106,7 +106,7 @@ void Move::connect(Time now) {
     const migration::LaneId lane = dials_.extract(dials_.begin()).mapped();
     if (!destination_.is_current(lane)) continue;
     if (now >= path_.heals_at()) {
-      destination_.on_lane_up(lane, cores_now_);
+      destination_.on_lane_up(lane, sides_now_);
     } else {
       dials_.emplace(now + kSynInterval / 2 + Duration(random_()) % kSynInterval, lane);
     }
@@ -120,24 +120,24 @@ void Move::deliver_to_source(migration::Send sent, Time now) {
     path_.send(wire::SOURCE, {sent.lane, migration::Source::source_gone("it has ended")}, now);
   } else if (is_hello) {
     FERRY_CHECK(
-        source_.on_hello(HostId(kDestination), sent.lane.epoch, sent.message.hello(), cores_now_));
+        source_.on_hello(HostId(kDestination), sent.lane.epoch, sent.message.hello(), sides_now_));
     poll_source(now);
   } else {
-    source_.on_frame(sent.lane, {sent.lane.epoch, std::move(sent.message)}, cores_now_);
+    source_.on_frame(sent.lane, {sent.lane.epoch, std::move(sent.message)}, sides_now_);
   }
 }
 
 void Move::deliver_to_destination(migration::Send sent) {
   if (destination_.ended()) return;
   const wire::Frame frame{sent.lane.epoch, std::move(sent.message)};
-  if (const auto install = destination_.on_frame(sent.lane, frame, cores_now_)) {
-    destination_.on_installed(*install, cores_now_);
+  if (const auto install = destination_.on_frame(sent.lane, frame, sides_now_)) {
+    destination_.on_installed(*install, sides_now_);
   }
 }
 
 void Move::poll_source(Time now) {
   std::optional<migration::GuestRequest> request;
-  for (migration::Effect& effect : source_.poll(cores_now_)) {
+  for (migration::Effect& effect : source_.poll(sides_now_)) {
     if (auto* sent = std::get_if<migration::Send>(&effect)) {
       path_.send(wire::SOURCE, std::move(*sent), now);
     } else if (std::holds_alternative<migration::Fence>(effect)) {
@@ -155,7 +155,7 @@ void Move::poll_source(Time now) {
 
 void Move::poll_destination(Time now) {
   std::optional<migration::GuestRequest> request;
-  for (migration::Effect& effect : destination_.poll(cores_now_)) {
+  for (migration::Effect& effect : destination_.poll(sides_now_)) {
     if (auto* sent = std::get_if<migration::Send>(&effect)) {
       path_.send(wire::DESTINATION, std::move(*sent), now);
     } else if (const auto* dial = std::get_if<migration::Dial>(&effect)) {
@@ -211,7 +211,7 @@ void Move::block_guest() {
   const bool is_running = records_.destination.phase == migration::DestinationPhase::kStarted;
   if (!is_running || blocked_ || awaited_page_ == 0 || figures_.blocked_share(mode_) == 0) return;
   blocked_ = true;
-  destination_.on_fault(PageIndex(--awaited_page_), cores_now_);
+  destination_.on_fault(PageIndex(--awaited_page_), sides_now_);
 }
 
 void Move::take_note(const migration::Note& note, Time now) {
@@ -223,7 +223,7 @@ void Move::take_note(const migration::Note& note, Time now) {
 }
 
 void Move::settle_account(Time now) {
-  const double waited_s = destination_.report(cores_now_).stall_us() / 1e6;
+  const double waited_s = destination_.report(sides_now_).stall_us() / 1e6;
   account_.split_s = to_seconds(now - *stopped_at_);
   account_.calm_stall_s =
       (to_seconds(now - started_at_) - waited_s) * figures_.blocked_share(mode_);

@@ -62,9 +62,9 @@ class Move {
     migration::DestinationRecord destination{};
   };
 
-  Time cores_deadline() const { return std::min(source_.deadline(), destination_.deadline()); }
+  Time sides_deadline() const { return std::min(source_.deadline(), destination_.deadline()); }
   bool only_heartbeats_are_due(Time now) const;
-  void set_cores_clock(Time now);
+  void set_sides_clock(Time now);
   void poll_source(Time now);
   void poll_destination(Time now);
   void deliver_to_source(migration::Send sent, Time now);
@@ -88,7 +88,7 @@ class Move {
   migration::Destination destination_;
   Path path_;
 
-  Time cores_now_;
+  Time sides_now_;
   Duration skipped_{};  // how far the two sides' clock is behind the forecast's
   Time prepared_at_;
   bool released_ = false;

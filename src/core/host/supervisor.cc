@@ -92,7 +92,7 @@ void Supervisor::on_disconnected(std::string reason) {
 }
 
 Result<> Supervisor::on_status(Status status) {
-  if (link_ != Link::kAwaitingAnswer) return fail("it spoke out of turn");
+  if (link_ != Link::kAwaitingAnswer) return fail("the guest answered when nothing was asked");
   link_ = Link::kIdle;
   link_error_.clear();
   silent_ticks_ = 0;

@@ -136,7 +136,7 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
 // served.
 Result<> Destination::send_map_part(Time now) {
   auto* map = std::get_if<SendingMap>(&channel_);
-  if (map == nullptr) return fail("an answer to no map");
+  if (map == nullptr) return fail("an answer to a page map that was not sent");
   if (map->sent_to == image_pages()) {
     agree(map->bytes, true, now);
     return {};

@@ -139,7 +139,7 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
   const uint64_t data_pages = count_pages(data);
   if (question.kind == Fetch::REVIEW) {
     if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
-      return fail("a review that goes nowhere");
+      return fail("a dirty sync's answer has a bad range");
     }
     reviewed_to_ = answer.reviewed_to();
   } else if (question.kind == Fetch::STALE) {

@@ -31,7 +31,7 @@ auto CellRecords::persist(Attempt attempt) -> decltype(attempt()) {
     if (auto result = attempt()) return result;
     std::this_thread::sleep_for(kRetryPause);
   }
-  return fail("the term_name was abandoned");
+  return fail("the term was abandoned");
 }
 
 Result<std::vector<Entry>> CellRecords::load() {

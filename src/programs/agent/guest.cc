@@ -48,7 +48,7 @@ Result<std::shared_ptr<Guest>> Guest::find(Machine& machine, const std::filesyst
   const wire::Report saved = read_identity(folder);
   const wire::GuestReport identity = saved.guests().empty() ? wire::GuestReport() : saved.guests(0);
   if (!migration::check_spec(identity.spec()) || pid <= 0) {
-    return fail("can't make out the guest in " + folder.string());
+    return fail("can't identify the guest in " + folder.string());
   }
   Result<std::optional<Process>> process = Process::find(pid);
   if (!process) return fail(process.error());

@@ -101,7 +101,8 @@ Exit declare_dead(Client& client, const std::string& id, bool confirmed) {
                             id, text(host, "state"), counted(number(host, "vms"), "guest"))));
     std::string typed;
     std::getline(std::cin, typed);
-    if (typed != id) return complain(Exit::kUsage, "nothing was declared");
+    if (typed != id)
+      return complain(Exit::kUsage, "the name did not match, so the host was not declared dead");
   }
   // Name the boot that the operator looked at, so that a retry can't declare a later boot dead.
   boost::json::object body;
