@@ -50,6 +50,7 @@ Result<> Memory::fill(const Workload& workload) {
     const uint64_t first = blocks[item] * kBlockPages;
     const uint64_t end = std::min(first + kBlockPages, pages_);
     // Saves a fault for each page, and a full tmpfs gives an error instead of SIGBUS.
+    // Safe: the range is inside the image, and populating it changes no byte.
     if (out_of_memory ||
         ::madvise(&page(PageIndex(first)), (end - first) * kPageBytes, MADV_POPULATE_WRITE) != 0) {
       out_of_memory = true;
