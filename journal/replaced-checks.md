@@ -381,3 +381,8 @@ demands that the soak waits for a guest.
 `test_a_tampered_record_is_caught[a_live_guest_is_called_lost]` failed in 1 of 8 runs. The test was right, and the audit's check was too lax: it excused a
 loss if any copy on the last destination had been killed before it ran, even one from an earlier, aborted move. Now only the copy that the latest commit chose counts.
 The kept record passes as it is, and is caught when tampered with.
+
+## When a canary passed
+
+The simulator's new check, that no canary passes empty while guests wait, looked at the job when its event came out. An event waits for the store, so a guest that was
+created just after the decision failed the check (11 of 1.6 million seeds). It now looks after the very poll in which the canary passes, and asks the same of it.

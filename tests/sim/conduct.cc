@@ -12,15 +12,13 @@ Conduct::Conduct(World& world) : world_(world) {
 }
 
 void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effects) {
+  check_trials(leader);
   std::set<std::string> paused_throughout = paused_;
   for (const api::Event& event : effects.events) {
     if (event.kind() != "job") continue;
-    if (event.state() == "canary_passed") {
-      world_.reach("canary passed");
-      const std::optional<api::Job> job = leader.job(JobId(event.job()), {.limit = 0});
-      demand(!job || !job->canary().soaked_empty() || job->vms().waiting() == 0, "halts",
-             "the canary of {} passed empty, though guests were waiting", event.job());
-    }
+    if (event.state() == "canary_passed") world_.reach("canary passed");
+    const std::optional<api::Job> job = leader.job(JobId(event.job()), {.limit = 0});
+    if (job && job->canary().state() != api::Canary::passed) on_trial_.insert(event.job());
     if (event.state() == "paused") paused_.insert(event.job());
     if (event.state() == "paused" && event.message().find("lost") != std::string::npos) {
       world_.reach("roll halted by a loss");
@@ -46,6 +44,19 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
     demand(failed_since || std::ranges::count(job->canary().hosts(), patch.host.value) > 0, "halts",
            "{} is patched before the canary of {} has passed", patch.host.value, patch.job.value);
   }
+}
+
+// A canary passes within a poll, but its event may wait for the store while guests are created. So
+// each job is looked at after every poll.
+void Conduct::check_trials(const fleet::Cell& leader) {
+  std::erase_if(on_trial_, [&](const std::string& id) {
+    const std::optional<api::Job> job = leader.job(JobId(id), {.limit = 0});
+    if (!job || !job->has_canary() || job->ended_at() > 0) return true;
+    if (job->canary().state() != api::Canary::passed) return false;
+    demand(!job->canary().soaked_empty() || job->vms().waiting() == 0, "halts",
+           "the canary of {} passed empty, though guests were waiting", id);
+    return true;
+  });
 }
 
 // A guest is split from its source's commit until it is whole, refused or lost.

@@ -25,9 +25,12 @@ class Conduct {
   void on_reboot_for_patch(const Machine& host) const;
 
  private:
+  void check_trials(const fleet::Cell& leader);
+
   World& world_;
   api::Rules rules_;
-  std::set<std::string> paused_;  // jobs, by the events
+  std::set<std::string> paused_;    // jobs, by the events
+  std::set<std::string> on_trial_;  // jobs whose canaries have yet to pass
   bool amnesia_ = false;
 };
 
