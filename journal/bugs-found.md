@@ -121,3 +121,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An agent would not start while one of its addresses was missing, so a split guest stayed frozen though the other network worked | an independent check | an agent that has guests listens with `IP_FREEBIND` (`guest_mishaps: an_agent_starts…`) |
 | **A real VM's read-only disk could be another file on the destination** | an independent check | each copy of a VM locks a byte of its own in each disk, and the next looks for it (`real_vm_hosts: a_replaced_read_only_disk…`) |
 | A real VM was handed over to a tap whose bridge had gone or been made anew | an independent check | `Load` joins the bridge again, or refuses (`real_vm_hosts: the_destinations_bridge…`) |
+| A roll never ended if a second host had been emptied during the trial, and the canary's guests needed its room | the simulator, in 1 of 1.6 million seeds | that host is put back into service |

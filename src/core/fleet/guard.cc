@@ -131,13 +131,17 @@ void appoint_canaries(Model& model, const Job& job) {
     count += host->intent->record.canary() && takes_part(model, job, *host);
   }
   for (const Host* host : job.status->hosts) {
-    if (count >= job.request().canary_hosts()) return;
     if (host->phase() != Phase::EMPTYING || host->intent->record.canary() ||
         !takes_part(model, job, *host)) {
       continue;
     }
-    model.edit(*host).record.set_canary(true);
-    ++count;
+    if (count++ < job.request().canary_hosts()) {
+      model.edit(*host).record.set_canary(true);
+    } else {
+      // It could not go down, and its room may be what a canary needs to be emptied.
+      set_phase(model, *host, Phase::WAITING);
+      if (!host->report->safe_to_reboot()) return_to_service(model, *host);
+    }
   }
 }
 

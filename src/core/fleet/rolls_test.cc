@@ -132,6 +132,18 @@ TEST(Rolls, AnotherJobKeepsItsGuestsOffTheCanary) {
   EXPECT_EQ(rig.host("r0h0").vms(), 1U);
 }
 
+TEST(Rolls, AHostThatIsRetriedDuringAnotherCanarysTrialWaitsItsTurn) {
+  Rig rig(1, 4, 2048);
+  populate(rig, 1);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
+  rig.command("skip_host: 'r0h3'");
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+  rig.command("retry_host: 'r0h3'");
+  rig.run(10s);
+  EXPECT_EQ(rig.host("r0h3").state(), api::in_service);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   Rig rig(2, 4, 2048);
   populate(rig, 2);
