@@ -122,3 +122,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A real VM's read-only disk could be another file on the destination** | an independent check | each copy of a VM locks a byte of its own in each disk, and the next looks for it (`real_vm_hosts: a_replaced_read_only_disk…`) |
 | A real VM was handed over to a tap whose bridge had gone or been made anew | an independent check | `Load` joins the bridge again, or refuses (`real_vm_hosts: the_destinations_bridge…`) |
 | A roll never ended if a second host had been emptied during the trial, and the canary's guests needed its room | the simulator, in 1 of 1.6 million seeds | that host is put back into service |
+| On a very thin link, a crowd's retransmissions, fenced lanes and probes kept guests blocked for 16 s after a heal | a variant of a storm, and then a packet capture | [the source queues its answers](thin-links.md); `storm-thinnest.json` |
+| A crowd of hosts with two moves each had no ration at all | the same capture, on a wider storm | every resume after an outage starts with a ration; `storm-thin-wide.json` |

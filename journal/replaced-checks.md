@@ -386,3 +386,12 @@ The kept record passes as it is, and is caught when tampered with.
 
 The simulator's new check, that no canary passes empty while guests wait, looked at the job when its event came out. An event waits for the store, so a guest that was
 created just after the decision failed the check (11 of 1.6 million seeds). It now looks after the very poll in which the canary passes, and asks the same of it.
+## The rationed window, and a draft of the wide storm
+
+`RationedWindow.FaultsGoBeforeBulkAndNeverWaitLong` tested a destination that spaced its own fetches. The source now holds its answers instead, so that
+code is gone. `answer_queue_test.cc` demands the same of the queue: the earliest rank goes first, and nobody waits over 4 s whatever the rate.
+`Channel.ARationedSourceSendsAFaultBeforeBulk` checks that a fault outranks bulk.
+
+The draft of `storm-thin-wide.json` rebooted its switch for 4 s, and expected all 40 moves to pause. But moves that have found their uplink overloaded rightly
+wait 6 s before they pause: 24 of the 40 did not pause during the reboot at 834f038, and 6 with the fix. The reboot now lasts 7 s, and the link stays thin for the
+same 16 s after it. Every expectation is unchanged, and 834f038 fails the 10 s promise in both forms.

@@ -6,7 +6,7 @@ namespace ferry::migration {
 namespace {
 
 constexpr Duration kSendingLately = 1s;
-constexpr Duration kHeardLately = 5s;  // longer than a rationed destination ever waits
+constexpr Duration kHeardLately = 5s;  // longer than an answer waits for its turn
 // Routes and links change, so a path that has not been used for this long is measured afresh.
 constexpr Duration kKnowledgeLifetime = 10min;
 
@@ -17,9 +17,24 @@ void Budget::set_wall_clock_offset(Duration offset) {
   wall_clock_offset_ = offset;
 }
 
+bool Budget::is_rationed(Time now) const {
+  const MutexLock held(mutex_);
+  return ration_.rate(now).has_value();
+}
+
+bool Budget::is_overloaded(Time now) const {
+  const MutexLock held(mutex_);
+  return ration_.is_needed(now);
+}
+
 uint32_t Budget::rationed(Time now) const {
   const auto is_active = [&](const Share* share) { return now < share->heard_at_ + kHeardLately; };
   return std::max<uint32_t>(std::ranges::count_if(shares_, is_active), 1);
+}
+
+void Budget::wake_first(const Share* but) const {
+  const auto* first = static_cast<const Share*>(queue_.first());
+  if (first != nullptr && first != but && first->wake_) first->wake_();
 }
 
 Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(std::move(path)) {
@@ -30,6 +45,7 @@ Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(
 Budget::Share::~Share() {
   const MutexLock held(budget_.mutex_);
   std::erase(budget_.shares_, this);
+  budget_.queue_.remove(this);
   std::erase_if(budget_.paths_, [this](const auto& path) {
     return path.second.recorded_at + kKnowledgeLifetime < sent_at_;
   });
@@ -69,7 +85,7 @@ void Budget::Share::change_path(std::string path) {
 void Budget::Share::on_resumed(Time now) {
   const MutexLock held(budget_.mutex_);
   heard_at_ = now;
-  budget_.ration_.expect_crowd(budget_.shares_.size(), now);
+  budget_.ration_.expect_crowd(now);
 }
 
 void Budget::Share::on_sample(const LaneSample& sample, Time now) {
@@ -83,6 +99,32 @@ std::optional<uint64_t> Budget::Share::ration(Time now) const {
   const std::optional<double> rate = budget_.ration_.rate(now);
   if (!rate) return std::nullopt;
   return static_cast<uint64_t>(*rate) / budget_.rationed(now) + 1;
+}
+
+std::optional<Time> Budget::Share::ask_to_send(const AnswerQueue::Answer& answer, Time now) {
+  const MutexLock held(budget_.mutex_);
+  const std::optional<double> rate = budget_.ration_.rate(now);
+  if (!rate) budget_.queue_.remove(this);
+  const auto again_at =
+      rate ? budget_.queue_.ask(this, answer, *rate, budget_.rationed(now), now) : std::nullopt;
+  if (!again_at) budget_.wake_first(this);
+  return again_at;
+}
+
+void Budget::Share::on_receipt(uint64_t fetch) {
+  const MutexLock held(budget_.mutex_);
+  budget_.queue_.on_receipt(this, fetch);
+  budget_.wake_first(this);
+}
+
+void Budget::Share::leave_queue() {
+  const MutexLock held(budget_.mutex_);
+  budget_.queue_.remove(this);
+}
+
+void Budget::Share::set_wake(std::function<void()> wake) {
+  const MutexLock held(budget_.mutex_);
+  wake_ = std::move(wake);
 }
 
 Time Budget::Share::next_beat(Duration period, Time now) const {

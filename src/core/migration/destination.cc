@@ -100,7 +100,11 @@ std::optional<Install> Destination::on_frame(LaneId lane, const wire::Frame& fra
   } else if (frame.message.has_pages()) {
     Result<Install> install = claim(frame);
     if (install) {
-      take_ration(frame.message.pages().ration_bytes_per_s(), now);
+      const wire::Pages& answer = frame.message.pages();
+      take_ration(answer.ration_bytes_per_s(), now);
+      if (answer.ration_bytes_per_s() != 0) {
+        send(lane.index, now).message.mutable_receipt()->set_fetch(answer.fetch());
+      }
       return std::move(*install);
     }
     on_bad_frame(lane, install.error(), now);

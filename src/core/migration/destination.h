@@ -31,7 +31,8 @@ class Destination final : public Side {
   void on_lane_connected(LaneId lane, Time now);
   // Whether this lane or probe is still worth dialling.
   bool wants(LaneId lane) const;
-  void on_lane_up(LaneId lane, Time now);
+  // `segment_bytes` is the most that the connection may put in one packet, in either direction.
+  void on_lane_up(LaneId lane, Time now, size_t segment_bytes = kMostPaddingBytes);
   void on_bytes(LaneId lane, Time now) override;
   void on_lane_failed(LaneId lane, std::string_view reason, Time now) override;
   void on_route(const wire::Orders::Route& route, Time now);
@@ -67,7 +68,7 @@ class Destination final : public Side {
   };
   struct Agreed {
     wire::Phase told;
-    Time lanes_due_at;
+    std::optional<Time> lanes_due_at;  // once the bulk lanes have been dialled
     bool proceeding = false;
     bool said_ready = false;
   };
@@ -109,7 +110,8 @@ class Destination final : public Side {
   void say_hello(uint32_t lane, wire::Hello origin, Time now);
   Result<> on_welcome(const wire::LaneMessage& message, Time now);
   Result<> send_map_part(Time now);
-  void agree(uint64_t bytes, bool full_map, Time now);
+  void agree(uint64_t bytes, bool full_map);
+  void dial_bulk_lanes(Agreed& agreed, Time now);
 
   // destination_paths.cc: pings and probes.
   Pinger::Awaited awaited() const;

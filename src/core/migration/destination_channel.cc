@@ -37,7 +37,7 @@ void Destination::keep_channel(Time now) {
   // Give up first, so that the redial below happens in this same poll. A closed channel brings no
   // further poll.
   if (const auto* agreed = std::get_if<Agreed>(&channel_);
-      agreed && now >= agreed->lanes_due_at && !is_congested(now)) {
+      agreed && now >= agreed->lanes_due_at.value_or(Time::max()) && !is_congested(now)) {
     for (uint32_t lane = 1; lane < lanes_; ++lane) {
       if (!has_lane(lane)) close_channel("a bulk lane did not connect", now);
     }
@@ -63,6 +63,7 @@ void Destination::keep_channel(Time now) {
     }
   }
   if (auto* agreed = std::get_if<Agreed>(&channel_)) {
+    if (!agreed->lanes_due_at) dial_bulk_lanes(*agreed, now);
     const wire::Status current = status();
     if (current.phase() == agreed->told) return;
     if (current.phase() == wire::PHASE_FINISHED && !passes(HoldPoint::kFinish)) return;
@@ -78,10 +79,14 @@ void Destination::on_lane_connected(LaneId lane, Time now) {
   channel_ = Dialing{.give_up_at = now + silence_limit(now), .connected = true};
 }
 
-void Destination::on_lane_up(LaneId lane, Time now) {
-  if (lane.is_probe()) return finder_.on_probe_up(lane, now);
+void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
+  const size_t padding = std::min(segment_bytes, kMostPaddingBytes);
+  if (lane.is_probe()) return finder_.on_probe_up(lane, now, padding);
   if (!is_current(lane)) return;
-  if (lane.index == kUrgentLane) finder_.on_dial_done();
+  if (lane.index == kUrgentLane) {
+    finder_.on_dial_done();
+    pinger_.set_padding(padding);
+  }
   say_hello(lane.index, {}, now);
 }
 
@@ -108,7 +113,8 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   const auto* arriving = std::get_if<Arriving>(&state_);
   hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
   if (pulls_final_pages()) {
-    if (auto blocked = puller_.next_urgent()) *hello.mutable_blocked() = std::move(*blocked);
+    // The link may have come back thin, so this asks for no more than it must.
+    if (auto blocked = puller_.next_urgent(false)) *hello.mutable_blocked() = std::move(*blocked);
   }
   channel_ = Dialing{
       .give_up_at = now + silence_limit(now), .connected = true, .bytes = wire_bytes(message)};
@@ -123,9 +129,11 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   const uint64_t bytes = dialing->bytes + wire_bytes(message);
   mark_established();
   take_ration(message.welcome().ration_bytes_per_s(), now);
+  // The first answer will have to wait its turn, and the outage says nothing against this channel.
+  if (puller_.window().is_rationed()) finder_.on_progress(now);
   puller_.on_ledger_heard(message.welcome().agreed());
   if (message.welcome().agreed()) {
-    agree(bytes, false, now);
+    agree(bytes, false);
     return {};
   }
   channel_ = SendingMap{.bytes = bytes};
@@ -138,7 +146,7 @@ Result<> Destination::send_map_part(Time now) {
   auto* map = std::get_if<SendingMap>(&channel_);
   if (map == nullptr) return fail("an answer to a page map that was not sent");
   if (map->sent_to == image_pages()) {
-    agree(map->bytes, true, now);
+    agree(map->bytes, true);
     return {};
   }
   const PageRanges held =
@@ -151,13 +159,19 @@ Result<> Destination::send_map_part(Time now) {
   return {};
 }
 
-void Destination::agree(uint64_t bytes, bool full_map, Time now) {
+void Destination::agree(uint64_t bytes, bool full_map) {
   if (resuming_) note("reconciled", {{"bytes", bytes}, {"full_map", full_map}});
-  channel_ = Agreed{.told = hello_phase_, .lanes_due_at = now + 4 * settings().silence_limit};
+  channel_ = Agreed{.told = hello_phase_};
+  if (phase() == DestinationPhase::kPrepared) pinger_.demand_proof();
+}
+
+// In a crowd, these handshakes would compete with the pages that blocked guests are waiting for.
+void Destination::dial_bulk_lanes(Agreed& agreed, Time now) {
+  if (puller_.window().is_rationed() && !installed_at_ && puller_.awaits_answers()) return;
+  agreed.lanes_due_at = now + 4 * settings().silence_limit;
   for (uint32_t lane = 1; lane < lanes_; ++lane) {
     emit(Dial{{epoch(), lane}, finder_.endpoint(path())});
   }
-  if (phase() == DestinationPhase::kPrepared) pinger_.demand_proof();
 }
 
 // A deadline in the past is left out: that step is waiting for some input, which will bring its own
@@ -172,7 +186,6 @@ Time Destination::deadline() const {
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
   if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());
-  if (puller_.has_unasked_faults()) consider(puller_.window().urgent_ready_at());
   return first;
 }
 

@@ -74,6 +74,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
   origin.set_planned(choice.planned);
   origin.set_rerouted(choice.path == path() && !is_congested(now));
   finder_.take(choice, now);
+  pinger_.set_padding(choice.padding);
   if (choice.path != path()) {
     if (choice.path.fallback != path().fallback) {
       puller_.window().limit(choice.path.fallback ? kUngrantedFallbackMbit : 0, now);
@@ -114,7 +115,9 @@ std::string Destination::obstacle(Time now) const {
   }
   if (finder_.stalls(now)) return "connections to the source open, and then nothing comes back";
   if (has_lane(kUrgentLane) && !finder_.unanswered() && last_failure().empty()) {
-    return "the source answers pings, but does not send what it was asked for";
+    return puller_.window().is_rationed()
+               ? "the source's network is overloaded, so this move waits for its turn"
+               : "the source answers pings, but does not send what it was asked for";
   }
   return printable("the connection to the source at " + finder_.endpoint(path()).address +
                    " failed: " + (last_failure().empty() ? "no answer" : last_failure()));

@@ -46,19 +46,16 @@ void Destination::on_fault(PageIndex page, Time now) {
 }
 
 void Destination::take_ration(uint64_t bytes_per_s, Time now) {
-  puller_.window().on_ration(bytes_per_s, now);
-  if (bytes_per_s != 0) expect_congestion(now);
+  puller_.window().on_ration(bytes_per_s);
+  // The news of a first loss would wait behind the lost page, so any ration counts as overload.
+  set_overloaded(bytes_per_s != 0, now);
 }
 
 void Destination::pull(Time now) {
   auto* agreed = std::get_if<Agreed>(&channel_);
   const bool final = pulls_final_pages();
   if (final && (agreed != nullptr || std::holds_alternative<SendingMap>(channel_))) {
-    while (now >= puller_.window().urgent_ready_at()) {
-      auto fetch = puller_.next_urgent();
-      if (!fetch) break;
-      puller_.window().on_asked_urgently(
-          count_pages(decode_ranges(fetch->ranges(), image_pages()).value()), now);
+    while (auto fetch = puller_.next_urgent(!puller_.window().is_rationed())) {
       *send(kUrgentLane, now).message.mutable_fetch() = std::move(*fetch);
     }
   }

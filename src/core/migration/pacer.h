@@ -33,8 +33,6 @@ class Pacer {
 
   // A channel is up: the first, or one after a pause, when the link may have become much slower.
   void start(Time now);
-  // The destination is back after a pause.
-  void expect_resume(Time now) { share_.on_resumed(now); }
   void change_path(std::string path);
   void on_sample(uint32_t lane, const LaneSample& sample, Time now);
 
@@ -42,8 +40,7 @@ class Pacer {
   uint64_t lane_rate(uint32_t lanes_up) const;
   // What the destination should keep asked for, so that a late thread doesn't idle the link.
   uint64_t window_pages() const;
-  // This migration's part of the host's ration, if there is one (ration.h).
-  std::optional<uint64_t> ration(Time now) const { return share_.ration(now); }
+  Budget::Share& share() { return share_; }
   // Packets are lost with no queue to explain it, so TCP should not slow down for them.
   bool is_lossy(Time now) const { return now < lossy_until_; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <string>
 
@@ -22,14 +23,16 @@ struct Endpoint {
   bool small_segments = false;
 };
 
-// Enough to fill a jumbo frame, so that a padded message needs the largest packet of any path.
-constexpr size_t kPaddingBytes = 9216;
+// A padded message fills one of its connection's segments, so that it needs the largest packet that
+// pages will. This fills a jumbo frame.
+constexpr size_t kMostPaddingBytes = 9216;
 
 // The answer depends on nothing but the question, so an agent can give it for any migration.
 inline wire::LaneMessage pong_for(const wire::LaneMessage::Ping& ping) {
   wire::LaneMessage message;
   message.mutable_pong()->set_sent_at_ns(ping.sent_at_ns());
-  if (ping.pad_answer()) message.mutable_pong()->mutable_padding()->resize(kPaddingBytes);
+  message.mutable_pong()->mutable_padding()->resize(
+      std::min<size_t>(ping.answer_padding(), kMostPaddingBytes));
   return message;
 }
 

@@ -181,10 +181,10 @@ std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
     if (!probe || !probe->proved_at || probe->waiting_since) continue;
     const Time due = path > path_ ? wanted_at(path) : overdue_at();
     if (now >= std::max(due, probe->trusted_at) && *probe->proved_at >= *asked_at_) {
-      return Choice{probe->id, path, false};
+      return Choice{probe->id, path, false, probe->padding};
     }
     if (path < path_ && *probe->proved_at - probe->steady_since >= steady_time) {
-      return Choice{probe->id, path, true};
+      return Choice{probe->id, path, true, probe->padding};
     }
   }
   return std::nullopt;
@@ -241,16 +241,19 @@ void PathFinder::on_probe_connected(LaneId id, Time now) {
   if (!candidate->path.small_segments && !stalled) stalled = now;
 }
 
-void PathFinder::on_probe_up(LaneId id, Time now) {
+void PathFinder::on_probe_up(LaneId id, Time now, size_t padding) {
   on_probe_connected(id, now);
-  if (Candidate* candidate = find(id)) ping(*candidate->probe, now);
+  Candidate* candidate = find(id);
+  if (candidate == nullptr) return;
+  candidate->probe->padding = padding;
+  ping(*candidate->probe, now);
 }
 
 void PathFinder::on_probe_frame(LaneId id, const wire::LaneMessage& message, Time now) {
   Candidate* candidate = find(id);
   if (candidate == nullptr) return;
   Probe& probe = *candidate->probe;
-  if (!probe.waiting_since || message.pong().padding().size() < kPaddingBytes) {
+  if (!probe.waiting_since || message.pong().padding().size() < probe.padding) {
     return on_probe_failed(id, now);
   }
   const Duration took = now - *std::exchange(probe.waiting_since, std::nullopt);
@@ -277,7 +280,7 @@ void PathFinder::on_probe_failed(LaneId id, Time now) {
 void PathFinder::ping(Probe& probe, Time now) {
   probe.waiting_since = now;
   Send send{.lane = probe.id};
-  *send.message.mutable_ping() = padded_ping(now);
+  *send.message.mutable_ping() = padded_ping(now, probe.padding);
   effects_.emplace_back(std::move(send));
 }
 

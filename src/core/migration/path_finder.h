@@ -34,6 +34,7 @@ class PathFinder {
     LaneId probe;
     Path path;
     bool planned;  // the channel works, but this path is better
+    size_t padding;
   };
 
   // Probes that are under way are dropped if the addresses differ. `fallback` may be empty.
@@ -48,13 +49,13 @@ class PathFinder {
   void on_dial_connected(Time now);
   void on_dial_failed();
   void on_dial_done();
-  // Pages have been installed.
+  // Pages have been installed, or the wait for them starts afresh.
   void on_progress(Time now) { progress_at_ = now; }
   bool unanswered() const { return asked_at_.has_value(); }
 
   bool wants(LaneId probe) const;
   void on_probe_connected(LaneId probe, Time now);
-  void on_probe_up(LaneId probe, Time now);
+  void on_probe_up(LaneId probe, Time now, size_t padding = kMostPaddingBytes);
   void on_probe_frame(LaneId probe, const wire::LaneMessage& message, Time now);
   void on_probe_failed(LaneId probe, Time now);
 
@@ -72,6 +73,7 @@ class PathFinder {
  private:
   struct Probe {
     LaneId id;
+    size_t padding = kMostPaddingBytes;
     std::optional<Time> connected_at;
     std::optional<Time> waiting_since;  // for its handshake, or for a pong
     std::optional<Time> proved_at;      // by its latest pong

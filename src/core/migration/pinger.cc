@@ -12,7 +12,7 @@ constexpr int kUrgentRoundTrips = 3;
 constexpr Duration kLeastOtherWait = 20ms;
 constexpr int kOtherRoundTrips = 8;
 // When small pongs come and pages don't, a padded pong shows whether size is the reason. It costs
-// as much as two pages, so a crowd on a thin link must not ask for it often.
+// a whole packet, so a crowd on a thin link must not ask for it often.
 constexpr Duration kBulkWaitBeforePadding = 1s;
 // On an overloaded path most answers are late, and every ping makes the others later.
 constexpr Duration kLeastCongestedWait = 500ms;
@@ -25,11 +25,11 @@ void track(std::optional<Time>& since, bool awaited, Time now) {
 
 }  // namespace
 
-wire::LaneMessage::Ping padded_ping(Time now) {
+wire::LaneMessage::Ping padded_ping(Time now, size_t padding) {
   wire::LaneMessage::Ping ping;
   ping.set_sent_at_ns(stamp(now));
-  ping.set_pad_answer(true);
-  ping.mutable_padding()->resize(kPaddingBytes);
+  ping.set_answer_padding(padding);
+  ping.mutable_padding()->resize(padding);
   return ping;
 }
 
@@ -49,7 +49,7 @@ void Pinger::on_answer(uint32_t lane) {
 void Pinger::on_pong(const wire::LaneMessage::Pong& pong, Time now) {
   if (pong.sent_at_ns() > stamp(now)) return;
   if (proof_asked_at_ && pong.sent_at_ns() >= stamp(*proof_asked_at_) &&
-      pong.padding().size() >= kPaddingBytes) {
+      pong.padding().size() >= padding_) {
     proof_asked_at_.reset();
   }
   // It falls at once and rises slowly, so a pong that waited behind a lost packet teaches little.
@@ -81,14 +81,14 @@ std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unansw
   pinged_at_ = now;
   if (std::exchange(proof_wanted_, false)) {
     proof_asked_at_ = now;
-    return padded_ping(now);
+    return padded_ping(now, padding_);
   }
   wire::LaneMessage::Ping ping;
   ping.set_sent_at_ns(stamp(now));
   if (awaited == Awaited::kBulk && padded_at_ < *any_awaited_since_ &&
       now - *any_awaited_since_ >= kBulkWaitBeforePadding * (congested_ ? 3 : 1)) {
     padded_at_ = now;
-    ping.set_pad_answer(true);
+    ping.set_answer_padding(padding_);
   }
   return ping;
 }

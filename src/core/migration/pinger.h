@@ -27,6 +27,7 @@ class Pinger {
   void restart();
   // Has the next ping and its pong padded, to prove that the largest packets pass both ways.
   void demand_proof();
+  void set_padding(size_t bytes) { padding_ = bytes; }
   void set_congested(bool congested) { congested_ = congested; }
   bool proved() const { return !proof_wanted_ && !proof_asked_at_; }
 
@@ -48,12 +49,13 @@ class Pinger {
   std::optional<Time> any_awaited_since_;
   Time pinged_at_;
   Time padded_at_;
+  size_t padding_ = kMostPaddingBytes;
   bool congested_ = false;
   bool proof_wanted_ = false;
   std::optional<Time> proof_asked_at_;
 };
 
 // Padded, and asks for a padded pong.
-wire::LaneMessage::Ping padded_ping(Time now);
+wire::LaneMessage::Ping padded_ping(Time now, size_t padding = kMostPaddingBytes);
 
 }  // namespace ferry::migration

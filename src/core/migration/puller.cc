@@ -25,7 +25,7 @@ bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
 Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
     : gate_(gate),
       image_pages_(spec.vm().pages()),
-      window_(spec.bandwidth_mbit(), std::hash<std::string>{}(spec.id())),
+      window_(spec.bandwidth_mbit()),
       final_order_(FetchOrder::busy_first({}, image_pages_)),
       hybrid_(spec.mode() == wire::HYBRID),
       reviewed_to_(hybrid_ ? 0 : image_pages_) {}
@@ -72,15 +72,15 @@ Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages) {
 }
 
 // Even a page that is on its way in bulk is asked for again here: that queue may be long or stuck.
-std::optional<Fetch> Puller::next_urgent() {
+std::optional<Fetch> Puller::next_urgent(bool read_ahead) {
   if (questions_.size() >= kMaxFetchesInFlight) return std::nullopt;
   PageRanges pages;
   uint64_t count = 0;
   for (auto& [page, wait] : waits_) {
     if (wait.fetch) continue;
     const uint64_t covered = pages.empty() ? 0 : pages.back().end;
-    const PageRange more{std::max(wait.ask_for.begin, covered),
-                         std::max(wait.ask_for.end, covered)};
+    const PageRange wanted = read_ahead ? wait.ask_for : PageRange::of(page);
+    const PageRange more{std::max(wanted.begin, covered), std::max(wanted.end, covered)};
     if (count + more.size() > wire::kMaxFramePages) break;
     append_range(pages, more);
     count += more.size();
@@ -249,10 +249,6 @@ bool Puller::installs_urgent_answer() const {
 
 bool Puller::precopy_done() const {
   return !hybrid_ || (precopy_order_exhausted_ && questions_.empty());
-}
-
-bool Puller::has_unasked_faults() const {
-  return std::ranges::any_of(waits_, [](const auto& entry) { return !entry.second.fetch; });
 }
 
 uint32_t Puller::blocked_vcpus() const {

@@ -25,11 +25,8 @@ class Puller {
   // A vCPU waits for a page that is not held.
   void on_fault(PageIndex page, Time now);
 
-  // Whether a vCPU waits for a page that has not been asked for.
-  bool has_unasked_faults() const;
-
   // Each gives nothing if there is nothing to ask now. `on_lane` is where it will be sent.
-  std::optional<wire::Fetch> next_urgent();
+  std::optional<wire::Fetch> next_urgent(bool read_ahead = true);
   std::optional<wire::Fetch> next_precopy(uint32_t on_lane, Time now);
   std::optional<wire::Fetch> next_final(uint32_t on_lane, Time now);
 

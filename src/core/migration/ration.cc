@@ -6,12 +6,13 @@
 namespace ferry::migration {
 namespace {
 
-constexpr uint32_t kLeastCrowd = 4;
-constexpr double kFirstRate = 128 * kKiB;
-constexpr double kLeastRate = 3 * kPageBytes;
+constexpr double kFirstRate = 512 * kKiB;
+constexpr double kLeastRate = kPageBytes;
 // The ration ends at this rate for each migration, where its own pacer gets enough round trips to
-// take over.
+// take over. A host that has lost nothing must reach as much as four migrations would, since it
+// may just have been the first of a crowd.
 constexpr double kAmpleRate = 1e6;
+constexpr uint32_t kLeastCrowd = 4;
 constexpr Duration kLifetime = 4s;  // without a loss
 
 constexpr Duration kShortestPeriod = 20ms;
@@ -31,11 +32,11 @@ constexpr Duration kBetweenCuts = 200ms;
 
 }  // namespace
 
-void Ration::expect_crowd(uint32_t migrations, Time now) {
-  if (migrations < kLeastCrowd || rate(now)) return;
+void Ration::expect_crowd(Time now) {
+  if (rate(now)) return;
   rationed_ = Rationed{kFirstRate, now + kLifetime};
   period_.reset();
-  lost_at_ = {};
+  lost_at_.reset();
 }
 
 std::optional<double> Ration::rate(Time now) const {
@@ -48,9 +49,13 @@ void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) 
   period_->delivered_bytes += static_cast<double>(sample.delivered_bytes);
   period_->lost_bytes += lost;
   if (sample.average > sample.quickest_ever + kQueue) period_->lost_in_a_queue += lost;
-  if (now - period_->began_at < kShortestPeriod) return;
-  const bool is_sparse = period_->delivered_bytes + period_->lost_bytes < kLeastPeriodBytes;
-  if (is_sparse && now - period_->began_at < kLongCalm / 2) return;
+  // Until the first loss, every page that arrives raises the rate, so that a healthy link is
+  // rationed for only a moment.
+  const bool is_spotless = rate(now) && !lost_at_ && period_->lost_bytes == 0;
+  const Duration length = now - period_->began_at;
+  if (is_spotless ? length == 0ns : length < kShortestPeriod) return;
+  const double bytes = period_->delivered_bytes + period_->lost_bytes;
+  if (bytes < (is_spotless ? kPageBytes : kLeastPeriodBytes) && length < kLongCalm / 2) return;
   end_period(*std::exchange(period_, Period{now}), migrations, now);
 }
 
@@ -67,18 +72,20 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
     if (heavy_periods_ < 2) return;
     rationed_ = Rationed{delivered, now + kLifetime};
   }
-  rationed_->until = std::max(rationed_->until, lost_at_ + kLifetime);
+  if (lost_at_) rationed_->until = std::max(rationed_->until, *lost_at_ + kLifetime);
   if (overloaded) {
     if (now < cut_at_ + kBetweenCuts) return;
     cut_at_ = now;
-    const double rate = std::clamp(delivered, rationed_->rate / 2, rationed_->rate) * kBackOff;
+    const double rate = std::clamp(delivered, rationed_->rate / 4, rationed_->rate) * kBackOff;
     rationed_ = Rationed{std::max(rate, kLeastRate), now + kLifetime};
   } else if (period.lost_in_a_queue == 0) {
     double& rate = rationed_->rate;
-    const double wanted =
-        now > lost_at_ + kLongCalm ? rate * kSlowStart : rate + kGainPerSecond * seconds;
+    const double wanted = !lost_at_ || now > *lost_at_ + kLongCalm
+                              ? rate * kSlowStart
+                              : rate + kGainPerSecond * seconds;
     rate = std::clamp(kMostAhead * delivered, rate, wanted);
   }
+  if (!lost_at_) migrations = std::max(migrations, kLeastCrowd);
   if (rationed_->rate > kAmpleRate * migrations) rationed_.reset();
 }
 

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "core/migration/window.h"
-
 namespace ferry::migration {
 namespace {
 
@@ -45,7 +43,7 @@ class RationTest : public ::testing::Test {
 
 TEST_F(RationTest, ACrowdSettlesOnAThinLinkAndIsFreedWhenItRecovers) {
   constexpr double kThin = 6e6;
-  for (Ration& host : hosts) host.expect_crowd(kMigrations, now);
+  for (Ration& host : hosts) host.expect_crowd(now);
   run(3s, kThin);
   EXPECT_LT(run(10s, kThin), 0.15);
   for (const Ration& host : hosts) EXPECT_GT(rate(host), kThin / 30 / 2);
@@ -64,17 +62,17 @@ TEST_F(RationTest, LightLossWithNoQueueIsNotOverload) {
   for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
 }
 
-TEST(RationedWindow, FaultsGoBeforeBulkAndNeverWaitLong) {
-  constexpr Time kNow{1000s};
-  Window window(0);
-  window.on_ration(1, kNow);
-  for (int fault = 0; fault < 100; ++fault) window.on_asked_urgently(1, kNow);
-  EXPECT_LT(window.urgent_ready_at(), window.ready_at());
-  EXPECT_LE(window.ready_at(), kNow + 4s);
-
-  window.on_ration(0, kNow);
-  EXPECT_LE(window.urgent_ready_at(), kNow);
-  EXPECT_GT(window.allowance(kNow), 0);
+TEST(Ration, AHealthyLinkIsRationedOnlyForAMoment) {
+  constexpr Time kStart{1000s};
+  Ration ration;
+  ration.expect_crowd(kStart);
+  Time now = kStart;
+  while (const std::optional<double> rate = ration.rate(now)) {
+    EXPECT_FALSE(ration.is_needed(now));
+    now += from_seconds(kPageBytes / *rate);
+    ration.on_sample({.delivered_bytes = kPageBytes}, kMigrations, now);
+  }
+  EXPECT_LT(now - kStart, 50ms);
 }
 
 }  // namespace

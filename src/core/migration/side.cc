@@ -66,6 +66,11 @@ Effects Side::poll(Time now) {
 
 void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
 
+void Side::set_overloaded(bool overloaded, Time now) {
+  if (std::exchange(overloaded_, overloaded)) congested_until_ = now;
+  if (overloaded) expect_congestion(now);
+}
+
 // Heartbeats are rarer under congestion, since those of hundreds of migrations can fill a thin
 // link.
 Duration Side::heartbeat_interval() const {

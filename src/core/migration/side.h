@@ -75,6 +75,9 @@ class Side {
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
   void expect_congestion(Time now);
+  // An overloaded path is congested until the overload ends, or nothing has been heard of it for a
+  // while.
+  void set_overloaded(bool overloaded, Time now);
   // How long a wait that began at `since` may last. It is longer on a congested path.
   Duration silence_limit(Time since) const;
   // From here on, losing the channel counts as a pause.
@@ -132,6 +135,7 @@ class Side {
   std::optional<Time> paused_since_;
   Time polled_at_;
   Time congested_until_;
+  bool overloaded_ = false;
   HoldPoints reached_;
   HoldPoints released_;
   Effects effects_;

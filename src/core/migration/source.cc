@@ -192,6 +192,7 @@ void Source::advance(Time now) {
   }
   // Don't send SourceGone. If the destination is alive after all, it must not destroy the guest.
   if (phase() == Phase::kKept) return end({}, wire::Outcome::LOST, reason_, now);
+  send_answers(now);
   hand_over(now);
 }
 

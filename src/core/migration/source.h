@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/migration/pacer.h"
 #include "core/migration/page_server.h"
 #include "core/migration/precopy.h"
@@ -40,6 +42,10 @@ class Source final : public Side {
   void on_verdict(const wire::Orders::Verdict& verdict) override;
   void on_guest_died() override { guest_died_ = true; }
 
+  // `wake` asks for a poll() before the deadline. It is called on any thread, and must not block.
+  void set_wake(std::function<void()> wake) { pacer_.share().set_wake(std::move(wake)); }
+
+  Time deadline() const override;
   wire::MigrationReport report(Time now) const override;
 
  private:
@@ -52,6 +58,13 @@ class Source final : public Side {
   struct Agreed {
     bool proceeding = false;
     bool ready = false;  // the destination has answered Proceed, so it was alive just now
+  };
+
+  struct Answer {
+    uint32_t lane;
+    Time asked_at;
+    wire::Pages pages;
+    PageRanges payload;
   };
 
   void advance(Time now) override;
@@ -69,12 +82,16 @@ class Source final : public Side {
   void send_state(Time now);
   bool lanes_are_up() const;
 
-  // source_channel.cc: hellos, reconciling and serving.
+  // source_channel.cc: hellos and reconciling.
   Result<> check_hello(const HostId& peer, Epoch epoch, const wire::Hello& hello) const;
   Result<> welcome(Time now);
   Result<> on_message(const wire::LaneMessage& message, Time now);
+
+  // source_transfer.cc: pages.
   uint64_t ration(Time now) override;
   Result<> serve(uint32_t lane, const wire::Fetch& fetch, Time now);
+  void send_answers(Time now);
+  void send_answer(Answer answer, Time now);
 
   SourceRecord& record_;
   SourceMemory& memory_;
@@ -83,6 +100,9 @@ class Source final : public Side {
   Budget own_budget_;
   Pacer pacer_;
   std::variant<Down, Greeted, TakingMap, Agreed> channel_;
+  std::array<std::deque<Answer>, 2> held_;  // until their turn: the urgent lane's, and the others'
+  Time ask_again_at_ = Time::max();
+  std::optional<Time> answered_at_;  // on this channel
   uint32_t lanes_ = 0;
   bool resuming_ = false;
   bool allowed_ = false;

@@ -1,4 +1,4 @@
-// The source's channel: who may open one, reconciliation, and serving fetches.
+// The source's channel: who may open one, and reconciliation.
 #include "core/migration/source.h"
 
 namespace ferry::migration {
@@ -86,6 +86,9 @@ void Source::on_channel_closed(Time /*now*/) {
   channel_ = Down{};
   start_sent_ = false;
   pacing_ = false;
+  held_ = {};
+  answered_at_.reset();
+  pacer_.share().leave_queue();
 }
 
 Result<> Source::welcome(Time now) {
@@ -103,9 +106,9 @@ Result<> Source::welcome(Time now) {
     channel_ = TakingMap{};
   }
   mark_established();
-  // After an outage the link may be much slower, so the pacer starts again. After a hung stream it
-  // has not changed.
-  if (record_.data_pages > 0 && !hello.rerouted()) pacer_.expect_resume(now);
+  // After an outage the link may be much slower, so the host starts with a ration. After a hung
+  // stream it has not changed.
+  if (record_.data_pages > 0 && !hello.rerouted()) pacer_.share().on_resumed(now);
   auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
   answer.set_agreed(agreed);
   answer.set_ration_bytes_per_s(ration(now));
@@ -118,6 +121,8 @@ void Source::on_frame(LaneId lane, const wire::Frame& frame, Time now,
   if (!admit_frame(lane, frame, now)) return;
   if (sample && pacing_) pacer_.on_sample(lane.index, *sample, now);
   if (frame.message.has_heartbeat()) return;
+  if (frame.message.has_receipt())
+    return pacer_.share().on_receipt(frame.message.receipt().fetch());
   if (frame.message.has_ping()) {
     send(lane.index, now).message = pong_for(frame.message.ping());
     return;
@@ -144,37 +149,6 @@ Result<> Source::on_message(const wire::LaneMessage& message, Time now) {
     return {};
   }
   return fail("a message out of turn");
-}
-
-uint64_t Source::ration(Time now) {
-  const std::optional<uint64_t> ration = pacer_.ration(now);
-  if (ration) expect_congestion(now);
-  return ration.value_or(0);
-}
-
-Result<> Source::serve(uint32_t lane, const wire::Fetch& fetch, Time now) {
-  const bool provisional = fetch.kind() == wire::Fetch::PROVISIONAL;
-  const bool precopy = provisional || fetch.kind() == wire::Fetch::STALE;
-  if (precopy ? spec().mode() != wire::HYBRID : phase() != SourcePhase::kCommitted) {
-    return fail("a fetch before the handover");
-  }
-  if (provisional && !fetch.reserving()) destination_has_room_ = true;
-  wire::Pages answer;
-  Result<PageRanges> payload = server_.answer(fetch, answer);
-  if (!payload) return fail(payload.error());
-  record_.data_pages_arrived =
-      std::min(record_.data_pages, record_.data_pages_arrived + count_pages(*payload));
-  Send& sent = send(lane, now);
-  if (!std::exchange(pacing_, true)) pacer_.start(now);
-  answer.set_ration_bytes_per_s(ration(now));
-  if (lane != kUrgentLane) {
-    answer.set_window_pages(pacer_.window_pages());
-    answer.set_lanes(pacer_.lanes(lanes_ - 1));
-    sent.pace = {pacer_.lane_rate(lanes_ - 1), pacer_.is_lossy(now)};
-  }
-  *sent.message.mutable_pages() = std::move(answer);
-  sent.payload = std::move(*payload);
-  return {};
 }
 
 }  // namespace ferry::migration

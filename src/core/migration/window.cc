@@ -1,7 +1,6 @@
 #include "core/migration/window.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "wire/frame.h"
@@ -15,11 +14,8 @@ constexpr uint64_t kFetchesInWindow = 4;
 constexpr double kPagesRemembered = 256;
 constexpr double kLeastDataShare = 1.0 / 16;
 constexpr Duration kCapBurst = 10ms;
-// A rationed fetch is this long, and faults may run ahead of the ration by twice as much.
+// A rationed fetch is this long, so that a fault never waits long behind one.
 constexpr Duration kRationSlice = 20ms;
-constexpr uint64_t kLeastRation = kKiB;
-constexpr uint64_t kMostRation = kGiB;
-constexpr Duration kMostRationDebt = 4s;
 
 }  // namespace
 
@@ -27,7 +23,6 @@ void Window::restart() {
   pages_ = kLeastPages;
   lanes_ = 1;
   in_flight_ = 0;
-  ration_free_at_ = {};
 }
 
 void Window::set_cap(uint32_t mbit, Time now) {
@@ -60,41 +55,12 @@ Duration Window::time_at_cap(uint64_t pages) const {
   return cap_mbit_ == 0 ? 0ns : Duration(pages * kPageBytes * 8 * 1000 / cap_mbit_);
 }
 
-Duration Window::time_at_ration(uint64_t pages) const {
-  return ration_bytes_per_s_ == 0
-             ? 0ns
-             : Duration(pages * kPageBytes * 1'000'000'000 / ration_bytes_per_s_);
-}
-
-Time Window::urgent_ready_at() const {
-  return ration_free_at_ - std::min(time_at_ration(2 * slice_pages()), kMostRationDebt / 8);
-}
-
 uint64_t Window::slice_pages() const {
   const double bytes = static_cast<double>(ration_bytes_per_s_) * to_seconds(kRationSlice);
-  return std::clamp<uint64_t>(static_cast<uint64_t>(bytes) / kPageBytes, 1, kLeastFetchPages);
-}
-
-// Without jitter, a host's migrations would all ask at the same moments. The debt is bounded, so
-// that no advice can keep a vCPU waiting for long.
-void Window::charge_ration(uint64_t pages, Time now) {
-  if (ration_bytes_per_s_ == 0) return;
-  const Duration cost = time_at_ration(pages);
-  const Duration jittered = cost / 2 + cost * (jitter_() % 64) / 64;
-  ration_free_at_ = std::min(std::max(ration_free_at_, now) + jittered, now + kMostRationDebt);
-}
-
-void Window::on_ration(uint64_t bytes_per_s, Time now) {
-  const uint64_t before = ration_bytes_per_s_;
-  ration_bytes_per_s_ = bytes_per_s == 0 ? 0 : std::clamp(bytes_per_s, kLeastRation, kMostRation);
-  if (ration_free_at_ <= now || (bytes_per_s != 0 && ration_bytes_per_s_ <= before)) return;
-  const Duration debt = ration_free_at_ - now;
-  ration_free_at_ =
-      now + (bytes_per_s == 0 ? 0ns : Duration(debt.count() * before / ration_bytes_per_s_));
+  return static_cast<uint64_t>(std::clamp<double>(bytes / kPageBytes, 1, kLeastFetchPages));
 }
 
 void Window::on_asked(uint64_t pages, Time now) {
-  charge_ration(static_cast<uint64_t>(std::ceil(static_cast<double>(pages) * data_share_)), now);
   in_flight_ += pages;
   ready_at_ = std::max(ready_at_, now - kCapBurst) + time_at_cap(pages);
 }

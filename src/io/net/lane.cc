@@ -103,6 +103,12 @@ void Lane::close() {
   queue_.clear();
 }
 
+void Lane::reset() {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  if (stream_) ::setsockopt(stream_->fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  close();
+}
+
 void Lane::break_off(const Fault& fault) {
   const std::shared_ptr<Handlers> handlers = handlers_;
   close();
@@ -126,6 +132,10 @@ Lane::Statistics Lane::statistics() {
 
 Duration Lane::usual_round_trip() const {
   return stream_ ? tcp_info_of(stream_->fd()).tcpi_rtt * 1us : 0ns;
+}
+
+size_t Lane::largest_segment() const {
+  return stream_ ? tcp_info_of(stream_->fd()).tcpi_advmss : 0;
 }
 
 // Timing a write wakes the thread twice, which would double the cost of a slow lane's small writes.

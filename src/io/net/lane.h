@@ -39,6 +39,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   // Stops reading here, and runs `then` on the other reactor, where it may be attached.
   void move_to(Reactor& reactor, Reactor::Task then);
   void close();
+  // Closes it, and has the kernel drop what is still unacknowledged.
+  void reset();
   bool closed() const { return !stream_; }
 
   // Known once the handshake is done. The lane's migration must check the certificate's dates.
@@ -59,6 +61,8 @@ class Lane : public std::enable_shared_from_this<Lane> {
   };
   Statistics statistics();
   Duration usual_round_trip() const;
+  // No packet in either direction carries more bytes than this.
+  size_t largest_segment() const;
   // Has the kernel spread what is sent evenly, at this rate. With `through_losses` it does not slow
   // down for lost packets, if it has BBR. `next_bytes` are about to be sent.
   void pace(uint64_t bytes_per_s, bool through_losses, uint64_t next_bytes);

@@ -78,6 +78,7 @@ void Inbound::on_frame(LaneId lane, net::Lane& /*connection*/, const wire::Frame
   std::optional<migration::Install> install;
   step([&](Time now) { install = destination().on_frame(lane, frame, now); });
   if (!install) return;
+  if (frame.message.pages().overloaded()) runtime_.retired_lanes.reset_all();
   const Result<> written = memory_->image().write(*install, frame.payload);
   runtime_.counters.add(Counter::kPageBytesReceived, frame.payload.size());
   runtime_.counters.add(Counter::kDuplicatePagesDropped, install->duplicates);
@@ -139,7 +140,7 @@ void Inbound::on_dialed(LaneId id, const std::shared_ptr<net::Lane>& lane) {
     }
     record.trust_peer(lane->peer_validity(), today);
     add_lane(id, lane);
-    destination().on_lane_up(id, now);
+    destination().on_lane_up(id, now, lane->largest_segment());
   });
 }
 

@@ -18,6 +18,13 @@ Outbound::Outbound(Runtime& runtime, std::shared_ptr<memory::GuestMemory> memory
 
 void Outbound::begin() {
   runtime_.budget.set_wall_clock_offset(unix_time() - net::now().time_since_epoch());
+  step([&](Time) {
+    source().set_wake([&urgent = runtime_.urgent, weak = weak_from_this()] {
+      urgent.post([weak] {
+        if (const auto self = weak.lock()) self->poll();
+      });
+    });
+  });
   poll();  // a record that an earlier agent left may already call for an end
   runtime_.background.post([self = self()] { self->survey(); });
 }
@@ -111,8 +118,7 @@ void Outbound::greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch,
 
 void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& frame) {
   std::optional<migration::LaneSample> sample;
-  if (frame.message.has_fetch() &&
-      (lane.index != migration::kUrgentLane || urgent_sample_is_due())) {
+  if (is_worth_a_sample(lane, frame.message)) {
     const net::Lane::Statistics tcp = connection.statistics();
     sample = {.delivered_bytes = tcp.acknowledged_bytes,
               .lost_bytes = tcp.retransmitted_bytes,
@@ -122,11 +128,19 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
               .quickest_ever = tcp.least_round_trip};
   }
   step([&](Time now) { source().on_frame(lane, frame, now, sample); });
+  if (sample && !frame.message.has_fetch() && runtime_.budget.is_overloaded(net::now())) {
+    runtime_.retired_lanes.reset_all();
+  }
 }
 
 // Sampling TCP's state takes a system call, which delays the fault being served, so the urgent lane
-// is sampled at most once in each of the pacer's rounds.
-bool Outbound::urgent_sample_is_due() {
+// is sampled at most once in each of the pacer's rounds. A ration needs more: it must hear of each
+// answer that arrives, and of a lane that is losing packets, from which only pings come.
+bool Outbound::is_worth_a_sample(LaneId lane, const wire::LaneMessage& message) {
+  if (message.has_receipt()) return true;
+  if (message.has_ping()) return runtime_.budget.is_rationed(net::now());
+  if (!message.has_fetch()) return false;
+  if (lane.index != migration::kUrgentLane) return true;
   const Time now = net::now();
   if (now - urgent_sampled_at_ < migration::Rounds::kShortest) return false;
   urgent_sampled_at_ = now;

@@ -40,7 +40,7 @@ class Outbound final : public Migration {
   void greet(const std::shared_ptr<net::Lane>& lane, Epoch epoch, const wire::Hello& hello);
   void survey();
   void find_busy_pages();
-  bool urgent_sample_is_due();
+  bool is_worth_a_sample(migration::LaneId lane, const wire::LaneMessage& message);
 
   const std::shared_ptr<memory::GuestMemory> memory_;
   migration::Source source_ FERRY_GUARDED_BY(mutex_);

@@ -8,7 +8,7 @@ constexpr size_t kMostKept = 512;
 
 net::Reactor::Task closer(std::weak_ptr<net::Lane> lane) {
   return [lane = std::move(lane)] {
-    if (const auto open = lane.lock()) open->close();
+    if (const auto open = lane.lock()) open->reset();
   };
 }
 
@@ -28,6 +28,11 @@ void RetiredLanes::take(net::Reactor& reactor, const std::shared_ptr<net::Lane>&
     entries_.front().reactor->post(closer(entries_.front().lane));
     entries_.pop_front();
   }
+}
+
+void RetiredLanes::reset_all() {
+  const MutexLock lock(mutex_);
+  for (const Entry& entry : std::exchange(entries_, {})) entry.reactor->post(closer(entry.lane));
 }
 
 }  // namespace ferry::agent

@@ -15,6 +15,10 @@ class RetiredLanes {
   // Call it on the lane's thread. `on_frame` is given the epoch of each frame that still arrives.
   void take(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane,
             std::function<void(Epoch)> on_frame);
+  // For either end of an overloaded path. TCP would go on resending these lanes' last pages, which
+  // the peer only rejects, and after a switch's reboot those of a crowd can fill the link by
+  // themselves.
+  void reset_all();
 
  private:
   struct Entry {

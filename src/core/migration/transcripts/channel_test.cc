@@ -129,6 +129,16 @@ destination: completed
 )");
 }
 
+TEST_F(Channel, ARationedSourceSendsAFaultBeforeBulk) {
+  skip_to_the_middle();
+  lose_the_channel();
+  ASSERT_TRUE(pair.run_until(is(Message::kReceipt)));
+  pair.touch(kPages - 1);
+  ASSERT_TRUE(pair.run_until(is(Message::kPages)));
+  EXPECT_EQ(pair.packets.front().lane, (LaneId{Epoch(2), kUrgentLane}));
+  EXPECT_NE(pair.packets.front().message.pages().ration_bytes_per_s(), 0);
+}
+
 TEST_F(Channel, TwoVcpusFaultOnOnePage) {
   skip_to_the_middle();
   pair.packets.clear();

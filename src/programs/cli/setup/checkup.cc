@@ -175,9 +175,9 @@ Finding check_peer(const std::string& name, const std::string& address,
                    fmt::format("{}: {}", name == address ? name : name + " at " + address, detail)};
   };
   for (const bool padded : {false, true}) {
-    const size_t padding = padded ? migration::kPaddingBytes : 0;
+    const size_t padding = padded ? migration::kMostPaddingBytes : 0;
     wire::LaneMessage message;
-    message.mutable_ping()->set_pad_answer(padded);
+    message.mutable_ping()->set_answer_padding(padding);
     message.mutable_ping()->mutable_padding()->resize(padding);
     const auto answered =
         shake_hands(address, tls_dir, wire::encode_frame_head(Epoch(0), message, 0),
