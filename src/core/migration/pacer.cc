@@ -32,6 +32,8 @@ constexpr double kMostAhead = 1.4;        // the most that the rate may be, over
 constexpr Duration kWindowAhead = 3ms;  // the window covers this long, in case a thread is late
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
+constexpr double kPatientBytes = 768 * kKiB;
+constexpr Duration kMostPatience = 1s;
 constexpr Duration kMemory = 3s;  // how long a loss, or a measured capacity, is believed
 
 // Each sign of other traffic adds this much suspicion, which fades in real time. A path with more
@@ -251,7 +253,8 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
     // A link that delivers far less than even the lower pace has slowed down.
     if (delivered_ < pace_ / 2) capacity_ = delivered_;
     pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
-  } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds == 2) {
+  } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds >= 2 &&
+             now - drain.yielding_since >= patience(now)) {
     // On a long path, slower migrations accept a longer queue than we do. Such a queue is not other
     // traffic.
     if (queue(round) < 4 * jitter()) return end_drain(drain, link, now);
@@ -259,6 +262,13 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
     return begin_competing(round, now);
   }
   return drain;
+}
+
+// How long a queue must outlast our yielding before we call it other traffic's. A slow migration is
+// probably one of a crowd, whose other members need dozens of their own answers to see the queue
+// and yield. If one of them competed too soon, it would make all the others' drains fail as well.
+Duration Pacer::patience(Time now) const {
+  return is_contested(now) ? 0ns : std::min(from_seconds(kPatientBytes / rate_), kMostPatience);
 }
 
 Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {

@@ -87,6 +87,22 @@ TEST(PacerRate, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
   EXPECT_LT(host.rate(), 2e6);
 }
 
+TEST(PacerRate, ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes) {
+  Host host;
+  const auto meet_a_queue = [&](Duration duration) {
+    for (const Time end = host.now + duration; host.now < end;) {
+      host.now += from_seconds(kFetchBytes / host.rate());
+      host.answer(5ms);
+    }
+  };
+  const auto competes = [&] { return host.pacer.lanes(2) == 2; };
+  host.run(20s, 1.5e6);
+  meet_a_queue(400ms);
+  EXPECT_FALSE(competes());
+  meet_a_queue(2s);
+  EXPECT_TRUE(competes());
+}
+
 TEST(PacerRate, ClimbsBackWhateverHappenedBefore) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);
