@@ -1,6 +1,6 @@
 """The report on one run."""
 
-from tests.lab.check import clients, conduct, figures, losses, sharing
+from tests.lab.check import clients, conduct, figures, losses, machines, sharing
 from tests.lab.check.history import History
 from tests.lab.check.promises import PROMISES
 from tests.lab.check.recovery import Recovery
@@ -22,6 +22,7 @@ def make(records):
         | {"lost_report_s": figures.spread(_loss_delays_s(history))}
         | figures.of_costs(history)
         | sharing.figures(history)
+        | machines.figures(history, recoveries)
         | clients.figures(history, recoveries)
     )
     broken = {promise: list(check(history, recoveries)) for promise, check in PROMISES.items()}

@@ -23,9 +23,9 @@ def add_to(command):
         each.add_argument("scenario", type=Path)
         each.add_argument("--machines", required=True, metavar="IP,...", help="all, in one order")
         each.add_argument("--credentials", required=True, type=Path, metavar="DIR")
-        each.add_argument(
-            "--racks-from", type=int, default=0, metavar="N", help="earlier machines get no racks"
-        )
+        for part in ("controllers", "racks"):
+            text = f"earlier machines get no {part}"
+            each.add_argument(f"--{part}-from", type=int, default=0, metavar="N", help=text)
     sharing.add_argument("--index", required=True, type=int, help="this machine's, from 0")
     sharing.add_argument("--records", required=True, type=Path, metavar="DIR")
     sharing.add_argument("--disks", required=True, type=Path, metavar="DIR", help="data folders")
@@ -43,7 +43,8 @@ def _lay_out(options):
         raise LabError("a share runs no real VMs, as their network spans only one machine")
     if plan.scenario.faults:
         raise LabError("a share does no faults: do them from outside, and give them to `merge`")
-    return plan, Layout(plan.topology, options.machines.split(","), options.racks_from)
+    addresses = options.machines.split(",")
+    return plan, Layout(plan.topology, addresses, options.controllers_from, options.racks_from)
 
 
 def _issue(options):

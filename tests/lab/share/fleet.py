@@ -72,5 +72,9 @@ class FleetShare(Deployment):
 
         self._wait_for(reached, f"{count} {kind} to be {state}", START_PATIENCE_S, every_s=1)
 
+    def leader(self):
+        cells = (self.api.get("/v1/status") or {}).get("cells", [])
+        return next((c.get("leader") for c in cells if c["id"] == self.topology.first_cell), None)
+
     def collect_guest_records(self):
         """They are written in place, so that they outlive the lab."""

@@ -10,15 +10,17 @@ _FIRST_LANE_PORT = 8000
 
 
 class Layout:
-    """Controller N is on machine N. Racks are dealt round the machines, from `racks_from` on."""
+    """Each controller has a machine, from `controllers_from` on. Racks are dealt round the
+    machines, from `racks_from` on."""
 
-    def __init__(self, topology, addresses, racks_from=0):
+    def __init__(self, topology, addresses, controllers_from, racks_from):
         """Gives the topology's places the addresses of their machines."""
         self.addresses = [_checked(address) for address in addresses]
+        self.controllers_from = controllers_from
         self.racks_from = racks_from
-        if len(addresses) < max(len(topology.controllers), racks_from + 1):
+        if len(addresses) < max(controllers_from + len(topology.controllers), racks_from + 1):
             raise LabError(f"{len(addresses)} machines are too few for the controllers and racks")
-        self.machine_of = {name: index for index, name in enumerate(topology.controllers)}
+        self.machine_of = {name: i for i, name in enumerate(topology.controllers, controllers_from)}
         self.lane_ports = {}
         hosts_on = collections.Counter()
         for number, hosts in enumerate(topology.racks.values()):

@@ -11,7 +11,7 @@ from tests.lab.share import outside
 from tests.lab.share.clock import Correction
 from tests.lab.share.layout import Layout
 
-_KINDS = "answers calls copies counters exits job losses patches status usage".split()
+_KINDS = "answers calls copies counters exits job losses patches silences status usage".split()
 _TIME_KEYS = ("time", "asked", "began")
 
 
@@ -20,7 +20,10 @@ def merge(folders, faults_path, merged):
     shutil.copy(shares[0].folder / "scenario.json", merged.folder)
     about = shares[0].read("share")[0]
     plan = Plan.load(merged.folder / "scenario.json")
-    layout = Layout(plan.topology, about["addresses"], about["racks_from"])
+    layout = Layout(
+        plan.topology, about["addresses"], about["controllers_from"], about["racks_from"]
+    )
+    merged.add("addresses", of_hosts={name: p.address for name, p in plan.topology.hosts.items()})
     faults = outside.read(faults_path, layout) if faults_path else ()
     outside.write_down(faults, layout, merged)
     gone = {

@@ -14,7 +14,7 @@ from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.run.observer import Observer
 from tests.lab.run.runbook import FINAL_STATES, JobKeeper, Patcher
-from tests.lab.share import clock
+from tests.lab.share import beacons, clock
 from tests.lab.share.fleet import START_PATIENCE_S, FleetShare
 
 # Time for migrations to exchange their last messages, and for a machine that was cut off to catch
@@ -40,6 +40,7 @@ class ShareRunner:
             self._background.every(
                 1, lambda: clock.measure(self._layout.addresses[0], self._records)
             )
+        self._send_beacons()
         booted_before = self._describe()
         say(f"starting {len(fleet.hosts)} hosts and {len(fleet.controllers)} controllers")
         fleet.start()
@@ -57,6 +58,13 @@ class ShareRunner:
         self._background.stop()
         self._take_stock()
 
+    def _send_beacons(self):
+        """For as long as the process lives, since other machines may still be recording."""
+        sender = beacons.Beacons(self._layout.addresses, self._index, self._records)
+        endless = BackgroundWork()
+        endless.every(1, sender.find_peers)
+        endless.every(beacons.PERIOD_S, sender.send)
+
     def _describe(self):
         """Returns whether this share had been started before."""
         if self._records.read("share"):
@@ -66,6 +74,7 @@ class ShareRunner:
             "share",
             index=self._index,
             addresses=self._layout.addresses,
+            controllers_from=self._layout.controllers_from,
             racks_from=self._layout.racks_from,
         )
         return False
@@ -75,6 +84,7 @@ class ShareRunner:
         observer, job = Observer(fleet, say), JobKeeper(fleet, plan.scenario.job)
         fleet.wait_for_count("vms", len(plan.guests), "running")
         observer.step()
+        say(f"{fleet.leader()} leads the first cell")
         say(f"every guest runs; the job starts at {time.time() + plan.scenario.job.warmup_s:.1f}")
         time.sleep(plan.scenario.job.warmup_s)
         self._records.add("moments", moment="job_start")
