@@ -45,3 +45,20 @@ than moving the first, so no moment had all of them in flight. The scenario now 
 `main-job` at a quarter of its sizes and rates, six seeds each way, each run on a machine of its own.
 All twelve passed. Stall for each guest was 0.90 s with the change and 0.88 s without, and outside
 faults 0.102 s and 0.095 s. We kept it: that is 7 ms in a lab whose links have no delay, and real ones do.
+
+## 2,000 guests of 1 GiB
+**The rehearsal failed.** Eight sources each sent 25 guests at once, over links capped at 600 Mbit/s. That should take
+about 400 s, but after 720 s 21 moves were still running at the pacer's lowest rate, 1 Mbit/s, on links that were 90% idle.
+
+A trace of each round showed why. The kernel's least round trip was 0.7 to 1.0 ms, but the pacer's was 0.09 to 0.17 ms, on all four
+pairs that we traced. When a packet is late, TCP sends it again, and the original's acknowledgement may arrive just after the copy has left.
+A lane's stopwatch timed that as a very quick round trip. From then on the ordinary 2 ms looked like a queue. Slow flows drained it for
+ever, and fast ones took it for other traffic and competed, which built a real queue of 30 to 40 ms. The lab's links have no delay, so there the mistake cost nothing.
+
+We could have made the stopwatch ignore packets that were sent twice, but it may miss the first stamp. Instead the pacer takes the
+least round trip only from TCP, which obeys Karn's rule. With 25 guests of 256 MiB on each of four pairs:
+
+| | seconds to empty each source | each move's rate in mid-run, Mbit/s |
+| --- | --- | --- |
+| before | 112, and three unfinished at 130 | from 1 up |
+| after | 113, 118, 125, 126 | all within about a tenth of their median |

@@ -92,7 +92,10 @@ void Pacer::on_sample(uint32_t lane, const LaneSample& sample, Time now) {
 void Pacer::end_round(const Round& round, Time now) {
   crowd_ = share_.crowd(now);
   path_ = share_.recall(now);
-  path_.least_round_trip = std::min({path_.least_round_trip, round.quickest_ever, round.quickest});
+  // Only TCP's own least round trip is believed, because TCP never times a packet that was sent
+  // twice (Karn's rule). A lane's stopwatch does, and may pair the copy with the original's
+  // acknowledgement. One such sample would make the empty path look like a queue from then on.
+  path_.least_round_trip = std::min(path_.least_round_trip, round.quickest_ever);
   round_trip_ = round.quickest;
   if (delivered_ == 0) delivered_ = std::min(round.delivered(), pace_);
   smooth(delivered_, round.delivered(), round);
@@ -152,7 +155,7 @@ Duration Pacer::target() const {
 Duration Pacer::jitter() const { return std::min(path_.least_round_trip * 3 / 2, kMostAllowance); }
 
 Duration Pacer::queue(const Round& round) const {
-  return round.is_fading ? 0ns : round.quickest - path_.least_round_trip;
+  return round.is_fading ? 0ns : std::max(round.quickest - path_.least_round_trip, 0ns);
 }
 
 // A busy host raises the average round trip. Only a real queue delays the quickest packet too.

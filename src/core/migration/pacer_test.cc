@@ -143,6 +143,20 @@ TEST_F(PacerTest, FlowsShareALongJitteryPath) {
   EXPECT_GT(least_use, use / 4 / 2);
 }
 
+// A lane's stopwatch can time a needless retransmission against the original's acknowledgement.
+TEST_F(PacerTest, OneImpossiblyQuickRoundTripDoesNotMakeAnEmptyPathLookQueued) {
+  path = 1ms;
+  link_rate = 75e6;
+  noise = [this] { return from_seconds(between(1e-3, 2e-3)); };
+  flows.resize(4);
+  run(1s);
+  for (Flow& flow : flows) flow.news.quickest = 20us;
+  run(2s);
+  run(3s);
+  EXPECT_GT(use, 0.85);
+  EXPECT_LT(mean_queue, 3ms);
+}
+
 TEST_F(PacerTest, OnALongPathASlowLatecomerIsNotStarved) {
   path = 2ms;
   link_rate = 75e6;
