@@ -67,7 +67,9 @@ class Judge {
   static std::optional<wire::Orders::Verdict> completion_of(const Vm& vm,
                                                             const wire::GuestReport& image);
   bool is_superseded(const Host& host, const Vm& vm, const wire::GuestReport& image) const;
-  std::optional<wire::Orders::Verdict> verdict_for(const Migration& migration,
+  static bool is_peer_gone(const Host& peer, uint64_t incarnation,
+                           const wire::MigrationReport& side);
+  std::optional<wire::Orders::Verdict> verdict_for(const Host& host,
                                                    const wire::MigrationReport& side) const;
 
   const Model& model_;

@@ -216,7 +216,7 @@ Facts Judge::facts_of(const Migration& migration, const Vm& vm) {
 
 MigrationStatus Judge::status_of(const Migration& migration) const {
   MigrationStatus status = *migration.status;
-  status.listed = !observed(migration).is_contradicted;
+  status.listed = true;
   status.committed = observed(migration).committed_at > 0;
   status.stall_s = migration.progress->figures.stall_s();
   status.ranges_missing = migration.progress->figures.missing_ranges_size();
@@ -247,7 +247,6 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
 
   const Rule& rule =
       decide(Question::kEnding, facts_of(migration, vm) | when(!abort.empty(), kAborting));
-  status.unconfirmed = !seen.is_vouched;
   if (rule.answer == Answer::kInFlight) {
     status.state = state_in_flight(migration);
     status.reason.clear();
@@ -261,7 +260,7 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
   } else {
     const bool aborted = rule.answer == Answer::kAborted;
     const bool is_doubtful = (rule.all_of & kGuestMovedOn) != 0 || seen.reported_late;
-    status.unconfirmed |= is_doubtful && !before.listed && !seen.in_store;
+    status.unconfirmed = is_doubtful && !before.listed && !seen.in_store;
     const std::string reason = rule.all_of & kSourceAborted  ? seen.source.reason
                                : rule.all_of & kOvertaken    ? "another migration moved the guest"
                                : rule.all_of & kGuestMovedOn ? "the guest has since moved on"

@@ -178,32 +178,60 @@ std::optional<Orders::Verdict> Judge::completion_of(const Vm& vm, const wire::Gu
   return std::nullopt;
 }
 
-std::optional<Orders::Verdict> Judge::verdict_for(const Migration& migration,
+// Whether the other end of a move that is not on record has surely lost its part in it.
+bool Judge::is_peer_gone(const Host& peer, uint64_t incarnation,
+                         const wire::MigrationReport& side) {
+  const wire::MigrationSpec& spec = side.spec();
+  const auto is_its_side = [&](const wire::MigrationReport& one) {
+    return one.spec().id() == spec.id();
+  };
+  const auto is_its_image = [&](const wire::GuestReport& image) {
+    return image.spec().vm() == spec.vm().vm() &&
+           image.generation() == spec.generation() + (side.role() == wire::SOURCE);
+  };
+  return boot_is_over(peer, incarnation) ||
+         (is<Heard>(observed(peer).liveness) &&
+          std::ranges::none_of(peer.report->migrations(), is_its_side) &&
+          std::ranges::none_of(peer.report->guests(), is_its_image));
+}
+
+// The host may be lying about a move that we don't believe in, or may be the last to remember it.
+// The verdict goes to that host alone, so it does no harm either way.
+std::optional<Orders::Verdict> Judge::verdict_for(const Host& host,
                                                   const wire::MigrationReport& side) const {
-  const wire::MigrationSpec& spec = migration.spec;
-  const MigrationStatus& status = *migration.status;
-  const Vm* vm = *migration.vm ? *migration.vm : find(model_.vms(), spec.vm().vm());
-  if (side.role() == wire::DESTINATION && source_gone(migration, vm)) {
-    return verdict(spec.id(), Orders::Verdict::SOURCE_DEAD,
-                   why_gone(*migration.source, spec.source_incarnation()));
-  }
+  const wire::MigrationSpec& spec = side.spec();
+  const bool at_source = side.role() == wire::SOURCE;
+  const Migration* move = host.migrations->find(spec.id());
+  if (move == nullptr) move = find(model_.migrations(), spec.id());
+  if (move && (at_source ? move->progress->source : move->progress->destination) != &side)
+    move = nullptr;
+  const Vm* vm = move && *move->vm ? *move->vm : find(model_.vms(), spec.vm().vm());
+  const Host* peer = !move ? find(model_.hosts(), at_source ? spec.destination() : spec.source())
+                     : at_source ? move->destination
+                                 : move->source;
+  if (peer == nullptr) return std::nullopt;
+  const uint64_t boot = at_source ? spec.destination_incarnation() : spec.source_incarnation();
+  const bool is_gone = !move       ? is_peer_gone(*peer, boot, side)
+                       : at_source ? destination_gone(*move, vm)
+                                   : source_gone(*move, vm);
+
+  if (!at_source && is_gone)
+    return verdict(spec.id(), Orders::Verdict::SOURCE_DEAD, why_gone(*peer, boot));
   if (!side.committed()) {
+    if (!move) return verdict(spec.id(), Orders::Verdict::ABORT, "its leader knows nothing of it");
+    const MigrationStatus& status = *move->status;
     if (!status.ended() && status.abort_reason.empty()) return std::nullopt;
     return verdict(spec.id(), Orders::Verdict::ABORT,
                    status.ended() ? status.reason : status.abort_reason);
   }
-  const bool is_known = vm ? is_accounted_for(*vm) : model_.deleted->contains(spec.vm().vm());
-  if (side.role() == wire::DESTINATION || !is_known || !destination_gone(migration, vm)) {
-    return std::nullopt;
-  }
   const auto is_proven_complete = [&](const wire::GuestReport& image) {
     return vm && image.leaving_by() == spec.id() && completion_of(*vm, image);
   };
-  if (std::ranges::any_of(migration.source->report->guests(), is_proven_complete)) {
+  if (!is_gone || !(vm ? is_accounted_for(*vm) : model_.deleted->contains(spec.vm().vm())) ||
+      std::ranges::any_of(host.report->guests(), is_proven_complete)) {
     return std::nullopt;
   }
-  return verdict(spec.id(), Orders::Verdict::DESTINATION_DEAD,
-                 why_gone(*migration.destination, spec.destination_incarnation()));
+  return verdict(spec.id(), Orders::Verdict::DESTINATION_DEAD, why_gone(*peer, boot));
 }
 
 // Whether the source took the guest back and sent it elsewhere, so that an orphaned image is
@@ -246,11 +274,7 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
     }
   }
   for (const wire::MigrationReport& side : host.report->migrations()) {
-    const Migration* migration = host.migrations->find(side.spec().id());
-    if (migration == nullptr) migration = find(model_.migrations(), side.spec().id());
-    const bool is_believed = migration && (migration->progress->source == &side ||
-                                           migration->progress->destination == &side);
-    const auto verdict = is_believed ? verdict_for(*migration, side) : std::nullopt;
+    const auto verdict = verdict_for(host, side);
     if (verdict && (!seen.quarantined || verdict->kind() == Orders::Verdict::ABORT)) {
       verdicts.push_back(*verdict);
     }

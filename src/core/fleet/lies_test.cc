@@ -107,6 +107,29 @@ TEST_F(Lies, AStrangersMoveThatWouldHaveBroughtTheGuestIsNotShown) {
   EXPECT_TRUE(rig.cell->migrations().empty());
 }
 
+TEST_F(Lies, AHostThatWonADisputeCannotRetractTheLossThatFollows) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  rig.hosts.kill_guest(owner, "vm");
+  rig.run(1s);
+  liar.images.clear();
+  rig.run(1s);
+  claim(Guest::RUNNING, 2);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
+}
+
+// It may be honest, and the only host that remembers the move.
+TEST_F(Lies, AHostGetsAVerdictOnAMoveThatIsNotBelieved) {
+  wire::Report report = rig.hosts.report(liar);
+  *report.add_migrations() = invent_move("forgotten", 7);
+  rig.cell->handle_report(report, rig.now);
+  const auto orders = rig.cell->poll(rig.now).orders;
+  ASSERT_EQ(orders.size(), 1);
+  ASSERT_EQ(orders[0].second.verdicts_size(), 1);
+  EXPECT_EQ(orders[0].second.verdicts(0).kind(), wire::Orders::Verdict::DESTINATION_DEAD);
+  EXPECT_FALSE(was_announced("forgotten"));
+}
+
 // The orphaned image is the refusal, without which a committed source can't resume the guest.
 TEST_F(Lies, AHostThatWonADisputeCannotHaveAnOrphanDestroyed) {
   elect_without_liar();

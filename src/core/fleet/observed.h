@@ -147,10 +147,6 @@ struct MigrationObserved {
   // A host first told of it after that host's first report of the term. An earlier leader's move
   // would have been in the first, so this one is from an old disk, or invented.
   bool reported_late = false;
-  // A leader or a host with a part in the guest has told of it. Any other move is kept only so that
-  // its host gets a verdict: it is not shown, and says nothing of the guest.
-  bool is_vouched = true;
-  bool is_contradicted = false;  // it is not vouched for, and another host gives its id to another
 };
 
 struct CellObserved {

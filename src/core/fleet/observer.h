@@ -35,9 +35,6 @@ class Observer {
   void expect_deletion(const Vm& vm);  // observer_claims.cc
 
  private:
-  // How far a host is believed about a migration. See MigrationObserved::is_vouched.
-  enum class Credit { kNone, kUnvouched, kFull };
-
   template <typename Entity>
   static auto& observed(const Entity& entity) {
     return entity.observed.value_;
@@ -62,13 +59,13 @@ class Observer {
   bool take_over(const Host& host, const Vm& vm, const wire::GuestReport& image);
   bool is_party(const Host& host, const Vm& vm) const;
   bool admit(const Host& host, const Vm& vm);
-  Credit credit(const Host& host, const wire::MigrationSpec& spec, wire::Role role, bool started);
+  bool admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role, bool started);
   bool admit_unknown(const Host& host, const wire::VmSpec& vm);
   bool refuse(const Host& host, const wire::VmSpec& vm);
   void note_started(const Vm& vm, Place place);
   void confirm(const Vm& vm);
   static void displace(VmObserved& guest, const Host& host);
-  const Migration& adopt(const Host& host, const wire::MigrationSpec& spec, Credit credit);
+  const Migration& adopt(const Host& host, const wire::MigrationSpec& spec);
   void absorb(const Host& host, const Vm& vm, const wire::GuestReport& image);
   void absorb(const Host& host, const wire::MigrationReport& report);
   void absorb(const Host& host, const wire::Outcome& outcome);

@@ -220,12 +220,16 @@ const Migration* Observer::find_migration(const Host& host, std::string_view id)
   return own ? own : find(model_.migrations(), id);
 }
 
-// The guest is on that host, or a migration that somebody else vouches for has an end there.
+// The guest is on that host, or a migration that somebody else vouches for has an end there. A host
+// that won the guest in a dispute and then lost it has no further say.
 bool Observer::is_party(const Host& host, const Vm& vm) const {
   const Place& place = observed(vm).place;
-  return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
+  const bool has_forfeited =
+      observed(vm).contender == &host && vm.status->recorded.life == Life::LOST;
+  return (place.host == &host && !has_forfeited) ||
+         std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
            const MigrationObserved& seen = observed(*move);
-           return (move->source == &host || move->destination == &host) && seen.is_vouched &&
+           return (move->source == &host || move->destination == &host) &&
                   (move->intent->ours() || seen.in_store || move->id == place.arrived_by ||
                    (seen.source.seen && move->spec.generation() >= place.generation));
          });
@@ -250,44 +254,30 @@ bool Observer::admit(const Host& host, const Vm& vm) {
   return true;
 }
 
-Observer::Credit Observer::credit(const Host& host, const wire::MigrationSpec& spec,
-                                  wire::Role role, bool started) {
-  const auto full_if = [](bool is_believed) { return is_believed ? Credit::kFull : Credit::kNone; };
-  if (!is_sound(spec, role, host)) return Credit::kNone;
+// A move that is not believed is not recorded at all, but its host still gets a verdict on it.
+bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role,
+                     bool started) {
+  if (!is_sound(spec, role, host)) return false;
   const Migration* known = find_migration(host, spec.id());
-  if (known && !is_same_move(known->spec, spec)) {
-    if (observed(*known).is_vouched) return full_if(refuse(host, spec.vm()));
-    // The first to tell of an id may be the liar, so we start again with the next report.
-    observed(*known).is_contradicted = true;
-    model_.touch(*known);
-    return Credit::kNone;
-  }
-  if (known && known->intent->ours()) return Credit::kFull;
-  if (known && known->status->ended()) {
-    return observed(*known).is_vouched ? Credit::kFull : Credit::kUnvouched;
+  if (known) {
+    if (!is_same_move(known->spec, spec)) return refuse(host, spec.vm());
+    if (known->status->ended() || known->intent->ours()) return true;
   }
   const Vm* vm = find(model_.vms(), spec.vm().vm());
-  if (vm == nullptr) return full_if(admit_unknown(host, spec.vm()));
+  if (vm == nullptr) return admit_unknown(host, spec.vm());
   const VmObserved& seen = observed(*vm);
+  // A contender ran the guest and listed no move of it away, so only we can have ordered one since.
+  if (seen.contender == &host && !known) return false;
   const uint64_t latest = seen.place.generation;
   const bool is_past = spec.generation() < latest && (!started || spec.generation() + 1 < latest);
   // A destination that was merely prepared claims only that the source had every page.
   const bool is_prepared = role == wire::DESTINATION && !started && spec.generation() == latest &&
                            latest <= seen.whole_generation && spec.source() == seen.place.host->id;
   const bool brought_it = spec.id() == seen.place.arrived_by && spec.generation() + 1 == latest;
-  // A contender ran the guest and listed no move of it away, so only we can have ordered one since.
-  const bool is_contender = seen.contender == &host && !(known && observed(*known).is_vouched);
-  if (!is_past && !is_prepared && !brought_it) {
-    return full_if(is_contender ? refuse(host, spec.vm()) : admit(host, *vm));
-  }
-  if (known ? observed(*known).is_vouched
-            : !is_seen_running(seen) && observed(host).inherited.contains(spec.vm().vm()))
-    return Credit::kFull;
-  if (is_party(host, *vm) && !is_contender) return Credit::kFull;
+  if (!is_past && !is_prepared && !brought_it) return admit(host, *vm);
   // A move that we have never heard of is an earlier leader's, or an invention.
-  const bool may_be_old =
-      known || is_contender || observed(host).inherited.contains(spec.vm().vm());
-  return may_be_old ? Credit::kUnvouched : Credit::kNone;
+  return known || is_party(host, *vm) ||
+         (!is_seen_running(seen) && observed(host).inherited.contains(spec.vm().vm()));
 }
 
 // Nobody can deny a guest that only this host tells of, so a limit keeps it from filling the store.
@@ -388,18 +378,17 @@ void Observer::absorb(const Host& host, const Vm& vm, const Guest& image) {
   confirm(vm);
 }
 
-const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec, Credit credit) {
+const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
   const Migration* known = find_migration(host, spec.id());
   const Migration& migration = known ? *known : add_migration(spec, /*has_guest=*/true);
   if (!known) observed(migration).reported_late = host.status->as_of > 0;
-  observed(migration).is_vouched = credit == Credit::kFull;
   // It was lost with a guest that was then deleted, and a host that was called dead runs it still.
   if (!*migration.vm && migration.status->state == api::Migration::lost) {
     const Vm* vm = find(model_.vms(), spec.vm().vm());
     if (vm && is<Tracked>(observed(*vm).whereabouts)) model_.attach(migration, vm);
   }
   model_.touch(migration);
-  if (const Vm* vm = *migration.vm; vm && credit == Credit::kFull) {
+  if (const Vm* vm = *migration.vm) {
     // Only a guest with all of its pages is moved.
     note_started(*vm, {migration.source, spec.source_incarnation(), spec.generation()});
     observed(*vm).whole_generation = std::max(observed(*vm).whole_generation, spec.generation());
@@ -408,22 +397,26 @@ const Migration& Observer::adopt(const Host& host, const wire::MigrationSpec& sp
 }
 
 void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
-  const Credit given = credit(host, report.spec(), report.role(), report.committed());
-  if (given == Credit::kNone) return;
-  const Migration& migration = adopt(host, report.spec(), given);
-  MigrationObserved& seen = observed(migration);
   const bool at_source = report.role() == wire::SOURCE;
-  (at_source ? seen.source : seen.destination).seen = true;
-  (at_source ? migration.progress.value_.source : migration.progress.value_.destination) = &report;
-  const Host& other = at_source ? *migration.destination : *migration.source;
+  const bool is_believed = admit(host, report.spec(), report.role(), report.committed());
+  const bool may_be_old = observed(host).inherited.contains(report.spec().vm().vm()) &&
+                          is_sound(report.spec(), report.role(), host);
+  if (!is_believed && !may_be_old) return;
+  // The verdict on this move may wait for the other host, even if we know nothing else of that one.
+  const Host& other = host_named(at_source ? report.spec().destination() : report.spec().source());
   if (auto* dead = std::get_if<RememberedDead>(&observed(other).liveness)) {
     dead->is_named = true;
     model_.touch(other);
   }
+  if (!is_believed) return;
+  const Migration& migration = adopt(host, report.spec());
+  MigrationObserved& seen = observed(migration);
+  (at_source ? seen.source : seen.destination).seen = true;
+  (at_source ? migration.progress.value_.source : migration.progress.value_.destination) = &report;
   if (report.committed() && seen.committed_at == 0) {
     seen.committed_at = model_.ask(*migration.destination);
   }
-  if (*migration.vm == nullptr || !seen.is_vouched) return;
+  if (*migration.vm == nullptr) return;
 
   VmObserved& guest = observed(**migration.vm);
   if (auto* unproven = std::get_if<Unproven>(&guest.whereabouts);
@@ -478,10 +471,9 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                                  spec.generation() < observed(*vm).place.generation
                            : observed(host).in_store;
   if (outdated && !model_.migrations().contains(spec.id())) return;
-  const Credit given = credit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED);
-  if (given == Credit::kNone) return;
+  if (!admit(host, spec, outcome.role(), outcome.result() != Outcome::ABORTED)) return;
 
-  const Migration& migration = adopt(host, spec, given);
+  const Migration& migration = adopt(host, spec);
   const bool at_source = outcome.role() == wire::SOURCE;
   auto& side = at_source ? observed(migration).source : observed(migration).destination;
   if (std::exchange(side.result, outcome.result()) == outcome.result()) return;
@@ -497,7 +489,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                                              outcome.missing_ranges().end());
   }
   vm = *migration.vm;
-  if (vm == nullptr || given != Credit::kFull) return;
+  if (vm == nullptr) return;
 
   VmObserved& guest = observed(*vm);
   const uint64_t next = spec.generation() + 1;

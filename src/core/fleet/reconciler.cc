@@ -257,7 +257,7 @@ void Reconciler::update(const Migration& migration, MigrationStatus next) {
   model_.plan_due |= status.state != before.state || status.listed != before.listed;
 
   // A migration's record is written when it starts and when it ends, and not in between.
-  const bool is_new = !before.is_shown() && !Judge::is_in_store(migration);
+  const bool is_new = !before.listed && !Judge::is_in_store(migration);
   const bool has_new_end = (status.ended() || before.ended()) &&
                            (status.state != before.state || status.stall_s != before.stall_s ||
                             status.ranges_missing != before.ranges_missing);

@@ -126,7 +126,7 @@ struct MigrationStatus {
   bool needs_room = false;  // on its destination, which does not list it yet
   bool one_sided = false;   // one host's claim, which the other denies: it holds nothing up
 
-  // Nobody vouches for it, or it had already ended when one host first told this leader of it. That
+  // It had already ended when this leader first heard of it, and only one host tells of it. That
   // host gets its verdict, but the API shows nothing.
   bool unconfirmed = false;
 
