@@ -221,6 +221,8 @@ void Destination::heed_source_dead(Time now) {
   }
   if (split) record_.reason.assign(printable(source_called_dead_->reason));
   record_.orphaned = true;
+  // Only an answer to a later hello may take the loss back: this one may be a dead source's last.
+  if (std::holds_alternative<Dialing>(channel_)) close_channel("its source was called dead", now);
   announce_orphan(now);
 }
 

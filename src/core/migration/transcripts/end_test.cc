@@ -52,6 +52,21 @@ TEST_F(TheEnd, AFrameThatWasOnItsWayDoesNotCancelAVerdictOnTheSource) {
   EXPECT_TRUE(pair.destination_record.orphaned);
 }
 
+TEST_F(TheEnd, AWelcomeThatWasOnItsWayDoesNotReopenAnOrphan) {
+  skip_to_the_middle();
+  pair.restart(DESTINATION);
+  pair.packets.clear();
+  skip_to(is(Message::kWelcome));
+  pair.source.reset();
+  pair.dials_connect = false;
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  pair.poll();
+  ASSERT_TRUE(pair.destination_record.orphaned);
+  pair.deliver();
+  EXPECT_TRUE(pair.destination_record.orphaned);
+  EXPECT_FALSE(pair.runs_on_destination);
+}
+
 TEST_F(TheEnd, TheSourceDiesWithPagesSentButNotInstalled) {
   skip_to_the_middle();
   lose_the_channel();
