@@ -120,6 +120,19 @@ def test_a_host_cannot_keep_a_deleted_guest_listed():
 
 
 @managed
+def test_a_second_machine_with_a_hosts_key_is_not_taken_for_its_reboot():
+    fleet = Fleet()
+    clone = fleet.b
+    power_on = clone.power_off()
+    clone.flags["tls-dir"] = fleet.a.flags["tls-dir"]
+    power_on()
+    log = fleet.controllers["c0"].log_path
+    soon(lambda: log.read_text().count("another boot of this host") >= 3, "the clone to call")
+    assert fleet.vm("vm")["state"] == "running"
+    assert fleet.api.get("/v1/events?kind=vm&state=lost")["items"] == []
+
+
+@managed
 def test_a_host_is_heard_only_in_the_cell_that_the_hosts_file_gives_it():
     fleet = Fleet()
     Liar(fleet.c.name, "r0", "cell1").report(fleet.controllers["c0"], list, for_s=5)

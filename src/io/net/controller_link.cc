@@ -88,6 +88,7 @@ class ControllerLink::State {
     const bool first = newest_report_.empty();
     hello_.mutable_hello()->set_version(kLinkVersion);
     hello_.mutable_hello()->set_cell(message.report().cell());
+    hello_.mutable_hello()->set_incarnation(message.report().incarnation());
     hello_.mutable_hello()->set_highest_term(message.report().highest_term());
     hello_.mutable_hello()->set_allocated_term_proof(
         message.mutable_report()->release_term_proof());

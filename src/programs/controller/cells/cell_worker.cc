@@ -52,6 +52,16 @@ void CellWorker::answer(Question question, OnAnswer on_answer) {
 void CellWorker::attach(const Link& link, Term highest_term) {
   services_.election.note_term(cell_, highest_term);
   loop_.post([this, link] {
+    // After a true reboot the old link soon falls silent. If it doesn't, two machines have this
+    // host's key, and taking the second for a reboot would call the first one's guests lost.
+    const auto caller = callers_.find(link->host);
+    const uint64_t present = caller == callers_.end() ? 0 : caller->second.link->incarnation;
+    if (present != 0 && link->incarnation != 0 && present != link->incarnation) {
+      const std::string reason = "another boot of this host is still connected";
+      services_.metrics.count_refusal(Metrics::Refusal::kIdentity);
+      log_warning("refused", {{"peer", link->host}, {"reason", reason}});
+      return link->channel->close(reason);
+    }
     const Link old = std::exchange(callers_[link->host], {link, now()}).link;
     if (old) old->channel->close("the host has called again");
     greet(*link);

@@ -17,6 +17,7 @@ namespace ferry::controller {
 struct HostLink {
   const HostId host;
   const net::ChannelPtr channel;
+  const uint64_t incarnation;        // 0 if its hello named none
   const wire::TermProof term_proof;  // from its hello; not yet checked
 
   // Only the newest report matters, so a host can't queue up work faster than it is done.
@@ -36,7 +37,7 @@ class CellWorker {
   void follow(std::shared_ptr<const Leadership> leadership);
   void answer(Question question, OnAnswer on_answer);
 
-  // A host's new link displaces its old one.
+  // A host's new link displaces its old one, if both are from the same boot.
   void attach(const Link& link, Term highest_term);
   void take_report(const Link& link, wire::Report report);
   void take_console(const Link& link, wire::ConsoleReply reply);

@@ -92,7 +92,7 @@ class FleetPort::Call {
     if (!admitted) return refuse(channel, Refusal::kIdentity, admitted.error());
     worker_ = port_.workers_.find_or_open(cell_);
     if (worker_ == nullptr) return refuse(channel, Refusal::kCapacity, "there are too many cells");
-    link_.reset(new HostLink{HostId(peer_.name), channel, hello.term_proof()});
+    link_.reset(new HostLink{HostId(peer_.name), channel, hello.incarnation(), hello.term_proof()});
     worker_->attach(link_, Term(hello.highest_term()));
   }
 
