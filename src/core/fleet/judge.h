@@ -47,6 +47,7 @@ class Judge {
   }
 
   // judge_guests.cc
+  static bool is_only_stored(const Migration& migration);
   static bool boot_is_over(const Host& host, uint64_t incarnation);
   static std::string why_gone(const Host& host, uint64_t incarnation);
   static bool source_gone(const Migration& migration, const Vm* vm);
@@ -56,7 +57,7 @@ class Judge {
   Facts facts_of(const Vm& vm, const Verdict& verdict) const;
   static Facts facts_of(const Migration& migration, const Vm& vm);
   MigrationStatus status_of(const Migration& migration, const Vm& vm) const;
-  static api::Migration::State state_in_flight(const Migration& migration);
+  static api::Migration::State state_in_flight(const Migration& migration, bool committed);
   Verdict status_of(const Vm& vm, bool reopen) const;
   std::vector<std::string> jobs_concerned(const Vm& vm) const;
   void describe(const Vm& vm, Facts facts, Verdict& verdict) const;

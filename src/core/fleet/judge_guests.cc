@@ -61,6 +61,11 @@ bool Judge::was_ordered(const Migration& migration) {
   return migration.intent->ours() || observed(migration).ordered_before;
 }
 
+bool Judge::is_only_stored(const Migration& migration) {
+  const MigrationObserved& seen = observed(migration);
+  return seen.in_store && !seen.source.seen && !seen.destination.seen;
+}
+
 bool Judge::boot_is_over(const Host& host, uint64_t incarnation) {
   const HostObserved& seen = observed(host);
   return is<PoweredOff, DeclaredDead>(seen.liveness) ||
@@ -230,6 +235,10 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
   MigrationStatus status = status_of(migration);
   status.source_gone = source_gone(migration, &vm);
   status.destination_gone = destination_gone(migration, &vm);
+  // Its own record is written only as it starts and ends, but its guest's shows the handover.
+  status.committed |= is_only_stored(migration) &&
+                      is<Unheard, RememberedDead>(observed(*migration.destination).liveness) &&
+                      observed(vm).place.generation > migration.spec.generation();
 
   std::string& abort = status.abort_reason;
   if (abort.empty()) abort = intent.abort_reason;
@@ -248,7 +257,7 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
   const Rule& rule =
       decide(Question::kEnding, facts_of(migration, vm) | when(!abort.empty(), kAborting));
   if (rule.answer == Answer::kInFlight) {
-    status.state = state_in_flight(migration);
+    status.state = state_in_flight(migration, status.committed);
     status.reason.clear();
     status.ended_at = 0;
     status.needs_room = !seen.destination.seen && !status.destination_gone;
@@ -272,11 +281,11 @@ MigrationStatus Judge::status_of(const Migration& migration, const Vm& vm) const
   return status;
 }
 
-View::State Judge::state_in_flight(const Migration& migration) {
+View::State Judge::state_in_flight(const Migration& migration, bool committed) {
   const MigrationObserved& seen = observed(migration);
   const View::State before =
       migration.status->ended() ? View::reconciling : migration.status->state;
-  if (seen.committed_at == 0) {
+  if (!committed) {
     return seen.source.seen || seen.destination.seen ? View::preparing : before;
   }
   const HostObserved& source = observed(*migration.source);
@@ -405,13 +414,17 @@ void Judge::describe(const Vm& vm, Facts facts, Verdict& verdict) const {
   // Show it as creating until the store records that it has run: until then the next leader could
   // say that it was never created.
   const bool unborn = life == Life::CREATING || model_.recorded_batch < status.born_batch;
+  // The store may be old, so its word alone doesn't show that the guest is still being moved.
+  const bool is_seen_moving = std::ranges::any_of(verdict.migrations, [](const auto& entry) {
+    return is_in_flight(entry) && !is_only_stored(*entry.first);
+  });
   status.state =
       !status.suspicion.empty() ? api::Vm::presumed_lost
       : life == Life::FAILED    ? api::Vm::failed
       : life == Life::LOST      ? (status.recorded.shut_down ? api::Vm::shut_down : api::Vm::lost)
       : life == Life::DELETING  ? api::Vm::deleting
       : unborn                  ? api::Vm::creating
-      : status.moving           ? api::Vm::migrating
+      : is_seen_moving          ? api::Vm::migrating
       : is_reachable(host) && (status.runs_whole || just_arrived) ? state_with(copy->trouble)
                                                                   : api::Vm::unknown;
 }

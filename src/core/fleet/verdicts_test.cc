@@ -274,6 +274,19 @@ TEST_F(Verdicts, ALaterMoveProvesToACutSourceThatItsOwnCompleted) {
   EXPECT_TRUE(source.images.empty());
 }
 
+TEST_F(Verdicts, ANewLeaderKnowsOfAHandoverThoughBothHostsAreSilent) {
+  move_until(Guest::SPLIT);
+  rig.hosts.pages_per_step = 0;
+  rig.run(1s);
+  source.cut = destination.cut = true;
+  rig.elect();
+  rig.run(10s);
+  const api::Migration move = rig.cell->migrations().at(0);
+  EXPECT_EQ(move.state(), api::Migration::paused);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::unknown);
+  EXPECT_TRUE(rig.command("abort_migration: '" + move.id() + "'").has_error());
+}
+
 TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   move_until(Guest::SPLIT);
   wire::Report lie = rig.hosts.report(rig.hosts["r0h2"]);

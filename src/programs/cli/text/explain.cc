@@ -38,6 +38,10 @@ const std::map<std::string, Explanation, std::less<>> kByState{
     {"reconciling",
      {"The link is back. {source} and {destination} are agreeing on which of {vm}'s pages arrived.",
       "Nothing. Pages are about to flow again."}},
+    {"unheard",
+     {"When {source} and {destination} were last heard, {vm} had not been handed over. It may have "
+      "been since.",
+      "Mend their network. Do not reboot either: that could lose {vm}."}},
     {"presumed_lost",
      {"The move of {vm} from {source} to {destination} has been cut off for so long that the guest "
       "is presumed lost. Nothing has been destroyed, and it resumes if both hosts are alive and "
@@ -114,7 +118,11 @@ Explanation explain(const Json& migration) {
   const std::string state = text(migration, "state");
   const bool presumed_lost =
       flag(migration, "presumed_lost") && field(migration, "ended_at").is_null();
-  const auto words = kByState.find(presumed_lost ? "presumed_lost" : migration_phase(migration));
+  const bool unheard = (state == "queued" || state == "preparing") &&
+                       text(migration, "reason") == "neither host can be heard";
+  const auto words = kByState.find(presumed_lost ? "presumed_lost"
+                                   : unheard     ? "unheard"
+                                                 : migration_phase(migration));
   if (words == kByState.end()) return {"Its state is " + state + ".", "Use a newer ferry command."};
   const auto filled_in = [&](const std::string& form) {
     const double took = number(migration, "ended_at") - number(migration, "started_at");
