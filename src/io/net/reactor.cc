@@ -10,7 +10,7 @@
 namespace ferry::net {
 namespace {
 
-void set_alarm(int timer, Time at) {
+void set_timer(int timer, Time at) {
   const Duration since_boot = at.time_since_epoch();
   const itimerspec setting{.it_value = {since_boot / 1s, (since_boot % 1s).count()}};
   ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &setting, nullptr);
@@ -21,11 +21,11 @@ void set_alarm(int timer, Time at) {
 Reactor::Reactor(const std::string& name, Task after_event)
     : epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      alarm_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  FERRY_CHECK(epoll_ && wake_ && alarm_);
+      timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  FERRY_CHECK(epoll_ && wake_ && timer_);
   // Edge-triggered, so that neither needs reading.
   watch(wake_.get(), EPOLLIN | EPOLLET, [this] { run_tasks(); });
-  watch(alarm_.get(), EPOLLIN | EPOLLET, [this] { run_tasks(); });
+  watch(timer_.get(), EPOLLIN | EPOLLET, [this] { run_tasks(); });
   std::thread([this, name, after_event = std::move(after_event)] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
     run(after_event);
@@ -42,8 +42,20 @@ void Reactor::post(Task task) {
 
 void Reactor::after(Duration delay, Task task) {
   const MutexLock lock(mutex_);
-  const auto added = timed_tasks_.emplace(now() + delay, std::move(task));
-  if (added == timed_tasks_.begin()) set_alarm(alarm_.get(), added->first);
+  const auto added = timed_tasks_.emplace(now() + delay, TimedTask{std::move(task)});
+  if (added == timed_tasks_.begin()) set_timer(timer_.get(), added->first);
+}
+
+void Reactor::set_alarm(const void* owner, const std::atomic<Time>& at, Task task) {
+  const MutexLock lock(mutex_);
+  const Time first = timed_tasks_.empty() ? Time::max() : timed_tasks_.begin()->first;
+  if (const auto earlier = alarms_.extract(owner)) timed_tasks_.erase(earlier.mapped());
+  if (const Time time = at; time != Time::max()) {
+    alarms_[owner] = timed_tasks_.emplace(time, TimedTask{std::move(task), owner});
+  }
+  if (!timed_tasks_.empty() && timed_tasks_.begin()->first != first) {
+    set_timer(timer_.get(), timed_tasks_.begin()->first);
+  }
 }
 
 void Reactor::dispatch(Task task) { is_current() ? task() : post(std::move(task)); }
@@ -56,10 +68,11 @@ void Reactor::run_tasks() {
     const auto end = timed_tasks_.upper_bound(now());
     if (end != timed_tasks_.begin()) {
       for (auto timed = timed_tasks_.begin(); timed != end; ++timed) {
-        due.push_back(std::move(timed->second));
+        due.push_back(std::move(timed->second.task));
+        alarms_.erase(timed->second.owner);
       }
       timed_tasks_.erase(timed_tasks_.begin(), end);
-      if (!timed_tasks_.empty()) set_alarm(alarm_.get(), timed_tasks_.begin()->first);
+      if (!timed_tasks_.empty()) set_timer(timer_.get(), timed_tasks_.begin()->first);
     }
   }
   for (const Task& task : due) task();

@@ -32,6 +32,9 @@ class Reactor {
   // Thread-safe.
   void post(Task task);
   void after(Duration delay, Task task);
+  // Runs the task at `at`, in place of the owner's earlier alarm; never, if that is Time::max().
+  // The time is read under the reactor's lock, so of racing calls the last sets the latest value.
+  void set_alarm(const void* owner, const std::atomic<Time>& at, Task task);
   // Runs the task at once if this is the reactor's thread.
   void dispatch(Task task);
   bool is_current() const { return std::this_thread::get_id() == thread_id_; }
@@ -50,13 +53,19 @@ class Reactor {
   void forget(int fd);
 
  private:
+  struct TimedTask {
+    Task task;
+    const void* owner = nullptr;  // of an alarm
+  };
+  using TimedTasks = std::multimap<Time, TimedTask>;
+
   [[noreturn]] void run(const Task& after_event);
   bool wait(epoll_event& event);
   void run_tasks();
 
   Fd epoll_;
   Fd wake_;
-  Fd alarm_;
+  Fd timer_;
   std::atomic<std::thread::id> thread_id_;
   std::unordered_map<int, std::shared_ptr<Task>> handlers_;
   Time poll_until_;
@@ -64,7 +73,8 @@ class Reactor {
 
   Mutex mutex_;
   std::vector<Task> tasks_ FERRY_GUARDED_BY(mutex_);
-  std::multimap<Time, Task> timed_tasks_ FERRY_GUARDED_BY(mutex_);
+  TimedTasks timed_tasks_ FERRY_GUARDED_BY(mutex_);
+  std::unordered_map<const void*, TimedTasks::iterator> alarms_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::net

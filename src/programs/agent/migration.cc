@@ -65,13 +65,17 @@ bool Migration::step(const std::function<void(Time)>& input) {
 
 // Nearly every fault moves the deadline, so the timer is set only after its fetch has gone out.
 void Migration::plan_alarm(Time now, std::vector<DeferredAction>& deferred) {
-  if (alarm_at_ <= now) alarm_at_ = Time::max();
+  // An alarm that rings early costs a wake-up, and putting it off costs a system call. So it is put
+  // off only when it is about to ring for nothing.
+  constexpr Duration kSoon = 5ms;
   const Time deadline = side().deadline();
-  if (deadline >= alarm_at_) return;
+  const Time alarm_at = alarm_at_;
+  const bool is_needless = alarm_at < now + kSoon && deadline > now + 2 * kSoon;
+  if (alarm_at > now && deadline >= alarm_at && !is_needless) return;
   alarm_at_ = deadline;
-  // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
-  deferred.emplace_back([this, deadline] {
-    reactor_for(1).after(deadline - net::now(), [weak = weak_from_this()] {
+  deferred.emplace_back([this] {
+    // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
+    reactor_for(1).set_alarm(this, alarm_at_, [weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->poll();
     });
   });

@@ -83,7 +83,7 @@ class Migration : public host::Migration, public std::enable_shared_from_this<Mi
   const Listener listener_;
   std::map<migration::LaneId, std::shared_ptr<net::Lane>> lanes_ FERRY_GUARDED_BY(mutex_);
   std::string peer_key_ FERRY_GUARDED_BY(mutex_);  // of the latest lane
-  Time alarm_at_ FERRY_GUARDED_BY(mutex_) = Time::max();
+  std::atomic<Time> alarm_at_ = Time::max();       // written under the lock
   std::optional<wire::MigrationReport> last_report_ FERRY_GUARDED_BY(mutex_);
 };
 
