@@ -4,8 +4,10 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 
@@ -13,6 +15,7 @@ namespace ferry::net {
 namespace {
 
 constexpr size_t kMostReceiveBytes = 288 * kKiB;  // a full frame
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 }  // namespace
 
@@ -97,7 +100,27 @@ Result<size_t> TlsStream::read(std::span<std::byte> into) {
   return fail("TLS: " + take_tls_error());
 }
 
+// Starting and ending a record costs each side more than copying a page does. Without this, a
+// frame's head and each scattered page would have a record of its own.
 Result<> TlsStream::write(std::span<const std::byte> bytes) {
+  if (gathered_bytes_ + bytes.size() > kRecordBytes) {
+    if (const Result<> done = encrypt_gathered(); !done) return done;
+  }
+  if (bytes.size() >= kRecordBytes) return encrypt(bytes);
+  const auto room = gathered_.room(gathered_bytes_ + bytes.size(), gathered_bytes_);
+  std::copy_n(bytes.data(), bytes.size(), room.last(bytes.size()).data());
+  gathered_bytes_ += bytes.size();
+  return {};
+}
+
+Result<> TlsStream::encrypt_gathered() {
+  if (gathered_bytes_ == 0) return {};
+  const Result<> done = encrypt({gathered_.data(), std::exchange(gathered_bytes_, 0)});
+  gathered_.give_back();
+  return done;
+}
+
+Result<> TlsStream::encrypt(std::span<const std::byte> bytes) {
   key_updater_.before_write(ssl_, bytes.size());
   size_t written = 0;
   if (SSL_write_ex(ssl_, bytes.data(), bytes.size(), &written) == 1) return {};
@@ -105,6 +128,7 @@ Result<> TlsStream::write(std::span<const std::byte> bytes) {
 }
 
 Result<> TlsStream::flush() {
+  if (const Result<> done = encrypt_gathered(); !done) return done;
   if (unsent_bytes() == 0) return {};
   // Without MSG_EOR, the next write would join this one's last packet and take its time stamp.
   const int flags = MSG_NOSIGNAL | MSG_EOR;

@@ -36,13 +36,16 @@ class TlsStream {
   // At least as many as have been received, and wait for the rest of their record.
   size_t undecrypted_bytes() const { return undecrypted_; }
 
+  // Short writes are gathered into one record, which flush() ends.
   Result<> write(std::span<const std::byte> bytes);
   // Sends as much as the socket takes.
   Result<> flush();
-  size_t unsent_bytes() const { return written_ - sent_; }
+  size_t unsent_bytes() const { return gathered_bytes_ + written_ - sent_; }
 
  private:
   static BIO* make_bio(TlsStream* stream);
+  Result<> encrypt(std::span<const std::byte> bytes);
+  Result<> encrypt_gathered();
 
   Fd socket_;
   SSL* ssl_;
@@ -50,6 +53,8 @@ class TlsStream {
   Buffer incoming_;
   std::span<const std::byte> unread_;
   size_t undecrypted_ = 0;
+  Buffer gathered_;
+  size_t gathered_bytes_ = 0;
   Buffer outgoing_;
   size_t written_ = 0;
   size_t sent_ = 0;
