@@ -30,6 +30,8 @@ constexpr double kGainPerSecond = 100e6;  // for each host
 constexpr double kMostAhead = 1.4;        // the most that the rate may be, over what is delivered
 
 constexpr Duration kWindowAhead = 3ms;  // the window covers this long, in case a thread is late
+constexpr Duration kLongestWindow = 16ms;
+constexpr double kWindowOfFullFrames = kMiB;
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
 constexpr double kPatientBytes = 768 * kKiB;
@@ -371,7 +373,14 @@ uint64_t Pacer::window_pages() const {
   const bool competes = window_.has_value();
   const Duration empty = delivered_ > 0 ? path_.least_round_trip : 0ns;
   const Duration ahead = kWindowAhead + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
-  return static_cast<uint64_t>(std::min(rate_, 2 * delivered_) * to_seconds(ahead)) / kPageBytes;
+  const double rate = std::min(rate_, 2 * delivered_);
+  double bytes = rate * to_seconds(ahead);
+  // A fetch costs both hosts about as much CPU whatever its size, so a settled pacer leaves room
+  // for large ones. Their answers wait in the source's socket, and not in the network.
+  if (!competes && !std::holds_alternative<Startup>(state_)) {
+    bytes = std::max(bytes, std::min(rate * to_seconds(kLongestWindow), kWindowOfFullFrames));
+  }
+  return static_cast<uint64_t>(bytes) / kPageBytes;
 }
 
 }  // namespace ferry::migration
