@@ -1,4 +1,5 @@
 #include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -38,7 +39,16 @@ auto run_and_wait(net::Reactor& reactor, Task task) {
   return result.get();
 }
 
+// Changing any mapping waits for every thread that is reserving memory, which can take milliseconds
+// for each huge page. So the heaps grow in rare, large steps, and hold the lanes' buffers too.
+// Pages that are never used cost nothing.
+void keep_heaps_from_remapping() {
+  ::mallopt(M_TOP_PAD, 16 * kMiB);
+  ::mallopt(M_MMAP_THRESHOLD, kMiB);
+}
+
 sigset_t prepare_process() {
+  keep_heaps_from_remapping();
   ::umask(077);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
