@@ -10,6 +10,7 @@ namespace {
 using wire::Fetch;
 
 bool lie_within(const PageRanges& ranges, const PageRanges& bounds) {
+  if (ranges == bounds) return true;  // as it is unless some pages were zeros
   return std::ranges::all_of(ranges, [&](const PageRange& range) {
     uint64_t covered = 0;
     for (const PageRange& bound : bounds) {
@@ -67,7 +68,8 @@ Fetch Puller::ask(Fetch::Kind kind, uint32_t lane, PageRanges pages) {
   encode_ranges(pages, *fetch.mutable_ranges());
   fetch.mutable_settled()->Add(settled_.begin(), settled_.end());
   settled_.clear();
-  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages)});
+  const uint64_t page_count = count_pages(pages);
+  questions_.emplace(fetch.id(), Question{kind, lane, std::move(pages), page_count});
   return fetch;
 }
 
@@ -135,7 +137,7 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
     return fail("pages that nobody asked for");
   }
   Question& question = found->second;
-  const uint64_t asked_pages = count_pages(question.pages);
+  const uint64_t asked_pages = question.page_count;
   const uint64_t data_pages = count_pages(data);
   if (question.kind == Fetch::REVIEW) {
     if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
@@ -266,7 +268,7 @@ Duration Puller::waiting(Time now) const {
 uint64_t Puller::pages_in_flight(uint32_t lane) const {
   uint64_t pages = 0;
   for (const auto& [id, question] : questions_) {
-    if (question.lane == lane && !question.answered) pages += count_pages(question.pages);
+    if (question.lane == lane && !question.answered) pages += question.page_count;
   }
   return pages;
 }

@@ -66,6 +66,7 @@ class Puller {
     wire::Fetch::Kind kind;
     uint32_t lane;
     PageRanges pages;
+    uint64_t page_count;
     bool answered = false;
   };
   struct Wait {
