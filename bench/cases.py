@@ -1,5 +1,6 @@
 """What is measured, and on what."""
 
+import json
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -33,18 +34,18 @@ SYSTEMS = {
 
 @dataclass(frozen=True)
 class Case:
-    name: str  # of its scenario
+    name: str  # of its scenario too, unless that is given
     systems: str
     figures: str  # those that its table shows
     rounds: int = 3
-
-    @property
-    def path(self):
-        return system.REPOSITORY / "scenarios" / f"{self.name}.json"
+    scenario: str | None = None
+    faults: list | None = None  # instead of the scenario's
 
     @cached_property
     def plan(self):
-        return Plan.load(self.path)
+        path = system.REPOSITORY / "scenarios" / f"{self.scenario or self.name}.json"
+        document = json.loads(path.read_text())
+        return Plan(document if self.faults is None else document | {"faults": self.faults})
 
 
 @dataclass(frozen=True)
@@ -76,7 +77,10 @@ class Trial:
 _ONE_GUEST = (
     "split_s.mean job_s fault_wait_us.p50 fault_wait_us.p99 blackout_ms.p50 agent_cpu_s_per_gib"
 )
-_STORM = "resume_s.max unblock_s.max reconcile_bytes.max job_s agent_cpu_s_per_gib agent_rss_mib"
+_STORM = (
+    "resume_s.max unblock_s.max reconcile_bytes.max job_s agent_cpu_s_per_gib agent_rss_mib"
+    " agent_mib_per_migration"
+)
 _BUSY = (
     "cross_traffic_share cross_flow_mbit stall_s.mean stall_s.p99 fault_wait_us.p50"
     " fault_wait_us.p99 job_s"
@@ -89,6 +93,21 @@ _HYBRID = (
 _BITS = "stall_s.mean lost_work_s.mean job_s"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
 
+# The main job's own faults come at fixed shares of its progress, where a hybrid move is nearly
+# always in pre-copy. These are the same outages of the data path, at the worst moments and at any.
+_OUTAGES = (
+    {"do": "flap", "target": "source", "down_s": 2, "up_s": 2, "for_s": 12},
+    {"do": "switch_reboot", "target": "source_rack", "for_s": 25},
+    {"do": "cut", "target": "migration", "for_s": 6},
+    {"do": "crash", "target": "destination", "for_s": 3},
+)
+_AT_SPLITS = [
+    outage | {"when": {"phase": "postcopy", "nth": nth}}
+    for outage, nth in zip(_OUTAGES, (9, 30, 42, 51))
+]
+# A series always has one fault, and with so long a gap it has no second.
+_AT_RANDOM = [outage | {"when": {"mean_gap_s": 1e4, "until_s": 50}} for outage in _OUTAGES]
+
 CASES = {
     case.name: case
     for case in (
@@ -96,9 +115,12 @@ CASES = {
             "main-job",
             "first previous previous-hybrid ferry hybrid",
             "stall_s.mean stall_s.p99 outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
-            " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib",
+            " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib"
+            " agent_mib_per_migration",
             rounds=10,
         ),
+        Case("main-job-at-random", "ferry hybrid", _OUTAGE, 10, "main-job", _AT_RANDOM),
+        Case("main-job-at-splits", "ferry hybrid", _OUTAGE, 3, "main-job", _AT_SPLITS),
         Case(
             "main-job-fallback",
             "previous ferry",

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from bench import outages
+from bench import footprint, outages
 from tests.lab import system
 from tests.lab.records import Records
 
@@ -66,6 +66,7 @@ def _run(trial, document, mode, environment):
             "violations": "; ".join(report["violations"]),
             "wire_gib": report["wire_bytes"] / 2**30,
             "outage_s.mean": outages.mean_outage_s(Records(kept)),
+            "agent_mib_per_migration": footprint.mib_per_migration(Records(kept)),
         }
 
 

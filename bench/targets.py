@@ -118,6 +118,8 @@ POSTCOPY = [
     Target("main-job", "huge_mapped_percent.mean", "worst", 95),
     Target("one-guest-500m", "agent_cpu_s_per_gib", "median", 5),
     Target("storm-300", "agent_cpu_s_per_gib", "median", 10),
+    Target("storm-300", "agent_mib_per_migration", "median", 2),
+    Target("main-job", "agent_mib_per_migration", "median", 2),
     Target("big-guest", "time_over_bound", "median", 1.4),
     Target("big-guest", "huge_mapped_percent.mean", "worst", 95),
     Target("uneven-drain", "time_over_bound", "median", 1.15),
