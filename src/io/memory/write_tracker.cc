@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 
@@ -48,6 +49,14 @@ constexpr unsigned long kPagemapScan = _IOWR('f', 16, ScanRequest);
 // Each call holds the process's mapping lock, which the guest's other threads may be waiting for.
 constexpr uint64_t kBytesPerCall = 64 * kMiB;
 
+// A scan waits for the vCPUs to flush their TLBs after every 2 MiB that they wrote to. Meanwhile
+// the link is idle and the guest dirties more, and the last scan is part of the blackout.
+size_t threads_for(uint64_t pages) {
+  constexpr uint64_t kBytesWorthAThread = 2 * kGiB;
+  const uint64_t most = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  return std::clamp<uint64_t>(pages * kPageBytes / kBytesWorthAThread, 1, most);
+}
+
 void set_bits(std::span<uint64_t> bits, migration::PageRange range) {
   migration::for_each_word(range, [&](uint64_t i, uint64_t mask) {
     // Whoever clears a bit after this look reads the page later still, and so sees the write.
@@ -75,7 +84,8 @@ WriteTracker::WriteTracker(Fd userfaultfd, Fd pagemap, uint64_t address, uint64_
     : userfaultfd_(std::move(userfaultfd)),
       pagemap_(std::move(pagemap)),
       address_(address),
-      pages_(pages) {}
+      pages_(pages),
+      crew_(std::make_unique<Crew>(threads_for(pages) - 1)) {}
 
 Result<> WriteTracker::check_kernel() { return ask_for_tracking(open_userfaultfd()); }
 
@@ -94,38 +104,43 @@ Result<WriteTracker> WriteTracker::for_process(Fd userfaultfd, Fd pagemap, uint6
 Result<> WriteTracker::start(std::span<uint64_t> dirty) {
   if (tracking_) return {};
   collect(dirty);
-  const uint64_t end = address_ + pages_ * kPageBytes;
-  uffdio_register all{.range = {address_, end - address_}, .mode = UFFDIO_REGISTER_MODE_WP};
+  uffdio_register all{.range = {address_, pages_ * kPageBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
   if (::ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &all) != 0) {
     return fail_with_errno("can't track the guest's writes");
   }
   tracking_ = true;
-  // Unlike a scan, this splits each huge mapping.
-  for (uint64_t at = address_; at < end; at += kBytesPerCall) {
-    uffdio_writeprotect part{.range = {at, std::min(kBytesPerCall, end - at)},
-                             .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-    if (::ioctl(userfaultfd_.get(), UFFDIO_WRITEPROTECT, &part) != 0) {
-      Failure failure = fail_with_errno("can't write-protect the guest's memory");
-      stop();
-      return failure;
-    }
-  }
-  return {};
+  if (for_all_parts(std::bind_front(&WriteTracker::protect, this))) return {};
+  stop();
+  return fail("can't write-protect the guest's memory");
 }
 
 void WriteTracker::collect(std::span<uint64_t> dirty) {
   FERRY_CHECK(dirty.size() >= migration::words_for(pages_));
-  if (!tracking_ || !scan(dirty)) set_bits(dirty, {0, pages_});
+  const auto scan_part = [&](uint64_t begin, uint64_t end) { return scan(begin, end, dirty); };
+  if (!tracking_ || !for_all_parts(scan_part)) set_bits(dirty, {0, pages_});
 }
 
-bool WriteTracker::scan(std::span<uint64_t> dirty) const {
+bool WriteTracker::for_all_parts(const std::function<bool(uint64_t, uint64_t)>& work) const {
+  const uint64_t bytes = pages_ * kPageBytes;
+  return crew_->all_of((bytes + kBytesPerCall - 1) / kBytesPerCall, [&](size_t part) {
+    const uint64_t offset = part * kBytesPerCall;
+    return work(address_ + offset, address_ + std::min(offset + kBytesPerCall, bytes));
+  });
+}
+
+// Unlike a scan, this splits each huge mapping.
+bool WriteTracker::protect(uint64_t begin, uint64_t end) const {
+  uffdio_writeprotect part{.range = {begin, end - begin}, .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+  return ::ioctl(userfaultfd_.get(), UFFDIO_WRITEPROTECT, &part) == 0;
+}
+
+bool WriteTracker::scan(uint64_t begin, uint64_t end, std::span<uint64_t> dirty) const {
   std::array<PageRegion, 512> regions;  // NOLINT(*-member-init): the kernel fills it
-  const uint64_t end = address_ + pages_ * kPageBytes;
-  for (uint64_t at = address_; at < end;) {
+  for (uint64_t at = begin; at < end;) {
     // Safe: the kernel writes at most `most_regions` entries to `regions`.
     ScanRequest request{.flags = kScanProtectsMatches | kScanNeedsWpAsync,
                         .start = at,
-                        .end = std::min(at + kBytesPerCall, end),
+                        .end = end,
                         .regions = reinterpret_cast<uint64_t>(regions.data()),
                         .most_regions = regions.size(),
                         .category_mask = kPageIsWritten,

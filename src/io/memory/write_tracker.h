@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/fd.h"
 #include "base/result.h"
+#include "io/memory/crew.h"
 
 namespace ferry::memory {
 
@@ -16,7 +18,7 @@ namespace ferry::memory {
 // not see writes through another mapping, punched holes, or DMA into a page that was pinned before
 // the last collect(), as direct I/O does. Whoever uses it must rule those out.
 //
-// For one thread at a time.
+// For one thread at a time. The tracker of a large mapping has threads of its own.
 class WriteTracker {
  public:
   // Fails, with the reason, on a kernel that can't.
@@ -42,12 +44,16 @@ class WriteTracker {
 
  private:
   WriteTracker(Fd userfaultfd, Fd pagemap, uint64_t address, uint64_t pages);
-  bool scan(std::span<uint64_t> dirty) const;
+  // Calls work(begin, end) for the addresses of each part of the mapping, on several threads.
+  bool for_all_parts(const std::function<bool(uint64_t, uint64_t)>& work) const;
+  bool protect(uint64_t begin, uint64_t end) const;
+  bool scan(uint64_t begin, uint64_t end, std::span<uint64_t> dirty) const;
 
   Fd userfaultfd_;
   Fd pagemap_;
   uint64_t address_;
   uint64_t pages_;
+  std::unique_ptr<Crew> crew_;
   bool tracking_ = false;
 };
 
