@@ -242,6 +242,8 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   // lumps.
   const double excess = (round.delivered() - 1.1 * rate_) * to_seconds(round.length);
   drain.was_hiccup |= round.delivered() > 1.3 * rate_ && excess > 3 * kQueuedBytes;
+  const double yielded_s = (1 - pace_ / rate_) * to_seconds(round.length);
+  drain.vanished = !drain.lasted && to_seconds(drain.queue - queue(round)) > 2 * yielded_s;
   if (!has_queue(round)) return end_drain(drain, link, now);
   const bool can_yield_more = pace_ > kLeastRate;
   if (can_yield_more && pace_ > 0.9 * link) drain.yielding_since = now;
@@ -295,7 +297,8 @@ Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {
   if (!drain.lasted) link = 1.01 * std::max(link, delivered_);
   rate_ = std::clamp(link, pace_, std::max(rate_, pace_));
   capacity_ = std::max(rate_, 0.9 * capacity_);
-  capacity_met_at_ = now;
+  // Otherwise a host that stalls now and then would confirm any rate as the capacity, for good.
+  capacity_met_at_ = drain.vanished ? Time{} : now;
   pace_ = rate_ *= 0.99;
   return {kLeastStep};
 }

@@ -58,6 +58,7 @@ class Pacer {
     double step_before;  // Steady's
     bool grew = false;   // the queue did, after the pace was lowered
     bool was_hiccup = false;
+    bool vanished = false;       // at once, by far more than the lower pace explains
     bool lasted = false;         // for more than one round
     uint32_t futile_rounds = 0;  // in a row, in which yielding did not shrink the queue
   };
