@@ -395,3 +395,20 @@ code is gone. `answer_queue_test.cc` demands the same of the queue: the earliest
 The draft of `storm-thin-wide.json` rebooted its switch for 4 s, and expected all 40 moves to pause. But moves that have found their uplink overloaded rightly
 wait 6 s before they pause: 24 of the 40 did not pause during the reboot at 834f038, and 6 with the fix. The reboot now lasts 7 s, and the link stays thin for the
 same 16 s after it. Every expectation is unchanged, and 834f038 fails the 10 s promise in both forms.
+
+## Review of the checks that changed with the second attack from outside
+By someone who wrote neither the changes nor the code that they check.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The simulated operator waits for a patch command before its last job | yes: it took a host between two reboots for one that would stay off | yes: the job must do the same |
+| A host that claims a later leader ends no term | yes, it demanded the fault | stricter, in four forms |
+| The simulator's liar may be a former host of the guest | no | stricter: it only adds lies |
+| A frozen or killed source, and a missing socket | they demanded limits that are cured | stricter: each now demands completion, and the loss keeps a test of its own |
+| `cells-no-probe` and `deaths-in-recovery` also crash the source's agent | they demanded a loss that no longer happens | yes: a fault was added and none removed, so they still test a loss in recovery |
+| The lab's excuses for a killed source and for an orphan that seemed to run | they were right for the old design | stricter. The audit has dropped the first excuse too |
+| The Supervisor's tests of an orphan's Stop | Stop became Halt | stricter: the guest must confirm it |
+| The kernel's evidence goes by process | yes, a namesake could confirm a resume | stricter |
+| The simulator judges a canary in the poll in which it passes | yes: it counted guests that were created afterwards | yes: the demand is the same, at the moment of the decision |
+| `RationedWindow` gave way to `AnswerQueueTest` | its code is gone | yes: the same order, and the same 4 s |
+| The draft of `storm-thin-wide` reboots for 7 s, not 4 | yes: it demanded 40 pauses, which nothing promises | yes, and the outage is longer. The reviewer also ran the 4 s form without that demand: it passed, and the slowest resume took 4.1 s |

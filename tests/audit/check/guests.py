@@ -108,7 +108,8 @@ def a_loss_is_true(record):
         yield not late, f"{told(call)} that {vm} was lost, and it ran on"
         moves = [lines for lines in record.moves.values() if lines[0]["vm"] == vm]
         needed = runs[-1:] + _last_committed_to(moves, [p for p in record.processes if p.vm == vm])
-        if runs[1:] and not _arrived_whole(moves, runs[-1]):
+        was_split = runs[1:] and not _arrived_whole(moves, runs[-1])
+        if was_split and not _agent_kept_image(record, *runs[-2:], until=call.got):
             needed.append(runs[-2])
         deaths = [record.killed_at(p) for p in needed]
         excused = not runs or any(death and death < call.got for death in deaths)
@@ -122,6 +123,19 @@ def _arrived_whole(moves, process):
         for lines in moves
         for line in lines
         if line["destination"] == process.host
+    )
+
+
+def _agent_kept_image(record, source, destination, until):
+    """A guest that runs elsewhere needs only its source's image, which the agent maps too."""
+    death = record.killed_at(source)
+    if not death or death < destination.began:
+        return False
+    return not any(
+        fault.do in ("crash", "pause", "power_off")
+        and fault.time < until
+        and fault.healed + RESUME_S > death
+        for fault in record.faults_on(source.host)
     )
 
 
