@@ -412,3 +412,8 @@ By someone who wrote neither the changes nor the code that they check.
 | The simulator judges a canary in the poll in which it passes | yes: it counted guests that were created afterwards | yes: the demand is the same, at the moment of the decision |
 | `RationedWindow` gave way to `AnswerQueueTest` | its code is gone | yes: the same order, and the same 4 s |
 | The draft of `storm-thin-wide` reboots for 7 s, not 4 | yes: it demanded 40 pauses, which nothing promises | yes, and the outage is longer. The reviewer also ran the 4 s form without that demand: it passed, and the slowest resume took 4.1 s |
+## Reading the logs before they were written
+On two cores, `rolls: rules_and_the_commands_around_moves_hold_across_a_change_of_leader` counted three finished moves
+after a job of four had completed. The agents' logs, printed with the failure, had all four, and none overlapped. The test had read its copy of
+those logs as soon as the API answered, but an agent writes its log on another thread, and the test polls it every 10 ms.
+The test now waits for the fourth line, and then makes the same assertions.

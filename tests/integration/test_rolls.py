@@ -145,7 +145,9 @@ def test_rules_and_the_commands_around_moves_hold_across_a_change_of_leader():
     until(lambda: fleet.moves("&state=postcopy"), "another move")
     fleet.heal(fleet.fault("crash", "c0"))
     fleet.ends()
-    moves = [move for move in fleet.migrations.all() if move.has("finished")]
+    finished = lambda: [move for move in fleet.migrations.all() if move.has("finished")]
+    until(lambda: len(finished()) >= 4, "the agents' logs to catch up with the API")
+    moves = finished()
     spans = sorted((move.first("committed"), move.first("finished")) for move in moves)
     assert len(spans) == 4 and all(a[1] < b[0] for a, b in zip(spans, spans[1:]))
     assert all(end - start > 0.5 for start, end in spans)  # 8 MiB at 80 Mbit/s
