@@ -17,7 +17,7 @@ using HoldPoints = std::bitset<kHoldPointNames.size()>;
 struct Settings {
   Duration silence_limit = 1500ms;
   HoldPoints hold_points;
-  size_t state_part_bytes = 256 * kKiB;
+  size_t state_part_bytes = 64 * kKiB;
 };
 
 // A reason that came from outside, made short and safe to pass on.

@@ -1,6 +1,7 @@
 #include "io/memory/control_block.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "core/migration/orders.h"
 #include "wire/guest_state.h"
@@ -73,6 +74,13 @@ char* ControlBlock::state() const {
 void ControlBlock::save_state(std::string_view bytes) const {
   FERRY_CHECK(bytes.size() <= wire::kMaxStateBytes);
   header().state_bytes = bytes.copy(state(), bytes.size());
+}
+
+void ControlBlock::prepare_to_save_state() const {
+  constexpr uint64_t kUsualStateBytes = 512 * kKiB;
+  const uint64_t first_page = offset_of_set(kPageSets, pages_) / kPageBytes;
+  // Safe: these pages lie inside the mapping, and the advice changes none of their bytes.
+  ::madvise(file_.data() + first_page * kPageBytes, kUsualStateBytes, MADV_POPULATE_WRITE);
 }
 
 std::string_view ControlBlock::saved_state() const {

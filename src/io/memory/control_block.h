@@ -30,6 +30,8 @@ class ControlBlock {
 
   // The guest's state at its latest commit. Room for it costs nothing until it is used.
   void save_state(std::string_view state) const;
+  // Allocates the room that a usual state needs, which would otherwise lengthen the blackout.
+  void prepare_to_save_state() const;
   std::string_view saved_state() const;
 
  private:

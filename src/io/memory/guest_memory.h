@@ -25,8 +25,10 @@ class GuestMemory final : public migration::SourceMemory {
   const ControlBlock& control_block() const { return control_block_; }
 
   // Samples the accessed bits, to learn the guest's busy pages. Call it often while the guest runs.
-  // It is thread-safe, as are the next four.
+  // It is thread-safe, as are the next five.
   void watch(Time now) { working_set_.watch(accessed_words(), now); }
+  // The same, however recent the last sample is. Slow.
+  void sample() { working_set_.sample(accessed_words()); }
   // True if the accessed bits say nothing about the busy pages, because they are coarse or absent.
   // Slow.
   bool lacks_accessed_bits();

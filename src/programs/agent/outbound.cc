@@ -27,9 +27,16 @@ void Outbound::begin() {
   });
   poll();  // a record that an earlier agent left may already call for an end
   runtime_.background.post([self = self()] { self->survey(); });
+  if (spec().mode() != wire::POSTCOPY || !link_->samples_on_request()) return;
+  // Such a guest's bits stay set from a page's first access on. The busier a page is, the sooner
+  // that comes, and the more of these samples see it.
+  for (const Duration delay : {30ms, 50ms, 90ms}) {
+    runtime_.background.after(delay, [memory = memory_] { memory->sample(); });
+  }
 }
 
 void Outbound::survey() {
+  if (spec().vm().has_machine()) memory_->control_block().prepare_to_save_state();
   memory_->survey();
   if (memory_->image().damaged()) {
     wire::Orders::Verdict abort;
