@@ -8,6 +8,7 @@
 #include <future>
 #include <iostream>
 
+#include "base/prompt_thread.h"
 #include "io/net/controller_link.h"
 #include "io/net/fast_gcm.h"
 #include "io/net/monitoring.h"
@@ -50,6 +51,10 @@ void keep_heaps_from_remapping() {
 sigset_t prepare_process() {
   keep_heaps_from_remapping();
   ::umask(077);
+  // A device state passes through several buffers during the blackout. Memory that the allocator
+  // has kept needs no page faults, which take longer than the copying.
+  ::mallopt(M_MMAP_THRESHOLD, kMiB);
+  ::mallopt(M_TRIM_THRESHOLD, 4 * kMiB);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -89,6 +94,7 @@ bool lock_code_in_memory() {
     or_exit<void>(fail("the certificate in " + options.tls_dir.string() + " is not a host's"));
   }
   Runtime runtime(options, *credentials);
+  runtime.urgent.post(make_thread_prompt);
   net::EventLoop control_loop;
   // These two are separate threads because /metrics waits for the host's thread, which may be
   // stuck, and a resume must be accepted even then.

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <array>
 
+#include "base/prompt_thread.h"
 #include "programs/guest/machine.h"
 #include "programs/guest/sandbox.h"
 #include "programs/guest/server.h"
@@ -62,6 +63,7 @@ Failure run(const Options& options) {
       Machine::create(identity.shape, std::move(*memory), std::move(*record));
   if (!created) return fail(created.error());
   Machine& machine = **created;
+  make_thread_prompt();  // a blackout waits for this thread's answers
 
   const std::array writable = {STDERR_FILENO, machine.progress_fd(), machine.record().fd()};
   if (Result<> confined = enter_sandbox(writable, machine.page_tables().descriptors()); !confined)

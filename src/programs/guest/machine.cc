@@ -55,7 +55,6 @@ Result<> Machine::load(State state) {
   FERRY_CHECK(!is_loaded());
   if (state.shape() != shape_) return fail("the state is of a guest of another size");
   state_ = std::move(state);
-  if (memory_.is_incoming()) page_tables_.restore_huge_mappings();
   for (uint32_t vcpu = 0; vcpu < shape_.vcpus; ++vcpu) {
     record_.slot(vcpu).steps = state_.vcpus[vcpu].steps;
   }
@@ -87,6 +86,8 @@ void Machine::release() {
   if (is_halted()) record_run(Event::Kind::kRunStarts, Hold::kNone);
   phase_ = Phase::kRunning;
   gate_.open();
+  // This wakes a thread, so it waits until the blackout is over.
+  if (memory_.is_incoming() && !std::exchange(has_run_, true)) page_tables_.restore_huge_mappings();
 }
 
 void Machine::stop(Hold hold) {

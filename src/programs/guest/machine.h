@@ -60,6 +60,7 @@ class Machine {
   State state_;
   Phase phase_ = Phase::kStill;
   Hold held_for_ = Hold::kNone;
+  bool has_run_ = false;
 };
 
 }  // namespace ferry::guest

@@ -1,7 +1,6 @@
 #include "programs/guest/server.h"
 
 #include <poll.h>
-#include <sched.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -16,9 +15,9 @@ using Command = wire::GuestCommand;
 using Status = wire::GuestStatus;
 
 constexpr size_t kMaxConnections = 64;
-// Run follows Load within microseconds, and going to sleep between them would lengthen the
-// blackout.
-constexpr Duration kRunSpin = 300us;
+// On a host with a CPU to spare, Run follows Load this soon, and sleeping between them would
+// lengthen the blackout. Don't yield meanwhile: that gives the CPU away for milliseconds.
+constexpr Duration kRunSpin = 100us;
 
 }  // namespace
 
@@ -47,7 +46,6 @@ void Server::wait_and_receive() {
   const pollfd& progress = watched.emplace_back(machine_.progress_fd(), POLLIN);
   const bool expects_run = awaits_run_ && now() < loaded_at_ + kRunSpin;
   const int ready = ::poll(watched.data(), watched.size(), expects_run ? 0 : -1);
-  if (ready == 0) ::sched_yield();
   if (ready <= 0) return;
 
   for (size_t index = 0; index < connections_.size(); ++index) {

@@ -2,8 +2,10 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "base/prompt_thread.h"
 #include "programs/guest/server.h"
 #include "wire/packet.h"
 
@@ -14,7 +16,6 @@ using Command = wire::GuestCommand;
 
 constexpr size_t kMaxConnections = 64;
 constexpr size_t kMaxTasks = 256;
-constexpr uint64_t kMaxStateBytes = 64 * kMiB;
 constexpr const char* kSuperseded = "a newer agent has taken over";
 
 }  // namespace
@@ -23,6 +24,7 @@ Server::Server(Vm& vm) : vm_(vm), task_added_(::eventfd(0, EFD_CLOEXEC | EFD_NON
 
 void Server::run() {
   std::thread([this] { work(); }).detach();
+  make_thread_prompt();  // a blackout waits for both threads
   enum { kQemu, kListener, kConsole, kFirstConnection };
   int console = vm_.console().fd();
   while (true) {
@@ -86,6 +88,7 @@ bool Server::receive(const std::shared_ptr<const Connection>& connection) {
 }
 
 void Server::work() {
+  make_thread_prompt();
   while (true) {
     while (const std::optional<Task> task = take_task()) obey(*task);
     const Result<Duration> rest = vm_.tend();
@@ -132,11 +135,15 @@ Result<> Server::load(const Task& task) {
   const uint64_t bytes = task.command.load().state_file_bytes();
   if (bytes == 0) return vm_.load(task.command.load().state());
   // A state that can't be read is loaded as an empty one, which makes the VM UNLOADABLE.
-  std::string state(std::min(bytes, kMaxStateBytes), '\0');
-  const bool whole =
-      !task.fds.empty() &&
-      std::cmp_equal(::pread(task.fds[0].get(), state.data(), state.size(), 0), bytes);
-  return vm_.load(whole ? state : std::string_view());
+  const int file = task.fds.empty() ? -1 : task.fds[0].get();
+  if (std::cmp_less(::lseek(file, 0, SEEK_END), bytes)) return vm_.load({});
+  // Safe: the file is that long, and the agent that made it does not change it. Mapping it saves a
+  // copy during the blackout.
+  void* state = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, file, 0);
+  if (state == MAP_FAILED) return vm_.load({});
+  Result<> loaded = vm_.load({static_cast<const char*>(state), bytes});
+  ::munmap(state, bytes);
+  return loaded;
 }
 
 void Server::answer(const Connection& connection, const Result<>& done, std::span<const int> fds,
