@@ -114,6 +114,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A host that was retried, or whose second roll was cancelled, got guests while its first patch command still ran | the simulator, in 3 of 20,000 seeds as soon as it had a patch command | a failure is cleared only when the host has passed, and every way to that waits for the lock |
 | An orphan's loss was reported at once, but its Stop waited for the next tick, so it could run on the pages it held for 200 ms after being reported lost | chaos, once; four more runs did not show it, so this cause comes from reading the code | the Stop was sent before the report; see the next row |
 | An orphan's loss was still reported before it was known to have stopped, and a QEMU whose monitor was blocked on a page never stopped | reading | a new command, `Halt`, which needs no page, is answered first (`orphans`; [why](halting-orphans.md)) |
+| With `Halt`, an orphan whose process hung was never reported lost | an independent check | after 5 s its agent freezes it (`orphans: …is_frozen_and_then_reported_lost`) |
 | A lost VM's QEMU ran on until `ferry-qemu`, which the agent had killed, had finished exiting | reading | the agent kills the process group |
 | **A split guest was lost when its old process on the source was killed,** though the agent still mapped every page | an independent check | the image outlives the process (`guest_mishaps: the_sources_qemu_is_killed…`) |
 | A restarted source could neither resume nor abort a move while its guest hung | an independent check | it opens the guest's files through `/proc` (`endings: a_frozen_guest_on_a_restarted_source…`) |

@@ -12,8 +12,10 @@ worse: a monitor that is blocked on a page never reads the command, and the othe
 | **a command, `Halt`, that each guest answers once no vCPU can execute** | chosen |
 
 The model parks its vCPU threads in a signal handler, which also interrupts a page fault. `ferry-qemu` sends SIGSTOP to QEMU, and stays awake
-itself. The destination records that it is orphaned only after the answer, so no report, list or outcome needs a rule of its own. The price
-is that a guest which never answers is reported as troubled or presumed lost, and not as lost.
+itself. The destination records that it is orphaned only after the answer, so no report, list or outcome needs a rule of its own.
+
+We first accepted that a guest which never answers is never reported lost. An independent check showed that it then can't be deleted either, and its job
+never ends. So the third option is the fallback after 5 s, and a new agent sends SIGCONT to any split guest that does not answer it.
 
 ## A guest that can't help
 A source needs only the image, yet it got that from the guest's process, and gave it up when the process died.

@@ -417,3 +417,7 @@ On two cores, `rolls: rules_and_the_commands_around_moves_hold_across_a_change_o
 after a job of four had completed. The agents' logs, printed with the failure, had all four, and none overlapped. The test had read its copy of
 those logs as soon as the API answered, but an agent writes its log on another thread, and the test polls it every 10 ms.
 The test now waits for the fourth line, and then makes the same assertions.
+## A draft of the test of a frozen orphan
+The draft restarted the agent of a frozen orphan that ran behind `disobedient_guest.py`, and the new agent never heard from it. That rig answers from a
+child process, whereas a new agent wakes only the guest's own process, so that a frozen QEMU stays frozen. The restart is now made with a real VM whose
+`ferry-qemu` hangs. It demands the same completion, and also that QEMU is still frozen after the restart.

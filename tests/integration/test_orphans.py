@@ -1,12 +1,21 @@
 """A split guest whose source is declared dead never runs after its loss has been reported."""
 
+import os
+import signal
 import time
 from pathlib import Path
+
+import pytest
 
 from tests.integration.rigs.agents import Agents, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient, trouble
 from tests.integration.rigs.real_vms import LinuxAgents, with_linux
+
+
+def is_frozen(pid):
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    return any("State:\tT" in (thread / "status").read_text() for thread in threads)
 
 
 def declare_the_source_dead(bed, move):
@@ -64,6 +73,43 @@ def test_a_guest_that_halts_after_its_source_has_returned_runs_again():
     move.completes()
 
 
+@sandboxed
+def test_a_guest_that_ignores_halt_is_frozen_and_then_reported_lost():
+    bed = disobedient(hold=["half"])
+    move = bed.move(bed.boot(8))
+    bed.reach("half")
+    deaf = Habit(bed.b, "ignores_halt")
+    cut = declare_the_source_dead(bed, move)
+    assert move.outcome(bed.b)["result"] == "LOST"
+    assert is_frozen(move.vm.pid(bed.b))
+    deaf.end()
+    bed.b.ask({"acknowledged_outcomes": [move.id]})
+    bed.release()
+    bed.heal(cut)
+    move.wait("finished")
+    move.completes()
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@with_linux
+def test_a_real_vm_whose_ferry_qemu_hangs_is_frozen_and_then_reported_lost(restart):
+    bed = LinuxAgents(hold=["postcopy"])
+    move = bed.move(bed.boot_linux(loads=["churn"]))
+    bed.reach("postcopy")
+    os.kill(move.vm.pid(bed.b), signal.SIGSTOP)
+    cut = declare_the_source_dead(bed, move)
+    assert move.outcome(bed.b)["result"] == "LOST"
+    assert is_frozen(move.vm.qemu(bed.b))
+    if restart:
+        bed.heal(bed.fault("crash", bed.b.name))
+        until(lambda: move.vm.state(bed.b) == "ORPHANED", "the new agent to find its VM")
+        assert is_frozen(move.vm.qemu(bed.b))
+    bed.b.ask({"acknowledged_outcomes": [move.id]})
+    bed.release()
+    move.resumes(bed.heal(cut))
+    move.completes()
+
+
 @with_linux
 def test_a_real_vm_is_frozen_when_reported_lost_and_goes_on_if_the_source_returns():
     bed = LinuxAgents(hold=["postcopy"])
@@ -73,8 +119,7 @@ def test_a_real_vm_is_frozen_when_reported_lost_and_goes_on_if_the_source_return
     cut = declare_the_source_dead(bed, move)
     assert move.outcome(bed.b)["result"] == "LOST"
     reported = time.time()
-    threads = Path(f"/proc/{vm.qemu(bed.b)}/task").iterdir()
-    assert any("State:\tT" in (thread / "status").read_text() for thread in threads)
+    assert is_frozen(vm.qemu(bed.b))
     bed.heal(bed.fault("crash", bed.b.name))
     until(lambda: vm.state(bed.b) == "ORPHANED", "the new agent to find its VM")
     assert vm.record(bed.b).runs[-1].stop < reported

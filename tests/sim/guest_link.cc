@@ -37,6 +37,10 @@ void GuestLink::check_records() {
 
 void GuestLink::tick() {
   supervisor_.tick();
+  if (supervisor_.wants_freeze()) {
+    guest_.stop_by_itself();
+    supervisor_.on_frozen();
+  }
   work();
 }
 

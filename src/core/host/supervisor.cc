@@ -153,6 +153,10 @@ void Supervisor::tick() {
       (desired() == Desired::kRun && status_.run() != Status::RUNNING) ||
       (desired() == Desired::kStop && !stop_wanted_ && status_.run() == Status::RUNNING);
   wrong_ticks_ = wrong ? wrong_ticks_ + 1 : 0;
+  const bool unhalted =
+      pending(Request::kHalt) || (must_halt() && status_.run() == Status::RUNNING);
+  unhalted_ticks_ = unhalted ? unhalted_ticks_ + 1 : 0;
+  freeze_wanted_ |= unhalted_ticks_ >= kOverdueTicks;
   for (const Request request : {Request::kTrack, Request::kStop, Request::kLoad}) {
     std::optional<Pending>& asked = pending(request);
     if (!asked) continue;
@@ -161,6 +165,10 @@ void Supervisor::tick() {
       answer(request, Kind::kOverdue, link_error_.empty() ? "it does not answer" : link_error_);
     }
   }
+}
+
+void Supervisor::on_frozen() {
+  if (pending(Request::kHalt)) answer(Request::kHalt, Kind::kDone, "");
 }
 
 Supervisor::Work Supervisor::poll() {
@@ -179,6 +187,7 @@ Supervisor::Work Supervisor::poll() {
   }
 
   Work work{.replies = std::exchange(replies_, {})};
+  work.thaw = !must_halt() && std::exchange(freeze_wanted_, false);
   if (link_ == Link::kDown && std::exchange(may_connect_, false)) {
     link_ = Link::kConnecting;
     work.connect = true;

@@ -47,6 +47,7 @@ class Supervisor {
   struct Work {
     // Replaces any connection, and is answered by on_connected() or on_disconnected().
     bool connect = false;
+    bool thaw = false;  // undoes a freeze
     std::optional<wire::GuestCommand> command;
     std::vector<std::function<void()>> replies;  // to be run in order, outside any lock
   };
@@ -69,6 +70,10 @@ class Supervisor {
   // command was awaiting an answer.
   Result<> on_status(wire::GuestStatus status);
   void tick();
+  // After a tick: true if the guest has ignored Halt for so long that its process must be frozen
+  // from outside. on_frozen() says that this has taken effect.
+  bool wants_freeze() const { return freeze_wanted_ && must_halt(); }
+  void on_frozen();
   Work poll();
 
   wire::GuestCondition condition() const;
@@ -108,6 +113,8 @@ class Supervisor {
   std::array<std::optional<Pending>, 6> pending_;  // by request
   bool stop_wanted_ = false;
   bool halt_wanted_ = false;
+  bool freeze_wanted_ = false;
+  uint32_t unhalted_ticks_ = 0;
   bool tracking_wanted_ = false;
   bool tracking_withdrawn_ = false;
   bool sample_considered_ = false;  // for the move that is now offered

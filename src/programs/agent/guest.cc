@@ -114,7 +114,7 @@ Result<Process> Guest::spawn(const std::string& workload) const {
 }
 
 void Guest::watch(Process process) {
-  process_ = std::move(process);
+  process_ = std::make_shared<Process>(std::move(process));
   runtime_.host.watch(process_->fd(), EPOLLIN, [this, self = shared_from_this()] {
     runtime_.host.forget(process_->fd());
     process_->reap();

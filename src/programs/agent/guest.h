@@ -60,7 +60,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Machine& machine_;
   Runtime& runtime_;
   const std::filesystem::path folder_;
-  std::optional<Process> process_;
+  std::shared_ptr<const Process> process_;
   // For a guest that an earlier agent left, both are null until it has attached. An incoming
   // guest that was refused for lack of room has only the control block.
   std::shared_ptr<memory::GuestMemory> memory_;

@@ -19,9 +19,11 @@ void take_state_file(wire::GuestStatus& status, const std::vector<Fd>& fds) {
 }  // namespace
 
 GuestLink::GuestLink(Runtime& runtime, std::filesystem::path socket_path,
+                     std::shared_ptr<const Process> process,
                      std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status)
     : runtime_(runtime),
       socket_path_(std::move(socket_path)),
+      process_(std::move(process)),
       block_(std::move(block)),
       supervisor_(block_->inbound(), block_->outbound(), std::move(status)) {}
 
@@ -61,6 +63,7 @@ void GuestLink::check_records() {
 void GuestLink::tick() {
   const MutexLock lock(mutex_);
   supervisor_.tick();
+  if (supervisor_.wants_freeze() && process_->freeze()) supervisor_.on_frozen();
   reply_later(work());
 }
 
@@ -83,6 +86,7 @@ GuestLink::Replies GuestLink::work() {
   while (!closed_) {
     host::Supervisor::Work next = supervisor_.poll();
     std::ranges::move(next.replies, std::back_inserter(replies));
+    if (next.thaw) process_->thaw();
     if (next.connect) {
       hang_up();
       Result<Fd> socket = wire::connect_to_path(socket_path_, SOCK_SEQPACKET | SOCK_NONBLOCK);

@@ -3,6 +3,7 @@
 #include "base/mutex.h"
 #include "core/host/supervisor.h"
 #include "io/memory/control_block.h"
+#include "programs/agent/process.h"
 #include "programs/agent/runtime.h"
 
 namespace ferry::agent {
@@ -14,6 +15,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
  public:
   // `status` is the guest's answer to Attach.
   GuestLink(Runtime& runtime, std::filesystem::path socket_path,
+            std::shared_ptr<const Process> process,
             std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status);
 
   // Starts with the connection on which Attach was answered, if it was.
@@ -44,6 +46,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
 
   Runtime& runtime_;
   const std::filesystem::path socket_path_;
+  const std::shared_ptr<const Process> process_;
   const std::shared_ptr<const memory::ControlBlock> block_;
   host::RecordWatcher records_{block_->inbound(), block_->outbound()};
   Mutex mutex_;

@@ -56,7 +56,8 @@ void Guest::on_attach_answer(Fd& socket) {
     if (received != wire::Transfer::kClosed) runtime_.counters.add(Counter::kBadGuestMessages);
     return machine_.host().on_unreachable(weak_from_this(), taken.error());
   }
-  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(status));
+  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", process_, block_,
+                                      std::move(status));
   link_->open(std::move(socket));
   machine_.host().on_attached(shared_from_this());
 }
@@ -73,6 +74,8 @@ void Guest::attach_without_answer() {
   if (!adopted) return;
   const migration::SourceRecord& outbound = (*adopted)->control_block().outbound();
   const migration::DestinationPhase arrival = (*adopted)->control_block().inbound().phase;
+  // The last agent may have frozen it, and has then left a Halt in its socket.
+  if (arrival == migration::DestinationPhase::kStarted) process_->thaw_alone();
   const bool is_whole = arrival == migration::DestinationPhase::kNone ||
                         arrival == migration::DestinationPhase::kFinished ||
                         arrival == migration::DestinationPhase::kCompleted;
@@ -82,7 +85,8 @@ void Guest::attach_without_answer() {
   set_memory(machine_.share(std::move(*adopted)));
   wire::GuestStatus unknown;
   unknown.set_hung(true);
-  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", block_, std::move(unknown));
+  link_ = std::make_shared<GuestLink>(runtime_, folder_ / "socket", process_, block_,
+                                      std::move(unknown));
   link_->open(Fd());
   machine_.host().on_attached(shared_from_this());
 }

@@ -1,16 +1,22 @@
 #include "programs/agent/process.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
 #include <csignal>
+#include <iterator>
+#include <sstream>
 
 #include "base/check.h"
+#include "base/files.h"
+#include "base/stopped_process.h"
 
 // The C library's clone() under its other name, which ThreadSanitizer doesn't take for a fork.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -88,12 +94,26 @@ Result<std::optional<Process>> Process::find(pid_t pid) {
   return fail_with_errno("can't open a process");
 }
 
-// A real VM's QEMU would otherwise run on until its parent had finished exiting. The process has
-// just been seen to exist, so its id still names its own group.
-void Process::kill() const {
-  if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) ::kill(-pid_, SIGKILL);
-  ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0);
+// The process has just been seen to exist, so its id still names its own group.
+void Process::signal_group(int signal) const {
+  if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) ::kill(-pid_, signal);
+  ::syscall(SYS_pidfd_send_signal, fd(), signal, nullptr, 0);
 }
+
+// A real VM's QEMU would otherwise run on until its parent had finished exiting.
+void Process::kill() const { signal_group(SIGKILL); }
+
+bool Process::freeze() const {
+  signal_group(SIGSTOP);
+  std::istringstream children(
+      read_file(fmt::format("/proc/{0}/task/{0}/children", pid_)).value_or(""));
+  return has_a_stopped_thread(pid_) &&
+         std::all_of(std::istream_iterator<pid_t>(children), {}, has_a_stopped_thread);
+}
+
+void Process::thaw() const { signal_group(SIGCONT); }
+
+void Process::thaw_alone() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGCONT, nullptr, 0); }
 
 int Process::reap() const {
   siginfo_t info{};

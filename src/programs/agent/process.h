@@ -30,11 +30,18 @@ class Process {
   pid_t pid() const { return pid_; }
   // Kills its whole process group.
   void kill() const;
+  // Sends its group SIGSTOP, and gives true if it and its children have stopped by now.
+  bool freeze() const;
+  void thaw() const;
+  // Leaves its children frozen.
+  void thaw_alone() const;
   // Once it has ended: its exit code, or -1 if it was killed or is not our child.
   int reap() const;
 
  private:
   Process(Fd fd, pid_t pid) : fd_(std::move(fd)), pid_(pid) {}
+
+  void signal_group(int signal) const;
 
   Fd fd_;
   pid_t pid_;

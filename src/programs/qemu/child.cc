@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/files.h"
+#include "base/stopped_process.h"
 #include "base/units.h"
 #include "programs/qemu/confinement.h"
 #include "programs/qemu/preload.h"
@@ -67,16 +67,6 @@ Result<> renumber(const std::vector<Fd>& fds, int output) {
   // Close the rest, so that QEMU gets neither the agent's socket nor the control block.
   moved = moved && ::close_range(kFirstPassedFd + count, ~0U, 0) == 0;
   return moved ? Result<>() : fail_with_errno("can't pass descriptors to QEMU");
-}
-
-bool has_a_stopped_thread(pid_t pid) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
-       !error && thread != end; thread.increment(error)) {
-    const std::string status = read_file(thread->path() / "status").value_or("");
-    if (status.find("\nState:\tT") != std::string::npos) return true;
-  }
-  return false;
 }
 
 std::string name_of(int fd) { return fmt::format("/proc/self/fd/{}", fd); }
@@ -192,8 +182,6 @@ Result<> Child::advise(uint64_t address, uint64_t bytes, int advice) const {
   return fail(fmt::format("madvise in QEMU: {}", std::strerror(error)));
 }
 
-// The first thread to take the signal makes every other stop before it can leave the kernel. We
-// can't wait for them all, because one that faulted inside a system call stays there.
 Result<> Child::freeze() const {
   ::syscall(SYS_pidfd_send_signal, exit_fd(), SIGSTOP, nullptr, 0);
   const Time give_up_at = now() + 1s;
