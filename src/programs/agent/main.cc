@@ -51,10 +51,6 @@ void keep_heaps_from_remapping() {
 sigset_t prepare_process() {
   keep_heaps_from_remapping();
   ::umask(077);
-  // A device state passes through several buffers during the blackout. Memory that the allocator
-  // has kept needs no page faults, which take longer than the copying.
-  ::mallopt(M_MMAP_THRESHOLD, kMiB);
-  ::mallopt(M_TRIM_THRESHOLD, 4 * kMiB);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
