@@ -48,6 +48,14 @@ tcp_info tcp_info_of(int socket) {
   return info;
 }
 
+// When either host stalls for a moment, TCP sends again what had arrived all along. The receiver
+// reports such duplicates (RFC 2883), and they are no sign of congestion.
+uint64_t bytes_really_lost(const tcp_info& info) {
+  if (info.tcpi_dsack_dups >= info.tcpi_total_retrans) return 0;
+  const uint64_t average_bytes = info.tcpi_bytes_retrans / info.tcpi_total_retrans;
+  return average_bytes * (info.tcpi_total_retrans - info.tcpi_dsack_dups);
+}
+
 // The pacer decides the rate, so the kernel should be in its way as little as possible. BBR's own
 // pacing costs time, and CUBIC ends its slow start at the first queue, and then stays small beside
 // a flow that came earlier. Every kernel has Reno.
@@ -125,9 +133,10 @@ Lane::Statistics Lane::statistics() {
   const tcp_info info = tcp_info_of(stream_->fd());
   const Duration usual = info.tcpi_rtt * 1us;
   const Duration least = std::min(info.tcpi_rtt, info.tcpi_min_rtt) * 1us;
+  const uint64_t lost = std::max(lost_bytes_, bytes_really_lost(info));
   return {usual, least, take_samples(usual, least),
           info.tcpi_bytes_acked - std::exchange(acknowledged_bytes_, info.tcpi_bytes_acked),
-          info.tcpi_bytes_retrans - std::exchange(retransmitted_bytes_, info.tcpi_bytes_retrans)};
+          lost - std::exchange(lost_bytes_, lost)};
 }
 
 Duration Lane::usual_round_trip() const {

@@ -57,7 +57,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
     // Since the last call:
     Stopwatch::Samples samples;  // or, if the lane isn't timed, one of the usual length
     uint64_t acknowledged_bytes;
-    uint64_t retransmitted_bytes;
+    uint64_t lost_bytes;
   };
   Statistics statistics();
   Duration usual_round_trip() const;
@@ -95,7 +95,7 @@ class Lane : public std::enable_shared_from_this<Lane> {
 
   std::deque<Outgoing> queue_;
   size_t next_span_ = 0;  // in the first queued frame
-  uint64_t retransmitted_bytes_ = 0;
+  uint64_t lost_bytes_ = 0;
   uint64_t acknowledged_bytes_ = 0;
   uint64_t looks_without_samples_ = 0;
   uint64_t pace_ = 0;

@@ -128,7 +128,7 @@ void Outbound::on_frame(LaneId lane, net::Lane& connection, const wire::Frame& f
   if (is_worth_a_sample(lane, frame.message)) {
     const net::Lane::Statistics tcp = connection.statistics();
     sample = {.delivered_bytes = tcp.acknowledged_bytes,
-              .lost_bytes = tcp.retransmitted_bytes,
+              .lost_bytes = tcp.lost_bytes,
               .round_trips = tcp.samples.count,
               .quickest = tcp.samples.quickest,
               .average = tcp.usual_round_trip,
