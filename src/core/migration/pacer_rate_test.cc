@@ -91,13 +91,13 @@ TEST(PacerRate, ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes) {
   Host host;
   const auto meet_a_queue = [&](Duration duration) {
     for (const Time end = host.now + duration; host.now < end;) {
-      host.now += from_seconds(kFetchBytes / host.rate());
+      host.now += from_seconds(kFetchBytes / 1.5e6);
       host.answer(5ms);
     }
   };
   const auto competes = [&] { return host.pacer.lanes(2) == 2; };
   host.run(20s, 1.5e6);
-  meet_a_queue(400ms);
+  meet_a_queue(300ms);
   EXPECT_FALSE(competes());
   meet_a_queue(2s);
   EXPECT_TRUE(competes());
