@@ -19,22 +19,12 @@ void Budget::set_wall_clock_offset(Duration offset) {
 
 bool Budget::is_rationed(Time now) const {
   const MutexLock held(mutex_);
-  return ration_.rate(now).has_value();
+  return rations_.pool().rate(now).has_value();
 }
 
 bool Budget::is_overloaded(Time now) const {
   const MutexLock held(mutex_);
-  return ration_.is_needed(now);
-}
-
-uint32_t Budget::rationed(Time now) const {
-  const auto is_active = [&](const Share* share) { return now < share->heard_at_ + kHeardLately; };
-  return std::max<uint32_t>(std::ranges::count_if(shares_, is_active), 1);
-}
-
-void Budget::wake_first(const Share* but) const {
-  const auto* first = static_cast<const Share*>(queue_.first());
-  if (first != nullptr && first != but && first->wake_) first->wake_();
+  return rations_.pool().is_needed(now);
 }
 
 Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(std::move(path)) {
@@ -45,7 +35,7 @@ Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(
 Budget::Share::~Share() {
   const MutexLock held(budget_.mutex_);
   std::erase(budget_.shares_, this);
-  budget_.queue_.remove(this);
+  leave_path();
   std::erase_if(budget_.paths_, [this](const auto& path) {
     return path.second.recorded_at + kKnowledgeLifetime < sent_at_;
   });
@@ -79,47 +69,79 @@ void Budget::Share::record(const Knowledge& knowledge, Time now) {
 
 void Budget::Share::change_path(std::string path) {
   const MutexLock held(budget_.mutex_);
+  leave_path();
   path_ = std::move(path);
+}
+
+void Budget::Share::leave_path() {
+  for (AnswerQueue* queue : budget_.rations_.queues(path_)) queue->remove(this);
+  const auto stays = [this](const Share* share) { return share != this && share->path_ == path_; };
+  if (std::ranges::none_of(budget_.shares_, stays)) budget_.rations_.forget(path_);
+}
+
+Rations::Limit& Budget::Share::limit(Time now) const { return budget_.rations_.of(path_, now); }
+
+uint32_t Budget::Share::rationed(Time now) const {
+  const Rations::Limit& ours = limit(now);
+  if (!ours.ration.rate(now)) return 1;
+  uint32_t count = 1;
+  for (const Share* share : budget_.shares_) {
+    count += share != this && now < share->heard_at_ + kHeardLately &&
+             &budget_.rations_.of(share->path_, now) == &ours;
+  }
+  return count;
 }
 
 void Budget::Share::on_resumed(Time now) {
   const MutexLock held(budget_.mutex_);
   heard_at_ = now;
-  budget_.ration_.expect_crowd(now);
+  budget_.rations_.on_resumed(path_, now);
 }
 
 void Budget::Share::on_sample(const LaneSample& sample, Time now) {
   const MutexLock held(budget_.mutex_);
   heard_at_ = now;
-  budget_.ration_.on_sample(sample, budget_.rationed(now), now);
+  budget_.rations_.on_sample(path_, sample, rationed(now), now);
 }
 
 std::optional<uint64_t> Budget::Share::ration(Time now) const {
   const MutexLock held(budget_.mutex_);
-  const std::optional<double> rate = budget_.ration_.rate(now);
+  const std::optional<double> rate = limit(now).ration.rate(now);
   if (!rate) return std::nullopt;
-  return static_cast<uint64_t>(*rate) / budget_.rationed(now) + 1;
+  return static_cast<uint64_t>(*rate) / rationed(now) + 1;
+}
+
+bool Budget::Share::is_overloaded(Time now) const {
+  const MutexLock held(budget_.mutex_);
+  return limit(now).ration.is_needed(now);
 }
 
 std::optional<Time> Budget::Share::ask_to_send(const AnswerQueue::Answer& answer, Time now) {
   const MutexLock held(budget_.mutex_);
-  const std::optional<double> rate = budget_.ration_.rate(now);
-  if (!rate) budget_.queue_.remove(this);
-  const auto again_at =
-      rate ? budget_.queue_.ask(this, answer, *rate, budget_.rationed(now), now) : std::nullopt;
-  if (!again_at) budget_.wake_first(this);
+  auto& [ration, queue] = limit(now);
+  const std::optional<double> rate = ration.rate(now);
+  if (!rate) return std::nullopt;
+  const std::optional<Time> again_at = queue.ask(this, answer, *rate, rationed(now), now);
+  if (!again_at) wake_first(queue);
   return again_at;
 }
 
 void Budget::Share::on_receipt(uint64_t fetch) {
   const MutexLock held(budget_.mutex_);
-  budget_.queue_.on_receipt(this, fetch);
-  budget_.wake_first(this);
+  for (AnswerQueue* queue : budget_.rations_.queues(path_)) {
+    queue->on_receipt(this, fetch);
+    wake_first(*queue);
+  }
+}
+
+void Budget::Share::wake_first(const AnswerQueue& queue) const {
+  const auto* first = static_cast<const Share*>(queue.first());
+  if (first != nullptr && first != this && first->wake_) first->wake_();
 }
 
 void Budget::Share::leave_queue() {
   const MutexLock held(budget_.mutex_);
-  budget_.queue_.remove(this);
+  for (AnswerQueue* queue : budget_.rations_.queues(path_)) queue->remove(this);
 }
 
 void Budget::Share::set_wake(std::function<void()> wake) {

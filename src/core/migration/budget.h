@@ -7,8 +7,7 @@
 
 #include "base/mutex.h"
 #include "base/units.h"
-#include "core/migration/answer_queue.h"
-#include "core/migration/ration.h"
+#include "core/migration/rations.h"
 
 namespace ferry::migration {
 
@@ -18,7 +17,7 @@ enum class Priorities { kDetect, kHonoured, kIgnored };
 // What the pacers of one host share, as in the Congestion Manager (RFC 3124). It counts the
 // migrations that are sending, so that together they take one flow's share. It keeps what is known
 // of the path to each other host, so that a new migration need not measure it again. And it holds
-// the host's ration, and the queue for it. None of this needs to survive a crash. Thread-safe.
+// the host's rations. None of this needs to survive a crash. Thread-safe.
 class Budget {
  public:
   struct Knowledge {
@@ -48,8 +47,9 @@ class Budget {
 
     void on_resumed(Time now);
     void on_sample(const LaneSample& sample, Time now);
-    // This migration's part of the host's ration, if there is one.
+    // This migration's part of its ration, if it has one.
     std::optional<uint64_t> ration(Time now) const;
+    bool is_overloaded(Time now) const;
     // As AnswerQueue::ask(). With no ration, every answer may go at once.
     std::optional<Time> ask_to_send(const AnswerQueue::Answer& answer, Time now);
     void on_receipt(uint64_t fetch);
@@ -58,13 +58,18 @@ class Budget {
     // sooner than ask_to_send() said.
     void set_wake(std::function<void()> wake);
 
-    const Budget& budget() const { return budget_; }
     Priorities priorities() const { return budget_.priorities_; }
     // The next multiple of `period` on the wall clock, which all hosts roughly agree on.
     Time next_beat(Duration period, Time now) const;
 
    private:
     friend class Budget;
+
+    Rations::Limit& limit(Time now) const FERRY_REQUIRES(budget_.mutex_);
+    // How many migrations its ration is divided among.
+    uint32_t rationed(Time now) const FERRY_REQUIRES(budget_.mutex_);
+    void wake_first(const AnswerQueue& queue) const;
+    void leave_path() FERRY_REQUIRES(budget_.mutex_);
 
     Budget& budget_;
     // Under the budget's lock:
@@ -78,6 +83,7 @@ class Budget {
 
   // How far the wall clock is ahead of the times that the pacers are given.
   void set_wall_clock_offset(Duration offset);
+  // Whether any path is.
   bool is_rationed(Time now) const;
   bool is_overloaded(Time now) const;
 
@@ -87,16 +93,11 @@ class Budget {
     Time recorded_at;
   };
 
-  // How many migrations the ration is divided among.
-  uint32_t rationed(Time now) const FERRY_REQUIRES(mutex_);
-  void wake_first(const Share* but) const FERRY_REQUIRES(mutex_);
-
   const Priorities priorities_;
   mutable Mutex mutex_;
   std::vector<const Share*> shares_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, Entry> paths_ FERRY_GUARDED_BY(mutex_);
-  Ration ration_ FERRY_GUARDED_BY(mutex_);
-  AnswerQueue queue_ FERRY_GUARDED_BY(mutex_);
+  Rations rations_ FERRY_GUARDED_BY(mutex_);
   Duration wall_clock_offset_ FERRY_GUARDED_BY(mutex_){};
 };
 

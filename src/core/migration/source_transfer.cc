@@ -18,7 +18,7 @@ constexpr uint64_t kLeastRationedPace = 1'000'000;
 
 uint64_t Source::ration(Time now) {
   const uint64_t ration = pacer_.share().ration(now).value_or(0);
-  set_overloaded(ration != 0 && pacer_.share().budget().is_overloaded(now), now);
+  set_overloaded(ration != 0 && pacer_.share().is_overloaded(now), now);
   return ration;
 }
 
