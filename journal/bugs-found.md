@@ -37,7 +37,7 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | After a store went back in time, jobs never ended: a move outlived a guest that was being deleted, or that the store called new; a rolling job never emptied a host that the store called empty | the simulator, 6 in 60,000 | such moves end with their guests, and the host is emptied again (`DeadEnds.AMoveEnds…`, `…AHostThatTheStoreCallsEmpty…`) |
 | An old record of an aborted move was shown as completed, because its guest had since moved on | the simulator, 4 in 40,000 | a move whose end nobody can tell is forgotten (`DeadEnds.AnOldRecordOfAnAbortedMove…`) |
 | A provisional copy that an agent died while overwriting was passed by the dirty sync. No guest was at risk: a clean page is overwritten with the same bytes. But it took that argument, and a plain `memcpy` | the simulator, 5 in 40,000, as it takes a half-written page for garbage | the copy is forgotten first (`GateTest.AWarmCopyThatWasBeingOverwritten…`) |
-| A plain cut needed the full map, if a dirty sync had named provisional copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterAReview…`) |
+| A plain cut needed the full map, if a dirty sync had named provisional copies that never arrived | the simulator, 1 in 300,000 | the ledger counts them (`Ledger.AgreesAfterADirtySync…`) |
 | A cancel counted as a pause, if a bulk lane came just after the source had aborted and its closing overtook `SourceGone` | the simulator, 1 in 60,000 | the lane is left for the destination to close. Only the simulator's own version of this is tested |
 | **A stall too short for a pause made the pacer drop to 100 kB/s**, and it took ten seconds to climb back: a 4 MiB guest was split for 11 s | [chaos](../tests/lab/chaos/README.md), seed 1: a hang of 0.4 s, which the checker timed to the migration's end | a round with one long gap is dropped (`PacerTest.AStallTooShortForAPause…`) |
 | A host that reported a migration of an absurd size made the leader overflow a duration, which is undefined | the `outcomes` fuzzer, under UBSan | the size is capped there (`tests/fuzz/found/outcomes/absurd-size`) |

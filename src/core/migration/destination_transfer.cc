@@ -111,7 +111,7 @@ Result<Install> Destination::claim(const wire::Frame& frame) {
   const Result<wire::Fetch::Kind> kind = puller_.accept_answer(answer, *data);
   if (!kind) return fail(kind.error());
   if (*kind == wire::Fetch::STALE) gate_.discard_copies(*stale);
-  puller_.on_review(*good);
+  puller_.on_dirty_sync(*good);
   if (*kind == wire::Fetch::FINAL) {
     puller_.on_final(*data);
     puller_.on_final(*zeros);

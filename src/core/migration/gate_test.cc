@@ -60,7 +60,7 @@ TEST_F(GateTest, AnAbandonedInstallCanBeMadeAgain) {
   EXPECT_EQ(written_by(gate.claim(kFinal, {{0, 8}}, {}, {})), (PageRanges{{0, 8}}));
 }
 
-TEST_F(GateTest, AProvisionalCopyIsWrittenOnceAndHeldOnlyAfterItsReview) {
+TEST_F(GateTest, AProvisionalCopyIsWrittenOnceAndHeldOnlyAfterTheDirtySync) {
   gate.commit(gate.claim(kProvisional, {{0, 8}}, {}, {}));
   const Install again = gate.claim(kProvisional, {{0, 8}}, {}, {});
   EXPECT_TRUE(written_by(again).empty() && held().empty());
@@ -68,13 +68,13 @@ TEST_F(GateTest, AProvisionalCopyIsWrittenOnceAndHeldOnlyAfterItsReview) {
   EXPECT_EQ(held(), (PageRanges{{4, 8}}));
 }
 
-TEST_F(GateTest, AProvisionalCopyThatACrashMayHaveTornIsNotPassedByAReview) {
+TEST_F(GateTest, AProvisionalCopyThatACrashMayHaveTornIsNotPassedByADirtySync) {
   gate.commit(gate.claim(kProvisional, {{0, 8}}, {}, {}));
   gate.claim(kFinal, {{2, 3}}, {}, {});
   EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 8}}).good, (PageRanges{{0, 2}, {3, 8}}));
 }
 
-TEST_F(GateTest, AProvisionalCopyThatWasBeingOverwrittenInACrashPassesNoReview) {
+TEST_F(GateTest, AProvisionalCopyThatWasBeingOverwrittenInACrashPassesNoDirtySync) {
   gate.commit(gate.claim(kProvisional, {{0, 4}}, {}, {}));
   gate.claim(kFinal, {{1, 2}}, {}, {});
   EXPECT_EQ(open_gate().claim(kFinal, {}, {}, {{0, 4}}).good, (PageRanges{{0, 1}, {2, 4}}));

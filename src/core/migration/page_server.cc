@@ -6,7 +6,7 @@ namespace ferry::migration {
 namespace {
 
 constexpr size_t kMaxUnsettled = 1024;
-constexpr size_t kRangesInReview = 4096;
+constexpr size_t kRangesInGoodList = 4096;
 constexpr size_t kRangesInStaleList = 16384;
 
 }  // namespace
@@ -26,11 +26,11 @@ Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& ans
     list_stale(asked->front(), answer);
     return PageRanges{};
   }
-  if (fetch.kind() == wire::Fetch::REVIEW) {
+  if (fetch.kind() == wire::Fetch::GOOD) {
     const PageRange range = asked->front();
     PageRanges good =
-        find_runs(range, [this](uint64_t i) { return clean_word(i); }, kRangesInReview);
-    answer.set_reviewed_to(good.size() < kRangesInReview ? range.end : good.back().end);
+        find_runs(range, [this](uint64_t i) { return clean_word(i); }, kRangesInGoodList);
+    answer.set_synced_to(good.size() < kRangesInGoodList ? range.end : good.back().end);
     encode_ranges(good, *answer.mutable_good());
     unsettled_[fetch.id()] = std::move(good);
     return PageRanges{};
@@ -53,7 +53,7 @@ Result<PageRanges> PageServer::answer(const wire::Fetch& fetch, wire::Pages& ans
 void PageServer::list_stale(PageRange range, wire::Pages& answer) const {
   const auto is_stale = [this](uint64_t i) { return copied_.word(i) & memory_.dirty_word(i); };
   const PageRanges stale = find_runs(range, is_stale, kRangesInStaleList);
-  answer.set_reviewed_to(stale.size() < kRangesInStaleList ? range.end : stale.back().end);
+  answer.set_synced_to(stale.size() < kRangesInStaleList ? range.end : stale.back().end);
   encode_ranges(stale, *answer.mutable_stale());
 }
 

@@ -29,7 +29,7 @@ Puller::Puller(const wire::MigrationSpec& spec, const Gate& gate)
       window_(spec.bandwidth_mbit()),
       final_order_(FetchOrder::busy_first({}, image_pages_)),
       hybrid_(spec.mode() == wire::HYBRID),
-      reviewed_to_(hybrid_ ? 0 : image_pages_) {}
+      synced_to_(hybrid_ ? 0 : image_pages_) {}
 
 void Puller::on_busy_pages(const PageRanges& busy) {
   final_order_ = FetchOrder::busy_first(busy, image_pages_);
@@ -117,13 +117,13 @@ std::optional<Fetch> Puller::next_precopy(uint32_t on_lane, Time now) {
 }
 
 std::optional<Fetch> Puller::next_final(uint32_t on_lane, Time now) {
-  if (reviewed_to_ == image_pages_) {
+  if (synced_to_ == image_pages_) {
     return next_bulk(Fetch::FINAL, final_order_, gate_.held().pages(), on_lane, now);
   }
   // The last provisional copies must be in before they are judged.
-  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::STALE) || awaits(Fetch::REVIEW))
+  if (awaits(Fetch::PROVISIONAL) || awaits(Fetch::STALE) || awaits(Fetch::GOOD))
     return std::nullopt;
-  return ask(Fetch::REVIEW, on_lane, {{reviewed_to_, image_pages_}});
+  return ask(Fetch::GOOD, on_lane, {{synced_to_, image_pages_}});
 }
 
 bool Puller::awaits(Fetch::Kind kind) const {
@@ -139,17 +139,17 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
   Question& question = found->second;
   const uint64_t asked_pages = question.page_count;
   const uint64_t data_pages = count_pages(data);
-  if (question.kind == Fetch::REVIEW) {
-    if (answer.reviewed_to() <= reviewed_to_ || answer.reviewed_to() > image_pages_) {
+  if (question.kind == Fetch::GOOD) {
+    if (answer.synced_to() <= synced_to_ || answer.synced_to() > image_pages_) {
       return fail("a dirty sync's answer has a bad range");
     }
-    reviewed_to_ = answer.reviewed_to();
+    synced_to_ = answer.synced_to();
   } else if (question.kind == Fetch::STALE) {
-    if (answer.reviewed_to() <= listed_to_ || answer.reviewed_to() > image_pages_ ||
-        !data.empty() || !answer.zeros().empty() || !answer.good().empty()) {
+    if (answer.synced_to() <= listed_to_ || answer.synced_to() > image_pages_ || !data.empty() ||
+        !answer.zeros().empty() || !answer.good().empty()) {
       return fail("a bad list of stale copies");
     }
-    listed_to_ = answer.reviewed_to();
+    listed_to_ = answer.synced_to();
   } else if (data_pages > asked_pages || !lie_within(data, question.pages) ||
              !answer.good().empty()) {
     return fail("more than was asked for");
@@ -161,7 +161,7 @@ Result<Fetch::Kind> Puller::accept_answer(const wire::Pages& answer, const PageR
   return question.kind;
 }
 
-void Puller::on_review(const PageRanges& good) {
+void Puller::on_dirty_sync(const PageRanges& good) {
   const auto lacking = [this](uint64_t i) {
     return ~gate_.held().pages().word(i) & ~gate_.provisional().word(i);
   };

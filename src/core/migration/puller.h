@@ -34,7 +34,7 @@ class Puller {
   Result<wire::Fetch::Kind> accept_answer(const wire::Pages& answer, const PageRanges& data);
 
   // The provisional copies that the source found still clean after the handover.
-  void on_review(const PageRanges& good);
+  void on_dirty_sync(const PageRanges& good);
   // The final pages in an accepted answer.
   void on_final(const PageRanges& pages);
 
@@ -91,7 +91,7 @@ class Puller {
   bool precopy_order_exhausted_ = false;
   bool again_ = false;
   uint64_t listed_to_ = image_pages_;  // in this pass, stale copies below this have been discarded
-  uint64_t reviewed_to_;               // provisional copies below this have been judged
+  uint64_t synced_to_;                 // provisional copies below this have been judged
   std::map<PageIndex, Wait> waits_;
   std::map<uint64_t, Question> questions_;
   uint64_t next_fetch_ = 0;

@@ -34,7 +34,7 @@ TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
   EXPECT_EQ(puller.blocked_vcpus(), 0U);
 }
 
-TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
+TEST(Ledger, AgreesAfterADirtySyncOfCopiesThatNeverCame) {
   constexpr uint64_t kPages = 100;
   testing::ModelMemory memory(kPages);
   PageSet copied(kPages);
@@ -44,15 +44,15 @@ TEST(Ledger, AgreesAfterAReviewOfCopiesThatNeverCame) {
   Puller puller(testing::Pair::order_for(kPages, wire::HYBRID).spec(), gate);
   memory.dirty.erase({0, kPages});
 
-  const wire::Fetch review = puller.next_final(1, Time()).value();
+  const wire::Fetch sync = puller.next_final(1, Time()).value();
   wire::Pages answer;
-  ASSERT_TRUE(server.answer(review, answer));
+  ASSERT_TRUE(server.answer(sync, answer));
   ASSERT_TRUE(puller.accept_answer(answer, {}));
   const PageRanges good = decode_ranges(answer.good(), kPages).value();
   ASSERT_EQ(good, (PageRanges{{10, 20}}));
-  puller.on_review(good);
+  puller.on_dirty_sync(good);
   gate.commit(gate.claim(false, {}, {}, good));
-  puller.settle(review.id(), Time());
+  puller.settle(sync.id(), Time());
 
   EXPECT_EQ(gate.held().missing(), kPages);
   EXPECT_TRUE(server.reconcile(puller.ledger()));
