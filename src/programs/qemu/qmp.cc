@@ -67,6 +67,10 @@ Result<Json> Qmp::call(std::string_view command, boost::json::object arguments) 
   return exchange(command, std::move(arguments), -1);
 }
 
+Result<Json> Qmp::call_and(std::string_view command, const std::function<void()>& meanwhile) {
+  return exchange(command, {}, -1, meanwhile);
+}
+
 Result<> Qmp::give_fd(std::string_view name, int fd) {
   const Result<Json> given = exchange("getfd", {{"fdname", name}}, fd);
   return given ? Result<>() : fail(given.error());
@@ -79,7 +83,8 @@ Result<> Qmp::set_migration_capability(std::string_view name, bool on) {
   return set ? Result<>() : fail(set.error());
 }
 
-Result<Json> Qmp::exchange(std::string_view command, boost::json::object arguments, int passed_fd) {
+Result<Json> Qmp::exchange(std::string_view command, boost::json::object arguments, int passed_fd,
+                           const std::function<void()>& meanwhile) {
   const int64_t id = ++last_id_;
   // Keep requests short: QEMU reads one byte in each turn of its main loop, and some are sent
   // during the blackout.
@@ -89,6 +94,7 @@ Result<Json> Qmp::exchange(std::string_view command, boost::json::object argumen
   if (!send_text(fd(), boost::json::serialize(request) + "\n", passed_fd)) {
     return fail_with_errno("can't write to QEMU's monitor");
   }
+  if (meanwhile) meanwhile();
   std::optional<Time> deadline;
   if (patience_) deadline = now() + *patience_;
   while (true) {

@@ -36,6 +36,8 @@ class Qmp {
 
   // The command's "return", or the peer's reason. Events that come first are handled meanwhile.
   Result<Json> call(std::string_view command, boost::json::object arguments = {});
+  // The same, and runs `meanwhile` between sending the command and waiting for its answer.
+  Result<Json> call_and(std::string_view command, const std::function<void()>& meanwhile);
   // Gives QEMU a descriptor, which one later command may use as "fd:NAME".
   Result<> give_fd(std::string_view name, int fd);
   Result<> set_migration_capability(std::string_view name, bool on);
@@ -46,7 +48,8 @@ class Qmp {
   Result<> read_events();
 
  private:
-  Result<Json> exchange(std::string_view command, boost::json::object arguments, int passed_fd);
+  Result<Json> exchange(std::string_view command, boost::json::object arguments, int passed_fd,
+                        const std::function<void()>& meanwhile = {});
   // The next message that has come whole, after handling it if it is an event.
   std::optional<Json> take_message();
   // Waits for more bytes. Says whether any came in time.

@@ -207,15 +207,16 @@ Result<Fd> Vm::save() {
   if (saved) saved = discard(qmp_.call("migrate", {{"uri", "fd:state"}}));
   if (saved) saved = wait_for_migration();
   // The answer comes after QEMU has acted on any reset or shutdown that a vCPU had just asked for.
-  const Json outcome = qmp_.call("query-migrate").value_or(nullptr);
+  // Only a reset could still write memory, and then the save fails.
+  const Result<Json> outcome = qmp_.call_and("query-migrate", [this] { ram_->collect_writes(); });
+  if (saved) saved = discard(outcome);
   if (!saved) {
-    const std::string detail = text_at(outcome, "/error-desc");
+    const std::string detail = text_at(outcome.value_or(nullptr), "/error-desc");
     return fail("QEMU can't save the VM: " + (detail.empty() ? saved.error() : detail));
   }
   if (status().run() == Status::SHUT_DOWN) return fail("the VM has shut down");
   if (resets_ != resets) return fail("the VM rebooted while it was being saved");
 
-  ram_->collect_writes();
   Trailer trailer;
   trailer.set_reboots(status().reboots());
   trailer.set_console_tail(console_.tail());
@@ -265,9 +266,9 @@ Result<> Vm::load(std::string_view state) {
   if (status().run() == Status::EMPTY) {
     set_run(Status::LOADING);
     const Result<Trailer> trailer = cut_trailer(state);
-    const Result<> loaded = trailer ? load_stream(state) : fail(trailer.error());
+    const Result<> loaded =
+        trailer ? load_stream(state, trailer->console_tail()) : fail(trailer.error());
     if (loaded) {
-      console_.continue_from(trailer->console_tail());
       change_status([&](Status& status) { status.set_reboots(trailer->reboots()); });
     } else {
       load_failure_ = loaded.error();
@@ -280,7 +281,7 @@ Result<> Vm::load(std::string_view state) {
 // At the end of the stream QEMU takes the disks' locks, and announces the VM's MAC addresses, so
 // that frames queue here until it runs. It only logs a lock that it can't get, so we look
 // ourselves.
-Result<> Vm::load_stream(std::string_view stream) {
+Result<> Vm::load_stream(std::string_view stream, const std::string& console_tail) {
   for (const Launched::Disk& disk : launched_.disks) {
     if (disk.writable && has_writer(disk.file))
       return fail(disk.path + " is being written by another VM");
@@ -292,7 +293,8 @@ Result<> Vm::load_stream(std::string_view stream) {
     stream.remove_prefix(std::max<ssize_t>(sent, 0));
   }
   ::shutdown(socket.get(), SHUT_WR);
-  // The bridge may have been removed or made anew since the move was offered. QEMU loads meanwhile.
+  // QEMU loads during these steps. A bridge may have been removed or made anew since the offer.
+  console_.continue_from(console_tail);
   for (const Tap& tap : launched_.taps) {
     if (const Result<> joined = tap.join_bridge(); !joined) return joined;
   }

@@ -64,7 +64,7 @@ class Vm {
   Result<> prepare_to_load();
   void note_blockers();
   Result<Fd> save();
-  Result<> load_stream(std::string_view stream);
+  Result<> load_stream(std::string_view stream, const std::string& console_tail);
   Result<> wait_for_migration();
   Result<> resume();
   void ping();
