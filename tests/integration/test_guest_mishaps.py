@@ -66,14 +66,14 @@ def test_a_move_is_aborted_though_its_guest_hangs_and_its_agent_restarts():
 
 
 @pytest.mark.parametrize("side", ["source", "destination"])
-@pytest.mark.parametrize("removed", ["guests", "guests/*/socket", "host"])
+@pytest.mark.parametrize("removed", ["run", "run/guests", "run/guests/*/socket", "run/host"])
 @sandboxed
 def test_files_are_removed_while_the_agent_is_down(side, removed):
     bed, move = midway(mib=32)
     host = getattr(move, side)
     incarnation = host.ask()["incarnation"]
     crash = bed.fault("crash", host.name)
-    (path,) = host.run_dir.glob(removed)
+    (path,) = host.run_dir.parent.glob(removed)
     shutil.rmtree(path) if path.is_dir() else path.unlink()
     bed.heal(crash)
     bed.heal(bed.fault("crash", host.name))  # the next agent finds what this one has restored
