@@ -30,8 +30,10 @@ constexpr double kGainPerSecond = 100e6;  // for each host
 constexpr double kMostAhead = 1.4;        // the most that the rate may be, over what is delivered
 
 constexpr Duration kWindowAhead = 3ms;  // the window covers this long, in case a thread is late
+// A slow migration's window is made this large, within this time. Its fetches are then of 40 pages.
+constexpr double kRoomyWindow = 640 * kKiB;
 constexpr Duration kLongestWindow = 16ms;
-constexpr double kWindowOfFullFrames = kMiB;
+constexpr double kLeastRoomyRate = 8e6;
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
 constexpr double kPatientBytes = 768 * kKiB;
@@ -242,8 +244,11 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   // lumps.
   const double excess = (round.delivered() - 1.1 * rate_) * to_seconds(round.length);
   drain.was_hiccup |= round.delivered() > 1.3 * rate_ && excess > 3 * kQueuedBytes;
+  // A roomy window lets no such burst out after a stall. The sign is then a queue that goes at
+  // once.
   const double yielded_s = (1 - pace_ / rate_) * to_seconds(round.length);
-  drain.vanished = !drain.lasted && to_seconds(drain.queue - queue(round)) > 2 * yielded_s;
+  drain.vanished =
+      has_roomy_window() && !drain.lasted && to_seconds(drain.queue - queue(round)) > 2 * yielded_s;
   if (!has_queue(round)) return end_drain(drain, link, now);
   const bool can_yield_more = pace_ > kLeastRate;
   if (can_yield_more && pace_ > 0.9 * link) drain.yielding_since = now;
@@ -370,6 +375,14 @@ uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
   return static_cast<uint64_t>(pace_) / lanes(lanes_up);
 }
 
+// A fetch costs both hosts about as much CPU whatever its size, so a settled pacer leaves room for
+// large ones. Their answers wait in the source's socket, and not in the network. A fast migration
+// has that room anyway. A very slow one is probably in a crowd, which needs its window as a brake.
+bool Pacer::has_roomy_window() const {
+  return rate_ >= kLeastRoomyRate && rate_ * to_seconds(kWindowAhead) < kRoomyWindow && !window_ &&
+         !std::holds_alternative<Startup>(state_);
+}
+
 // The window follows what has been delivered, so that migrations with an untested rate cannot flood
 // the link.
 uint64_t Pacer::window_pages() const {
@@ -378,10 +391,8 @@ uint64_t Pacer::window_pages() const {
   const Duration ahead = kWindowAhead + slack_ + 4 * empty + (competes ? 2 * round_trip_ : 0ns);
   const double rate = std::min(rate_, 2 * delivered_);
   double bytes = rate * to_seconds(ahead);
-  // A fetch costs both hosts about as much CPU whatever its size, so a settled pacer leaves room
-  // for large ones. Their answers wait in the source's socket, and not in the network.
-  if (!competes && !std::holds_alternative<Startup>(state_)) {
-    bytes = std::max(bytes, std::min(rate * to_seconds(kLongestWindow), kWindowOfFullFrames));
+  if (has_roomy_window()) {
+    bytes = std::max(bytes, std::min(rate * to_seconds(kLongestWindow), kRoomyWindow));
   }
   return static_cast<uint64_t>(bytes) / kPageBytes;
 }

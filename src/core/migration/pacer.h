@@ -87,6 +87,7 @@ class Pacer {
   void judge_losses(const Round& round, Time now);
   void judge_priorities(const Round& round, const Compete& compete, Time now);
   bool is_short_path() const;
+  bool has_roomy_window() const;
   bool has_priorities() const;
   Duration patience(Time now) const;
   Duration target() const;
