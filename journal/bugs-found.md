@@ -126,3 +126,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | On a very thin link, a crowd's retransmissions, fenced lanes and probes kept guests blocked for 16 s after a heal | a variant of a storm, and then a packet capture | [the source queues its answers](thin-links.md); `storm-thinnest.json` |
 | A crowd of hosts with two moves each had no ration at all | the same capture, on a wider storm | every resume after an outage starts with a ration; `storm-thin-wide.json` |
 | **One needless retransmission made a long path look queued for good,** so migrations crawled at 1 Mbit/s on an idle link, or competed with nobody | 200 guests of 1 GiB on 16 machines; the job timed out | only TCP's own least round trip is believed (`PacerTest.OneImpossiblyQuick…`; [how](many-machines.md#2000-guests-of-1-gib)) |
+| A host that falsely reported a guest in mid-patch went back to being emptied, so a cancelled roll reopened it while its command ran | the simulator, in 33 of 4.5 million seeds | such a host fails |

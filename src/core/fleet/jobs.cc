@@ -133,6 +133,9 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
       set_phase(model, host, status.says_safe ? Phase::PATCHING : Phase::LATCHING);
     }
   } else if (report.guests_size() > 0) {
+    if (phase == Phase::PATCHING && model.settings.patch_command) {
+      return fail_host(model, host, "it reports guests, though its patch command may be running");
+    }
     // The record is old: the host has been in service since.
     set_phase(model, host, Phase::EMPTYING);
   } else if (status.says_safe && phase == Phase::LATCHING) {
