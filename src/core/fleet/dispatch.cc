@@ -277,13 +277,16 @@ uint32_t guests_on_or_bound_for(const Host& host) {
          std::ranges::count(*host.migrations, &host, &Migration::destination);
 }
 
-// A canary that can take no guest proves nothing, so it gives its place to the next host.
+// A canary that can take no guest proves nothing. If its patch may be the cause, it fails, and
+// otherwise it gives its place to the next host.
 void load_canaries(Model& model, Survey& survey, Index index) {
   const Job& job = *survey.jobs[index];
+  job.watch.pinned_guests = 0;
   if (!job.watch.allowance.feeding_canaries) return;
   std::vector<TrialHost> canaries;
   for (const Host* host : job.status->hosts) {
-    if (!is_on_trial(*host)) continue;
+    if (!is_on_trial(*host) || !host->status->reachable) continue;
+    if (host->report->hypervisor().probing()) return;
     const bool in_service = host->status->takes_guests || host->status->reopening;
     canaries.push_back({.host = host->index_in_plan,
                         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
@@ -291,7 +294,14 @@ void load_canaries(Model& model, Survey& survey, Index index) {
   }
   const Trial trial = plan_trial(survey.layout, index, canaries);
   job.watch.pinned_guests = trial.pinned_guests;
-  for (const Index host : trial.useless) model.edit(*survey.hosts[host]).record.clear_canary();
+  for (const Index useless : trial.useless) {
+    const Host& host = *survey.hosts[useless];
+    if (host.status->takes_guests && was_changed_by_patch(host)) {
+      fail_host(model, host, "its patch changed its memory or hypervisor, and no guest fits it");
+    } else if (trial.pinned_guests < job.status->waiting_guests) {
+      model.edit(host).record.clear_canary();
+    }
+  }
 }
 
 // Returns whether the job can empty none of the hosts that it has left.

@@ -120,6 +120,19 @@ bool takes_part(const Model& model, const Job& job, const Host& host) {
          !host.status->keeps_only_lost_images;
 }
 
+// A digest of all that decides which guests it can take.
+uint64_t abilities_of(const Host& host) {
+  return std::hash<std::string>{}(fmt::format("{} {} {}", host.status->recorded.memory_pages,
+                                              *host.hypervisor_digest,
+                                              fmt::join(host.report->labels(), ",")));
+}
+
+void appoint(Model& model, const Host& host) {
+  records::Host& record = model.edit(host).record;
+  record.set_canary(true);
+  record.set_abilities_before(abilities_of(host));
+}
+
 void appoint_canaries(Model& model, const Job& job) {
   uint32_t count = 0;
   for (const Host* host : job.status->hosts) {
@@ -127,7 +140,7 @@ void appoint_canaries(Model& model, const Job& job) {
     // only place under max_hosts_down. It becomes a canary too, or the real one would wait for
     // ever.
     const bool is_down = host->phase() == Phase::LATCHING || host->phase() == Phase::PATCHING;
-    if (is_down && !host->intent->record.canary()) model.edit(*host).record.set_canary(true);
+    if (is_down && !host->intent->record.canary()) appoint(model, *host);
     count += host->intent->record.canary() && takes_part(model, job, *host);
   }
   for (const Host* host : job.status->hosts) {
@@ -136,7 +149,7 @@ void appoint_canaries(Model& model, const Job& job) {
       continue;
     }
     if (count++ < job.request().canary_hosts()) {
-      model.edit(*host).record.set_canary(true);
+      appoint(model, *host);
     } else {
       // It could not go down, and its room may be what a canary needs to be emptied.
       set_phase(model, *host, Phase::WAITING);
@@ -232,6 +245,10 @@ bool is_on_trial(const Host& host) {
   const Job* job = host.status->job;
   return job && job->record->view().canary().state() != api::Canary::passed &&
          host.intent->record.canary() && host.phase() == Phase::DONE;
+}
+
+bool was_changed_by_patch(const Host& canary) {
+  return canary.intent->record.abilities_before() != abilities_of(canary);
 }
 
 void note_earlier_losses(const Model& model, records::Job& record) {

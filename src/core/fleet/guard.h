@@ -7,6 +7,8 @@ namespace ferry::fleet {
 
 // Whether it is a canary that has been patched, and has yet to pass.
 bool is_on_trial(const Host& host);
+// Whether it came back with other memory, labels or hypervisor than it had.
+bool was_changed_by_patch(const Host& canary);
 
 // Guests that were lost before a job began are not held against it.
 void note_earlier_losses(const Model& model, records::Job& record);

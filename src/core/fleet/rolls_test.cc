@@ -100,6 +100,17 @@ TEST(Rolls, ACanaryThatCanTakeNoGuestGivesItsPlaceToTheNextHost) {
   }
 }
 
+TEST(Rolls, APatchThatLeavesItsCanaryUnfitForEveryGuestHaltsTheRoll) {
+  Rig rig(1, 4, 2048);
+  rig.create("vm", "r0h3", 512);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 5");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  rig.hosts["r0h0"].self.set_memory_pages(256 * kMiB / kPageBytes);
+  rig.run(60s);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("no guest fits it"));
+  EXPECT_EQ(patched_hosts(rig), 1U);
+}
+
 // As after a store has gone back to before an operator's cordon.
 TEST(Rolls, ACanaryWhoseCordonOnlyItsAgentRemembersIsNotWaitedFor) {
   Rig rig(1, 4, 2048);

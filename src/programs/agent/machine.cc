@@ -111,6 +111,7 @@ Result<host::State> Machine::open_state(std::optional<std::string> patch_level,
   description.set_memory_pages(options.memory_mib * kMiB / kPageBytes);
   if (!options.real_vms.folders.empty()) {
     description.mutable_hypervisor()->set_unavailable("the host has yet to hear from its QEMU");
+    description.mutable_hypervisor()->set_probing(true);
   }
   description.mutable_labels()->Add(options.labels.begin(), options.labels.end());
   if (const Result<> valid = wire::check_labels(description.labels()); !valid) {

@@ -45,11 +45,8 @@ Trial plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries)
   std::vector<Guest*> guests;
   for (Guest& guest : layout.guests) {
     if (guest.job != job) continue;
-    if (can_run_elsewhere(layout, guest)) {
-      guests.push_back(&guest);
-    } else {
-      ++trial.pinned_guests;
-    }
+    guests.push_back(&guest);
+    trial.pinned_guests += !can_run_elsewhere(layout, guest);
   }
   if (guests.empty()) return trial;
 
