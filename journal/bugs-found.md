@@ -128,3 +128,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **One needless retransmission made a long path look queued for good,** so migrations crawled at 1 Mbit/s on an idle link, or competed with nobody | 200 guests of 1 GiB on 16 machines; the job timed out | only TCP's own least round trip is believed (`PacerTest.OneImpossiblyQuick…`; [how](many-machines.md#2000-guests-of-1-gib)) |
 | A host that falsely reported a guest in mid-patch went back to being emptied, so a cancelled roll reopened it while its command ran | the simulator, in 33 of 4.5 million seeds | such a host fails |
 | **Firmware that made a host unfit for guests spread from canary to canary,** since each gave its place to the next. A host that had yet to probe its QEMU looked unfit too | an attack on the fix for empty canaries, within the hour | a canary that the patch has changed fails, and one that is probing is waited for |
+| A canary passed though its Linux guests crashed and rebooted, or powered off | an attack from outside | either fails a canary |

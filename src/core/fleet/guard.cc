@@ -4,6 +4,7 @@
 
 #include "core/fleet/job_views.h"
 #include "core/fleet/jobs.h"
+#include "core/fleet/views.h"
 
 namespace ferry::fleet {
 namespace {
@@ -89,12 +90,31 @@ void fail_overdue_hosts(Model& model, const Job& job) {
   }
 }
 
-// Bad firmware may hang a guest and never kill it.
-void fail_canaries_with_hung_guests(Model& model, const Job& job) {
-  for (const Host* host : job.status->hosts) {
-    if (is_on_trial(*host) && host->status->has_disobedient_guest) {
-      fail_host(model, *host, "a guest is stopped or unresponsive on it after its patch");
+// Bad firmware may hang a guest, or crash its kernel, and never kill its process. Returns what has
+// happened to one on this canary; empty if all are well.
+std::string find_sick_guest(const Job& job, const Host& canary) {
+  if (canary.status->has_disobedient_guest) return "a guest is stopped or unresponsive";
+  auto& seen = job.watch.trial_guests;
+  for (const Vm* vm : *canary.vms) {
+    const std::pair key(canary.name(), std::string(vm->id));
+    if (vm->status->state == api::Vm::shut_down) {
+      if (seen.erase(key) > 0) return vm->name() + " shut down";
+    } else if (vm->status->is_alive()) {
+      std::optional<uint32_t>& most = seen[key];
+      if (!vm->status->runs_whole) continue;  // its count may not have arrived yet
+      const uint32_t reboots = condition_of(*vm).reboots();
+      if (std::exchange(most, std::max(most.value_or(0), reboots)).value_or(reboots) < reboots)
+        return vm->name() + " rebooted";
     }
+  }
+  return "";
+}
+
+void fail_canaries_with_sick_guests(Model& model, const Job& job) {
+  for (const Host* host : job.status->hosts) {
+    if (!is_on_trial(*host)) continue;
+    const std::string sickness = find_sick_guest(job, *host);
+    if (!sickness.empty()) fail_host(model, *host, sickness + " on it after its patch");
   }
 }
 
@@ -294,7 +314,7 @@ void guard(Model& model, const Job& job) {
   job.watch.too_early = model.unix_time() < job.request().not_before();
   note_losses(model, job);
   fail_overdue_hosts(model, job);
-  fail_canaries_with_hung_guests(model, job);
+  fail_canaries_with_sick_guests(model, job);
   halt_if_harmed(model, job);
   work_out_allowance(model, job);
   note_progress(model, job);

@@ -163,6 +163,8 @@ struct Job : Entity {
     Canaries canaries;
     Allowance allowance;
     uint32_t pinned_guests = 0;  // as the last plan found (planner/trial.h)
+    // The guests seen on each canary, by host and id, and how often each has rebooted.
+    std::map<std::pair<std::string, std::string>, std::optional<uint32_t>> trial_guests;
     Strikes strikes;
     uint32_t failed_moves = 0;
     std::string last_move_failure;

@@ -23,16 +23,6 @@ bool is_on_fallback(const Host& host) {
   return host.report->over_fallback() && host.status->reachable;
 }
 
-// What the guest's host reports of the guest's process.
-const wire::GuestCondition& condition_of(const Vm& vm) {
-  for (const wire::GuestReport& image : vm.host().report->guests()) {
-    if (image.generation() == vm.status->recorded.generation && image.spec().vm() == vm.id) {
-      return image.condition();
-    }
-  }
-  return wire::GuestCondition::default_instance();
-}
-
 // Only the destination measures a migration, so the figures stand still while it can't be heard.
 double figures_age_s(const Model& model, const Migration& migration) {
   const Host& destination = *migration.destination;
@@ -197,6 +187,15 @@ void add_concerns(const Host& host, api::CellStatus& status) {
 }
 
 }  // namespace
+
+const wire::GuestCondition& condition_of(const Vm& vm) {
+  for (const wire::GuestReport& image : vm.host().report->guests()) {
+    if (image.generation() == vm.status->recorded.generation && image.spec().vm() == vm.id) {
+      return image.condition();
+    }
+  }
+  return wire::GuestCondition::default_instance();
+}
 
 std::vector<const Vm*> waiting_guests(const Model& model, const Job& job) {
   std::vector<const Vm*> guests;

@@ -9,6 +9,9 @@
 namespace ferry::fleet {
 
 // Lists leave out what is long, which `in_full` and `waiting` ask for.
+// What the guest's host reports of the guest's process.
+const wire::GuestCondition& condition_of(const Vm& vm);
+
 api::Host view_of(const Model& model, const Host& host);
 api::Vm view_of(const Model& model, const Vm& vm);
 api::Migration view_of(const Model& model, const Migration& migration, bool in_full = false);
