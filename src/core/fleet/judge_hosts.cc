@@ -115,11 +115,12 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
     return is_awaited ? api::unreachable : api::dead;
   }
   if (status.recorded.declared_dead) return api::dead;
+  // Even in mid-patch, since its job can't go on with it until an operator has looked.
+  if (status.recorded.quarantined && status.reachable) return api::quarantined;
   const Phase::Phase phase = host.phase();
   if (status.job && (phase == Phase::PATCHING || phase == Phase::CHECKING)) return api::patching;
   if (status.powered_off) return api::dead;
   if (!status.reachable) return api::unreachable;
-  if (status.recorded.quarantined) return api::quarantined;
   if (status.safe_to_reboot) return api::safe_to_reboot;
   if (status.job && phase != Phase::WAITING && phase < Phase::DONE) return api::draining;
   return status.takes_guests || status.reopening ? api::in_service : api::cordoned;
