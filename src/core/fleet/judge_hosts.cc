@@ -123,6 +123,7 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
   if (!status.reachable) return api::unreachable;
   if (status.safe_to_reboot) return api::safe_to_reboot;
   if (status.job && phase != Phase::WAITING && phase < Phase::DONE) return api::draining;
+  if (status.out_for_failure) return api::cordoned;
   return status.takes_guests || status.reopening ? api::in_service : api::cordoned;
 }
 
