@@ -153,7 +153,10 @@ void Pacer::judge_losses(const Round& round, Time now) {
 Duration Pacer::target() const {
   const double own_bytes = std::max(kQueuedBytes, kFirstRate / 2 * to_seconds(jitter()));
   const Duration own = from_seconds(own_bytes / (rate_ * crowd_.sending));
-  return std::max(kLeastTarget, jitter() + std::min(own, std::max(kMostAllowance, 4 * jitter())));
+  // A long path has more jitter for its length, and a target below a path's jitter starves a flow
+  // on an empty link (Arun et al., SIGCOMM 2022).
+  const Duration margin = is_short_path() ? jitter() : jitter() * 3 / 2;
+  return std::max(kLeastTarget, margin + std::min(own, std::max(kMostAllowance, 4 * jitter())));
 }
 
 Duration Pacer::jitter() const { return std::min(path_.least_round_trip * 3 / 2, kMostAllowance); }
@@ -164,6 +167,12 @@ Duration Pacer::queue(const Round& round) const {
 
 // A busy host raises the average round trip. Only a real queue delays the quickest packet too.
 bool Pacer::has_queue(const Round& round) const { return queue(round) > target() + kNoise; }
+
+// Slower migrations accept a longer queue than we do, so only a longer one still can be other
+// traffic's.
+bool Pacer::may_be_others(const Round& round) const {
+  return queue(round) > (is_short_path() ? 4 : 5) * jitter();
+}
 
 // On a long path, jitter alone makes queues come and go, so the weak signs of other traffic mean
 // nothing there.
@@ -255,8 +264,8 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   const Duration shrunk = std::exchange(drain.queue, queue(round)) - queue(round);
   drain.lasted = true;
   const Time sent_at = now - round.length - round.quickest;  // the round's first packets
-  drain.grew |= sent_at >= drain.cut_at && queue(round) > 4 * jitter() &&
-                -shrunk > std::max(kNoise, target()) / 8;
+  drain.grew |=
+      sent_at >= drain.cut_at && may_be_others(round) && -shrunk > std::max(kNoise, target()) / 8;
   if (shrunk > std::min(queue(round), round.length) / 8) {
     drain.futile_rounds = 0;
     return drain;
@@ -267,20 +276,19 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
     pace_ = std::max(std::min(link, pace_) * kBackOff, pace_ / 8);
   } else if (sent_at >= drain.yielding_since && ++drain.futile_rounds >= 2 &&
              now - drain.yielding_since >= patience(now)) {
-    // On a long path, slower migrations accept a longer queue than we do. Such a queue is not other
-    // traffic.
-    if (queue(round) < 4 * jitter()) return end_drain(drain, link, now);
+    if (!may_be_others(round)) return end_drain(drain, link, now);
     suspect(window_ ? kMostSuspicion : 6 * kSuspicion, now);
     return begin_competing(round, now);
   }
   return drain;
 }
 
-// How long a queue must outlast our yielding before we call it other traffic's. A slow migration is
-// probably one of a crowd, whose other members need dozens of their own answers to see the queue
+// How long a queue must outlast our yielding before we call it other traffic's. A host with many
+// slow migrations is probably one of a crowd, whose members need dozens of answers to see the queue
 // and yield. If one of them competed too soon, it would make all the others' drains fail as well.
 Duration Pacer::patience(Time now) const {
-  return is_contested(now) ? 0ns : std::min(from_seconds(kPatientBytes / rate_), kMostPatience);
+  if (crowd_.migrations < kLeastCrowd || is_contested(now)) return 0ns;
+  return std::min(from_seconds(kPatientBytes / rate_), kMostPatience);
 }
 
 Pacer::Steady Pacer::end_drain(const Drain& drain, double link, Time now) {

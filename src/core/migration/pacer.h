@@ -94,6 +94,7 @@ class Pacer {
   Duration jitter() const;
   Duration queue(const Round& round) const;
   bool has_queue(const Round& round) const;
+  bool may_be_others(const Round& round) const;
 
   Budget::Share share_;
   Budget::Share::Crowd crowd_{1, 1, 1};

@@ -88,7 +88,7 @@ TEST(PacerRate, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
 }
 
 TEST(PacerRate, ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes) {
-  Host host;
+  Host host(9);
   const auto meet_a_queue = [&](Duration duration) {
     for (const Time end = host.now + duration; host.now < end;) {
       host.now += from_seconds(kFetchBytes / 1.5e6);

@@ -157,6 +157,20 @@ TEST_F(PacerTest, OneImpossiblyQuickRoundTripDoesNotMakeAnEmptyPathLookQueued) {
   EXPECT_LT(mean_queue, 3ms);
 }
 
+TEST_F(PacerTest, JitterOnAnEmptyLinkIsNotTakenForAQueue) {
+  path = 1ms;
+  link_rate = 250e6;
+  // Packets stay in order, so those that leave together are delayed together.
+  noise = [this, until = now, delay = Duration{}]() mutable {
+    if (now >= until) delay = from_seconds(between(1.5e-3, 3.5e-3));
+    if (now >= until) until = now + 4ms;
+    return delay;
+  };
+  run(2s);
+  run(3s);
+  EXPECT_GT(use, 0.7);
+}
+
 TEST_F(PacerTest, OnALongPathASlowLatecomerIsNotStarved) {
   path = 2ms;
   link_rate = 75e6;

@@ -9,10 +9,9 @@ namespace {
 constexpr double kFirstRate = 512 * kKiB;
 constexpr double kLeastRate = kPageBytes;
 // The ration ends at this rate for each migration, where its own pacer gets enough round trips to
-// take over. A host that has lost nothing must reach as much as four migrations would, since it
-// may just have been the first of a crowd.
+// take over. A host that has lost nothing must reach as much as a crowd would, since it
+// may just have been the first of one.
 constexpr double kAmpleRate = 1e6;
-constexpr uint32_t kLeastCrowd = 4;
 constexpr Duration kLifetime = 4s;  // without a loss
 
 constexpr Duration kShortestPeriod = 20ms;

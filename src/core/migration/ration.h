@@ -6,6 +6,8 @@
 
 namespace ferry::migration {
 
+constexpr uint32_t kLeastCrowd = 4;  // migrations
+
 // A limit on all that one host sends while its network is overloaded, as when a rebooted switch
 // comes back with a fraction of its uplink. Even one fault at a time from each guest is then too
 // much, and each migration gets too few round trips to find its own share. So the host finds one
