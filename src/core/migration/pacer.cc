@@ -76,6 +76,7 @@ void Pacer::start(Time now) {
   delivered_ = loss_ = 0;
   slack_ = 0ns;
   lanes_ = 1;
+  empty_at_ = now;
   rounds_ = {};
   window_.reset();
   state_ = Startup{};
@@ -101,6 +102,7 @@ void Pacer::end_round(const Round& round, Time now) {
   // acknowledgement. One such sample would make the empty path look like a queue from then on.
   path_.least_round_trip = std::min(path_.least_round_trip, round.quickest_ever);
   round_trip_ = round.quickest;
+  if (!is_short_path() || queue(round) < jitter() + kNoise) empty_at_ = now;
   if (delivered_ == 0) delivered_ = std::min(round.delivered(), pace_);
   smooth(delivered_, round.delivered(), round);
   capacity_ = std::max(capacity_, std::min(delivered_, rate_));
@@ -222,13 +224,22 @@ Pacer::State Pacer::next(Steady steady, const Round& round, Time now) {
   const double recovery = delivered_ < 0.75 * capacity_ ? 1 : equal_gain;
   double step = std::max(steady.step, std::min(recovery, kRecoveryStep));
   step = std::min(step, to_seconds(kMostAllowance) / seconds);
-  // A slow flow has few rounds, so it is also given a least step, which is larger on an idle path.
-  grow(std::max(step, std::min(seconds / (hint < target() / 3 ? 2 : 16), kMostStep)), round);
+  // A slow flow has few rounds, so it is also given a least gain each second: half of its rate on
+  // an idle path, and in any case its part of the lowest rate.
+  const double least_gain =
+      std::max(hint < target() / 3 ? 0.5 : 0, kLeastRate / (rate_ * crowd_.sending));
+  grow(std::max(step, std::min(least_gain * seconds, kMostStep)), round);
   return Steady{std::min(steady.step * kAcceleration, kMostStep)};
 }
 
 Pacer::State Pacer::meet_queue(const Round& round, Time now) {
   slack_ = 0ns;
+  // A few of our own migrations empty their queue many times a second. Behind one that only dips,
+  // each drain would seem to work, and would lower the rate for nothing.
+  const bool never_empties = now > empty_at_ + kDrainInterval / 2;
+  if (never_empties && crowd_.migrations < kLeastCrowd && !is_contested(now)) {
+    suspect(kMostSuspicion, now);
+  }
   if (has_priorities() || is_contested(now)) return begin_competing(round, now);
   return begin_drain(round, now);
 }

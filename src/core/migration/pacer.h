@@ -107,6 +107,7 @@ class Pacer {
   double delivered_ = 0;  // smoothed over a few rounds
   double capacity_ = 0;   // the most that was delivered lately
   Time capacity_met_at_;  // when a queue last confirmed it
+  Time empty_at_;         // when the queue last was, as far as can be told
   Duration round_trip_{};
   Duration slack_{};  // how late the threads may be
   uint32_t lanes_ = 1;

@@ -103,6 +103,34 @@ TEST(PacerRate, ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes) {
   EXPECT_TRUE(competes());
 }
 
+TEST(PacerRate, AFlowAtTheLowestRateClimbsBackBehindItsNeighboursQueue) {
+  Host host;
+  host.run(30s, 105e3);
+  for (const Time end = host.now + 8s; host.now < end;) {
+    host.now += from_seconds(kFetchBytes / std::min(host.rate(), 25e6));
+    host.answer(1ms);
+  }
+  EXPECT_GT(host.rate(), 2e6);
+}
+
+// BBR keeps such a queue, with no loss. It dips often enough to make each drain seem to work.
+TEST(PacerRate, DoesNotStarveBehindAQueueThatDipsButNeverEmpties) {
+  Host host;
+  host.run(1s, 100e6);
+  for (const Time end = host.now + 3s; host.now < end;) {
+    host.now += from_seconds(kFetchBytes / std::min(host.rate(), 100e6));
+    const Duration queue = host.now.time_since_epoch() % 12ms < 6ms ? 600us : 2ms;
+    host.pacer.on_sample(1,
+                         {.delivered_bytes = kFetchBytes,
+                          .round_trips = 1,
+                          .quickest = kLeastRoundTrip + queue,
+                          .average = 1500us,
+                          .quickest_ever = kLeastRoundTrip},
+                         host.now);
+  }
+  EXPECT_GT(host.rate(), 30e6);
+}
+
 TEST(PacerRate, ClimbsBackWhateverHappenedBefore) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);
