@@ -85,10 +85,11 @@ def test_a_patch_command_that_does_nothing_patches_no_host():
     assert job["halted"] and len(job["failures"]) == 1
 
 
+@pytest.mark.parametrize("damage", [{"guest-program": "/bin/false"}, {"memory-mib": 4}], ids=str)
 @sandboxed
-def test_a_canary_that_can_start_no_guest_halts_the_roll():
+def test_a_patch_that_leaves_its_canary_unable_to_run_guests_halts_the_roll(damage):
     fleet = Fleet(hosts_per_rack=4)
-    fleet.patcher.firmware = lambda host: host.flags.update({"guest-program": "/bin/false"})
+    fleet.patcher.firmware = lambda host: host.flags.update(damage)
     fleet.submit(ROLL | {"soak_s": 1})
     job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "passed")
     assert job["halted"] and len(fleet.patched()) == 1

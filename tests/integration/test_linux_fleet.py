@@ -110,6 +110,21 @@ def test_a_vm_that_shuts_down_in_mid_move_is_no_loss(point, mode):
     with_a_real_vm(check, hold_points=[point])
 
 
+def test_a_vm_that_reboots_on_a_canary_halts_the_roll():
+    def check(fleet, press):
+        job = submit(fleet, kind="rolling", hosts=["all"], soak_s=600)
+        (canary,) = until(lambda: fleet.api.items("/v1/hosts", "&state=patching"), "the canary")
+        until(lambda: fleet.api.get(f"/v1/hosts/{canary['id']}")["safe_to_reboot"], "its turn")
+        fleet.fault("power_off", canary["id"]).end()
+        until(lambda: job()["canary"]["state"] == "soaking", "the VM to reach it")
+        assert job()["canary"]["hosts"] == [canary["id"]] == [web()["host"]]
+        press(image.REBOOT_PORT)
+        until(lambda: job()["halted"], "the roll to halt")
+        assert "web rebooted" in job()["reason"]
+
+    with_a_real_vm(check)
+
+
 def test_a_stock_qemus_vm_is_adopted_and_evacuated():
     def check(fleet, _):
         host = fleet.hosts["r0h1"]
