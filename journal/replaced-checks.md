@@ -421,3 +421,12 @@ The test now waits for the fourth line, and then makes the same assertions.
 The draft restarted the agent of a frozen orphan that ran behind `disobedient_guest.py`, and the new agent never heard from it. That rig answers from a
 child process, whereas a new agent wakes only the guest's own process, so that a frozen QEMU stays frozen. The restart is now made with a real VM whose
 `ferry-qemu` hangs. It demands the same completion, and also that QEMU is still frozen after the restart.
+
+## Review of the three checks above
+By someone who wrote neither the changes nor the code that they check.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The rolls' test waits for the agents' logs | yes: it read them before they were written | yes: it still demands exactly four moves, none overlapping |
+| A frozen orphan's agent is restarted with a real VM | yes: the rig answered from a child process | stricter for a real VM. The reviewer ran the model's case with the plain model guest, and its move completed |
+| The drills' operator lifts cordons that a restore brought back | yes: the refusal was true | yes: only after a restore, once, and with the same limits |
