@@ -32,7 +32,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [hybrid-mode](hybrid-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
-| [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [a patch](experiments/page-path/polling.patch) |
+| [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [three patches](experiments/page-path/README.md) |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [real-vms](real-vms.md) | a parent process drives stock QEMU; where its blackout and its client's wait go | `3909075`, `c2cdc0c` |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |

@@ -130,3 +130,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **Firmware that made a host unfit for guests spread from canary to canary,** since each gave its place to the next. A host that had yet to probe its QEMU looked unfit too | an attack on the fix for empty canaries, within the hour | a canary that the patch has changed fails, and one that is probing is waited for |
 | A canary passed though its Linux guests crashed and rebooted, or powered off | an attack from outside | either fails a canary |
 | A host that was called dead in mid-patch, and came back, showed as `patching` and not as `quarantined`, so its roll waited for an operator who was never asked | the simulator, in 28 of 4.5 million seeds | quarantine is shown first |
+| A host that stalled for 3 ms now and then could hold a move at a seventh of its link, once the window was made larger | `PacerTest.ABusyHostIsNotTakenForAFullLink`, before the change was used | a queue that vanishes at once confirms no capacity ([how](cpu.md#slow-links)) |

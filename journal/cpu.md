@@ -32,11 +32,80 @@ nested VM each timer is itself dear, and faults got slower. That a core which is
 would be a free place to wait: moving there, or waiting behind bulk, cost more than the wake-up. The losers are
 [a patch](experiments/page-path/polling.patch), switched by environment variables.
 
+## Where the seconds go
+The work above hardly changed the main job's figure, so we began again with a profile (`perf`, 3,000 samples a second). One guest of the main
+job's commonest kind moves at a time. Each column is one run at 834f038, on a shared machine; the slow one had no spare core, so it hardly polled.
+
+| s for each GiB, both agents | 4 Gbit/s | 500 Mbit/s |
+| --- | --- | --- |
+| urgent threads (about 0.2 of the first figure is work, and the rest is polling) | 3.9 | 1.8 |
+| bulk threads | 1.9 | 5.9 |
+| of that: TCP and the lab's switch, in soft interrupts | 0.5 | 1.3 |
+| of that: copies | 0.35 | 0.4 |
+| of that: the cipher | 0.16 | 0.2 |
+| of that: mapping the pages for the guest | 0.15 | 0.2 |
+| clearing memory that the VM had never touched (about 0.1 otherwise) | 1.8 | 3.0 |
+| all other threads | 0.1 | 0.3 |
+
+So a fast link's cost is polling, and a slow link's is the number of fetches. No item of a fast link's bulk is large. Our own TLS record layer would
+save four copies and OpenSSL's overhead, about 13% of the bulk threads' time, which is not worth owning cryptographic code.
+
+## Can a fault be as quick without polling?
+No way that we found. A sleeping thread is slow because its core must be woken, but a packet's interrupt has just woken one core anyway.
+So we kept the urgent thread on that core (`SO_INCOMING_CPU`). One run of each, two guests, on 32 quiet cores:
+
+| the urgent thread | a fault's wait, median / mean, µs | CPU, s/GiB |
+| --- | --- | --- |
+| polls (kept) | 176 / 253 | 7.5 |
+| sleeps, with a short slice | 247 / 385 | 3.3 |
+| that, on its packets' core | 258 / 316 | 3.5 |
+| on its packets' core, in real-time class | 274 / 366 | 3.7 |
+| on its packets' core, and polls | 279 / 419 | 5.9 |
+
+In the main job without its outages, on a contended machine, following cut CPU from 8.0 to 4.5 and raised stall from 0.28 to 0.34 s or more.
+**The wrong guess** was that the wake-up is the whole cost. On an idle machine the scheduler already chose that core nine times in ten, and
+every step was slower there (a page's install took 31 to 38 µs, against 23), probably because each switch between processes cools the caches.
+
+Runs differ by more than most ideas do, so the next trial changed the way of waiting every 40 ms within one run, which gave each about 1,000
+faults under the same noise. That machine was slower.
+
+| median / mean, µs | | | |
+| --- | --- | --- | --- |
+| both agents poll (kept) | 280 / 404 | a long slice for bulk and a short one for faults | 265 / 381 |
+| only the destination polls | 344 / 467 | bulk in the idle class | 263 / 404 |
+| only the source polls | 412 / 582 | the poller in the idle class | 271 / 391 |
+| neither polls | 439 / 589 | polling without yielding | 262 / 440 |
+| | | waking the vCPU before its page is installed | 267 / 413 |
+
+Nothing on the right differs from the first row by more than the noise. **So the target of 3 s with no more stall stays missed.** An operator who wants the CPU more
+than the stall sets `--poll-gap-us 0`. The cost falls in proportion to the link's speed, since it is two cores for as long as the guest is split.
+Both trials are [patches](experiments/page-path/README.md).
+
+## Slow links
+At 500 Mbit/s the window held 3 ms, so a fetch was 11 pages, and each cost about 250 µs of CPU whatever its size. The window of a settled pacer now holds up to 16 ms.
+Runs side by side on a busy machine, two of each:
+
+| 500 Mbit/s | CPU, s/GiB | median fault, µs |
+| --- | --- | --- |
+| fetches of 11 pages | 7.6, 11.8 | 270, 350 |
+| fetches of 60 pages | 5.9, 8.6 | 334, 421 |
+
+Faults got slower, probably because the pacer sees the queue less often. At 2 Gbit/s the larger window saved nothing and made moves 1 to 8% longer. So
+the window is raised only to 640 KiB, which gives fetches of 40 pages and leaves links of 2 Gbit/s and more as they were.
+A unit test then showed that the pacer had relied on the short window to tell a host's stall from a full link, so it now has a second sign.
+
+A crowd's moves, at 13 Mbit/s each, keep their small fetches. With 30 of them and no polling, a window of 160 ms cut CPU only from 31 to 24 s a GiB, and doubled
+the median fault. Their cost is in paced packets of two segments, and in some 40,000 faults for each GiB.
+
 ## Bulk
 - A bulk lane's reader sets `SO_RCVLOWAT` to the rest of the frame, so it wakes twice a frame and not for each packet.
 - While the kernel has more than 400 µs of paced bytes to send, the source's thread sleeps for half of that, up to 2 ms,
   and then takes the fetches and time stamps together. It sleeps only on time that is covered, so the link never idles.
 - A lane borrows its buffers from its thread, and an idle one has none. It used to keep 0.75 MiB or more.
+- A frame's head and its scattered pages share TLS records, where each had its own.
+- A fault's alarm is put off when its answer comes. Each fault used to leave two timers that rang for nothing.
+- The agent's heaps grow 16 MiB at a time. Growing one takes the process's mapping lock, and so waited for every thread that was reserving memory:
+  a large guest's handshakes took 0.7 s and its first 96 MiB 0.8 s, and now they take 0.14 s and under 0.3 s.
 - Lanes are dialled for the link's speed, and not only for the guest's size.
 
 ## The budget

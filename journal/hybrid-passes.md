@@ -28,10 +28,24 @@ One run of each at d8a21c4, on 32 quiet cores, in hybrid mode:
 
 The big guest misses its targets of 0.1 s and 1.4. Its later passes are of scattered single pages, and those move far below the link's speed:
 in one run on a busy machine, 210,000 and then 100,000 pages a second, against 500,000 in the first pass. The guest writes 200,000 a second, so
-the passes stop shrinking. We have not profiled where those pages lose their time. **Lost work is several times the
+the passes stop shrinking. The next section says why. **Lost work is several times the
 stall that remains.** It comes in faults of about a microsecond, and not in one wait, but a guest that runs flat out pays all of it.
 
 **Wrong guess:** that a fetch arrives once. The simulator repeats packets, and the repeat cleared a bit for an answer that was thrown away.
+
+## Why later passes were slow
+**Wrong guess:** that scattered pages are dear. A profile of the later passes is as flat as the first's. The time went between the passes: a scan of the dirty
+pages waits for the vCPUs to flush their TLBs after every 2 MiB, and meanwhile the link is idle and the guest writes on. A tracker now scans on one thread for
+each 2 GiB, up to eight. A guest with big-guest's workload, one run of each:
+
+| | pages left after each pass | stall, s | time over bound |
+| --- | --- | --- | --- |
+| 16 GiB, one thread; busy machine, cold memory | 448,000; 178,000; 115,000 | 0.24 | 2.06 |
+| 16 GiB, eight threads; the same | 388,000; 109,000; 40,000; 20,000; 14,000 | 0.05 | 1.58 |
+| 32 GiB, eight threads; a machine whose cores waited 21 s for their host | 909,000; 277,000; 118,000; 81,000 | 0.28 | 1.56 |
+
+In the last run 1.4 s passed before the first byte, while the guest's memory was being write-protected. The next ideas are to copy the part that is already protected,
+and to scan one part of the memory while another is being copied. A large guest's scan now takes cores from its host for some tens of milliseconds, in the guest's process.
 
 ## Dirty pages from the kernel
 The model now uses the same write-protection and scan as a real VM, so `lost_work_s` is in the report. The source asks for each

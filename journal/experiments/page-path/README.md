@@ -11,3 +11,7 @@ median of `R` runs of each variant:
 
 `polling.patch` applies to b35f1a7. It has the ways of waiting that [cpu.md](../../cpu.md) compares, chosen by `X_SPIN` and `X_NAP`
 (in µs), `X_OUT`, `X_VCPU`, `X_PIN` and `X_SLICE`.
+
+`following.patch` applies to 834f038. It keeps the urgent thread on the core that receives its packets (`FX_PIN`), with a choice of scheduling
+(`FX_RT`) and of polling (`FX_GAP`, `FX_BLOCK`). `slots.patch` applies to 0cabd3c. With `FX_K=9` it changes between nine ways of waiting every 40 ms.
+With either, `FX_TRACE` names a folder in which each agent stamps the steps of its faults.
