@@ -131,3 +131,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A canary passed though its Linux guests crashed and rebooted, or powered off | an attack from outside | either fails a canary |
 | A host that was called dead in mid-patch, and came back, showed as `patching` and not as `quarantined`, so its roll waited for an operator who was never asked | the simulator, in 28 of 4.5 million seeds | quarantine is shown first |
 | A host that stalled for 3 ms now and then could hold a move at a seventh of its link, once the window was made larger | `PacerTest.ABusyHostIsNotTakenForAFullLink`, before the change was used | a queue that vanishes at once confirms no capacity ([how](cpu.md#slow-links)) |
+| An agent exceeded its CPU budget while it reserved memory that had never been touched, because the cap on debt forgave eight threads' long steps | `test_cpu_budget.py`, by 2%, on a busy machine | only the debt of threads that can't wait is capped (`CpuBudget.HoldsManyThreads…`) |

@@ -111,7 +111,7 @@ the median fault. Their cost is in paced packets of two segments, and in some 40
 ## The budget
 Every busy thread pays its CPU time into one token bucket, but only bulk lanes and reservation wait on it, and polling stops
 before either does. A cgroup's `cpu.max` would have throttled faults with the rest. A bulk thread sleeps for at most fifty times
-what it worked, so heartbeats go on even when faults alone overdraw the budget.
+what it worked, and for at most 0.1 s, so heartbeats go on even when faults alone overdraw the budget. Only the debt of faults is ever forgiven.
 
 ## Huge mappings
 Post-copy maps a guest in small pages, and so does dirty tracking; it stayed so for good. The guest's process now calls

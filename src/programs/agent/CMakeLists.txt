@@ -10,3 +10,5 @@ ferry_program(ferry-agent
   retired_lanes.cc runtime.cc write_watch.cc
   LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_qemu_settings CLI11::CLI11
         prometheus-cpp::core)
+
+ferry_test(cpu_budget_test cpu_budget_test.cc cpu_budget.cc LINKS ferry_base)

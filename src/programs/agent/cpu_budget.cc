@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kChargeInterval = 1ms;  // reading a thread's CPU time is a system call
 constexpr Duration kMostCredit = 20ms;
 // Serving faults may overdraw the budget by itself. Only bulk transfer can put an end to the
-// faults, so the debt and each sleep are capped to keep it going.
+// faults, so the debt that faults can cause and each sleep are capped to keep it going. Bulk work's
+// own debt is never forgiven.
 constexpr Duration kMostDebt = 100ms;
 constexpr int kMostSleepOverWork = 50;
 
@@ -25,7 +26,7 @@ Duration thread_cpu_time() {
 
 }  // namespace
 
-CpuBudget::Payment CpuBudget::pay() {
+CpuBudget::Payment CpuBudget::pay(Payer payer) {
   thread_local Time charged_at;
   thread_local Duration charged{};
   const Time time = now();
@@ -35,14 +36,16 @@ CpuBudget::Payment CpuBudget::pay() {
   const Duration used = total - std::exchange(charged, total);
 
   const MutexLock lock(mutex_);
-  paid_at_ = std::max(paid_at_, time - kMostCredit) + from_seconds(to_seconds(used) / cores_);
-  paid_at_ = std::min(paid_at_, time + kMostDebt);
+  const Time owed_until =
+      std::max(paid_at_, time - kMostCredit) + from_seconds(to_seconds(used) / cores_);
+  paid_at_ = payer == Payer::kWaits ? owed_until
+                                    : std::max(paid_at_, std::min(owed_until, time + kMostDebt));
   return {used, paid_at_ - time};
 }
 
-void CpuBudget::charge_and_wait() {
-  const Payment payment = pay();
-  std::this_thread::sleep_for(std::min(payment.debt, kMostSleepOverWork * payment.used));
+void CpuBudget::charge_and_wait(Duration longest) {
+  const Payment payment = pay(Payer::kWaits);
+  std::this_thread::sleep_for(std::min({payment.debt, kMostSleepOverWork * payment.used, longest}));
 }
 
 bool CpuBudget::has_spare() const {

@@ -14,10 +14,9 @@ class CpuBudget {
   explicit CpuBudget(double cores) : cores_(cores) {}
 
   // Charges the calling thread's CPU time since its last charge. It is cheap to call often.
-  void charge() { pay(); }
-  // Charges, and then sleeps if the budget is overdrawn. The sleep is short enough for heartbeats
-  // and timers to go on.
-  void charge_and_wait();
+  void charge() { pay(Payer::kCannotWait); }
+  // Charges, and then sleeps if the budget is overdrawn, but no longer than that.
+  void charge_and_wait(Duration longest = Duration::max());
 
   // Whether there is room for work that only saves time, such as polling.
   bool has_spare() const;
@@ -27,7 +26,8 @@ class CpuBudget {
     Duration used{};
     Duration debt{};
   };
-  Payment pay();
+  enum class Payer { kWaits, kCannotWait };
+  Payment pay(Payer payer);
 
   const double cores_;
   mutable Mutex mutex_;

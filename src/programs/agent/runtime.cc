@@ -8,6 +8,7 @@ namespace ferry::agent {
 namespace {
 
 constexpr int kMostBulkThreads = 8;
+constexpr Duration kLongestBulkSleep = 100ms;  // a bulk thread also runs heartbeats and timers
 constexpr int kMostReservingThreads = 8;
 constexpr uint64_t kPagesWorthALane = 128 * kMiB / kPageBytes;
 // One lane for each this much of the link. One thread at each end can carry more, so there is some
@@ -43,7 +44,8 @@ Runtime::Runtime(Options given, const net::Credentials& credentials)
       poller(urgent, cpu, usable_cores(), longest_gap_polled(options)) {
   const int half_the_cores = std::max(usable_cores() / 2, 1);
   for (int i = 0; i < std::min(half_the_cores, kMostBulkThreads); ++i) {
-    bulk.emplace_back("bulk" + std::to_string(i), [this] { cpu.charge_and_wait(); });
+    bulk.emplace_back("bulk" + std::to_string(i),
+                      [this] { cpu.charge_and_wait(kLongestBulkSleep); });
   }
   for (int i = 0; i < std::min(half_the_cores, kMostReservingThreads); ++i) {
     reservers.emplace_back("reserver" + std::to_string(i));
