@@ -430,3 +430,8 @@ By someone who wrote neither the changes nor the code that they check.
 | The rolls' test waits for the agents' logs | yes: it read them before they were written | yes: it still demands exactly four moves, none overlapping |
 | A frozen orphan's agent is restarted with a real VM | yes: the rig answered from a child process | stricter for a real VM. The reviewer ran the model's case with the plain model guest, and its move completed |
 | The drills' operator lifts cordons that a restore brought back | yes: the refusal was true | yes: only after a restore, once, and with the same limits |
+## A page's fault that was reported twice
+`Guest.FaultsOnEveryPartOfAHugePage` failed once, on a machine that was compacting its memory, because the kernel reported a fault on a page that had been served.
+It did not fail again in 600 runs, so the cause is not proven. But the kernel does not promise one report: it may wake a vCPU early, or drop a mapping, and the agent
+has always mapped such a page again. The test exists to show that the guest sees no page without a fault, and still demands a fault for each of its 1,500 pages.
+It now serves a repeated fault, for up to one huge page's worth.

@@ -39,17 +39,22 @@ void expect_a_fault_for_every_page(const std::filesystem::path& image_folder) {
   ASSERT_EQ(destination.ask(Command::kRun).run(), Status::RUNNING);
 
   std::set<uint64_t> served;
+  uint64_t repeats = 0;
   while (served.size() < kShape.pages) {
     const std::optional<uint64_t> page = destination.next_fault(10s);
     ASSERT_TRUE(page) << "the guest has seen " << kShape.pages - served.size() << " pages unasked";
-    ASSERT_TRUE(served.insert(*page).second);
+    // The kernel reports a fault again if it wakes the vCPU early, or drops a mapping to move or
+    // split its page. That can happen to one huge page in so short a test, but not to all of them.
+    repeats += served.insert(*page).second ? 0 : 1;
+    ASSERT_LE(repeats, 512U);
     std::this_thread::sleep_for(50us);
     destination.map_page(*page);
   }
   destination.await_steps(10000);
   // A vCPU that is preempted on its way to sleep may find its page already there.
-  EXPECT_THAT(destination.events(Kind::kWait).size(),
-              testing::AllOf(testing::Le(kShape.pages), testing::Ge(kShape.pages * 9 / 10)));
+  EXPECT_THAT(
+      destination.events(Kind::kWait).size(),
+      testing::AllOf(testing::Le(kShape.pages + repeats), testing::Ge(kShape.pages * 9 / 10)));
   // From here on a vCPU may wait once more for each huge page, while its mapping is rebuilt.
   destination.unregister();
   destination.await_steps(10000);

@@ -168,7 +168,7 @@ std::optional<uint64_t> TestGuest::next_fault(Duration limit) const {
 
 void TestGuest::map_page(uint64_t page) const {
   uffdio_continue request{.range = {.start = address_ + page * kPageBytes, .len = kPageBytes}};
-  FERRY_CHECK(::ioctl(userfaultfd_.get(), UFFDIO_CONTINUE, &request) == 0);
+  FERRY_CHECK(::ioctl(userfaultfd_.get(), UFFDIO_CONTINUE, &request) == 0 || errno == EEXIST);
 }
 
 void TestGuest::unregister() const {
