@@ -263,8 +263,6 @@ void PathFinder::on_probe_frame(LaneId id, const wire::LaneMessage& message, Tim
     // blamed only if a full-sized connection can't do in several times as long what this one did.
     const bool blames_size = candidate->path.small_segments && candidate->path != path_;
     probe.trusted_at = now + kTrialRoundTrips * (blames_size ? now - *probe.connected_at : took);
-    // Before the handover, that verdict calls the move off, and nobody is waiting for it.
-    if (blames_size && !channel_.guest_at_stake) probe.trusted_at += kMostPatience;
   }
   probe.proved_at = now;
   candidate->timeouts = 0;
