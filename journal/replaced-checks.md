@@ -435,3 +435,8 @@ By someone who wrote neither the changes nor the code that they check.
 It did not fail again in 600 runs, so the cause is not proven. But the kernel does not promise one report: it may wake a vCPU early, or drop a mapping, and the agent
 has always mapped such a page again. The test exists to show that the guest sees no page without a fault, and still demands a fault for each of its 1,500 pages.
 It now serves a repeated fault, for up to one huge page's worth.
+## A cordon that came back with a backup
+On two cores, the drills' `what_is_promised_comes` failed at `834f038`: an evacuation was refused for 90 s, as no host in service had room.
+The backup had been taken in the moment between one evacuation's end and its uncordon, so the restore cordoned that rack again, and it was the
+next job's only destination. The refusal was true, and erring toward a cordon is the safe side. The runbook, which the drill follows, did not
+mention such cordons. It now does, and the drill's operator lifts them if its job is refused, but only once for each restore. Every limit is unchanged.

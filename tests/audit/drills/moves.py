@@ -15,18 +15,29 @@ class Evacuator(Operator):
     def prepare(self):
         half = len(self.hosts) // 2
         self._racks = itertools.cycle([self.hosts[:half], self.hosts[half:]])
+        self._restores_handled = 0
         for number, priority in enumerate(self.draw.sample(range(20), 3 * half)):
             self.create(self.hosts[number % half], 16, priority=priority)
 
     def turn(self):
         hosts = next(self._racks)
         request = {"kind": "evacuate", "hosts": hosts, "mode": self.mode, "fill": True}
-        job = self.submit(request | self.draw.choice([{}, {"max_per_rack": 1}]))
+        request |= self.draw.choice([{}, {"max_per_rack": 1}])
+        job = self.submit(request, on_no_room=lambda: self._lift_restored_cordons(hosts))
         self.finish(job)
         self.expect(f"{self.cell} to be still", self._is_still)
         self.client.insist("GET", f"/v1/migrations?job={str(job).removeprefix('jobs/')}")
         for host in hosts:
             self.reopen(host)
+
+    def _lift_restored_cordons(self, sources):
+        """As the runbook says. It is done only once for each restore, to hide no other cordon."""
+        restores = len(self.fleet.records.read("amnesia"))
+        if restores > self._restores_handled:
+            self._restores_handled = restores
+            for host in self.hosts:
+                if host not in sources:
+                    self.reopen(host)
 
     def _is_still(self):
         path = f"/v1/migrations?active=true&cell={self.cell}"

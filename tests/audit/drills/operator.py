@@ -63,12 +63,14 @@ class Operator:
 
         self.expect(f"{vm} to be deleted", gone)
 
-    def submit(self, request):
+    def submit(self, request, on_no_room=lambda: None):
         """The job's path. It is refused for a while if the hosts have yet to report."""
         key = f"{self.client.name}-{next(self._serial)}"
 
         def accepted():
             status, job = self.client.call("POST", "/v1/jobs", request, key=key)
+            if status == 422:
+                on_no_room()
             return status == 201 and f"jobs/{job['id']}"
 
         return self.expect(f"{request} to be accepted", accepted)
