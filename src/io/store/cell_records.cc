@@ -68,7 +68,7 @@ Result<> CellRecords::commit(Transaction transaction) {
   transaction.if_value(fence, fence_value(term_name_, transactions_))
       .put(fence, moved)
       .otherwise_read(fence);
-  const auto committed = persist([&] { return client_.commit(transaction); });
+  const auto committed = persist([&] { return client_.commit_in_group(transaction); });
   if (!committed) return fail(committed.error());
   const bool landed_earlier = !committed->entries.empty() && committed->entries[0].value == moved;
   if (!committed->succeeded && !landed_earlier) {

@@ -5,6 +5,9 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
 
+#include <condition_variable>
+#include <future>
+
 #include "base/files.h"
 #include "base/mutex.h"
 
@@ -13,6 +16,11 @@ namespace {
 
 constexpr int kPageEntries = 2000;
 constexpr int kMaxReplyBytes = 256 * kMiB;
+// etcd counts a group's size against the limit on each member's steps.
+constexpr int kLargestGroup = Transaction::kMaxSteps / 2;
+constexpr size_t kLargestMemberBytes = 16 * kKiB;
+// A group that takes longer than this has probably gone to a dead member, so the next doesn't wait.
+constexpr Duration kLongestWaitForGroup = 100ms;
 
 using Connection = std::shared_ptr<grpc::Channel>;
 
@@ -54,6 +62,14 @@ void take_entries(etcd::RangeResponse& range, std::vector<Entry>& entries) {
   }
 }
 
+Committed to_committed(etcd::TxnResponse& response, Revision revision) {
+  Committed committed{response.succeeded(), revision};
+  for (auto& step : *response.mutable_responses()) {
+    take_entries(*step.mutable_range(), committed.entries);
+  }
+  return committed;
+}
+
 class GrpcClient final : public Client {
  public:
   GrpcClient(std::filesystem::path tls_dir, std::vector<std::string> members)
@@ -93,11 +109,41 @@ class GrpcClient final : public Client {
   Result<Committed> commit(const Transaction& transaction, Duration patience) override {
     auto response = call<etcd::TxnResponse>("Txn", transaction.request(), patience);
     if (!response) return fail(response.error());
-    Committed committed{response->succeeded(), response->header().revision()};
-    for (auto& step : *response->mutable_responses()) {
-      take_entries(*step.mutable_range(), committed.entries);
+    return to_committed(*response, response->header().revision());
+  }
+
+  // A request costs etcd far more than the keys in it. So while one group is out the next one
+  // gathers, and its first member sends it.
+  Result<Committed> commit_in_group(const Transaction& transaction) override {
+    const etcd::TxnRequest& own = transaction.request();
+    if (own.success_size() > kLargestGroup || own.ByteSizeLong() > kLargestMemberBytes) {
+      return commit(transaction, kUsualPatience);
     }
-    return committed;
+    MutexLock lock(group_mutex_);
+    if (!gathering_) gathering_ = std::make_shared<Group>();
+    const std::shared_ptr<Group> group = gathering_;
+    const int place = group->request.success_size();
+    *group->request.add_success()->mutable_txn() = own;
+    if (place + 1 == kLargestGroup) gathering_ = nullptr;
+    if (place == 0) {
+      const auto give_up_at = std::chrono::steady_clock::now() + kLongestWaitForGroup;
+      while (groups_out_ > 0 &&
+             group_back_.wait_until(lock, give_up_at) != std::cv_status::timeout) {
+      }
+      if (gathering_ == group) gathering_ = nullptr;
+      ++groups_out_;
+      lock.unlock();
+      group->promise.set_value(call<etcd::TxnResponse>("Txn", group->request, kUsualPatience));
+      lock.lock();
+      --groups_out_;
+      group_back_.notify_all();
+    }
+    lock.unlock();
+    const Result<etcd::TxnResponse>& all = std::shared_future(group->answer).get();
+    if (!all) return fail(all.error());
+    if (place >= all->responses_size()) return fail("the store's answer is incomplete");
+    etcd::TxnResponse part = all->responses(place).txn();
+    return to_committed(part, all->header().revision());
   }
 
   Result<> compact(Revision revision) override {
@@ -109,6 +155,12 @@ class GrpcClient final : public Client {
   }
 
  private:
+  struct Group {
+    etcd::TxnRequest request;
+    std::promise<Result<etcd::TxnResponse>> promise;
+    std::shared_future<Result<etcd::TxnResponse>> answer = promise.get_future();
+  };
+
   template <typename Response, typename Request>
   Result<Response> call(const std::string& method, const Request& request, Duration patience) {
     std::string why;
@@ -152,6 +204,11 @@ class GrpcClient final : public Client {
   std::shared_ptr<grpc::ChannelCredentials> credentials_ FERRY_GUARDED_BY(mutex_);
   std::vector<Connection> connections_ FERRY_GUARDED_BY(mutex_);
   size_t preferred_ FERRY_GUARDED_BY(mutex_) = 0;
+
+  Mutex group_mutex_;
+  std::condition_variable_any group_back_;
+  std::shared_ptr<Group> gathering_ FERRY_GUARDED_BY(group_mutex_);
+  int groups_out_ FERRY_GUARDED_BY(group_mutex_) = 0;
 };
 
 }  // namespace

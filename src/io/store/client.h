@@ -42,6 +42,9 @@ class Client {
   virtual Result<std::vector<Entry>> list(const Keys& keys) = 0;
   virtual Result<Committed> commit(const Transaction& transaction,
                                    Duration patience = kUsualPatience) = 0;
+  // The same, but it shares one request with other threads' transactions, which must write other
+  // keys. Each still succeeds or fails by its own conditions.
+  virtual Result<Committed> commit_in_group(const Transaction& transaction) = 0;
   // Lets the store forget what was overwritten before `revision`.
   virtual Result<> compact(Revision revision) = 0;
 };
