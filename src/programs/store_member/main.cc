@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <thread>
 
 #include "io/net/tls.h"
 #include "programs/cli/client/client.h"
@@ -149,5 +151,7 @@ Exit run_program(int argc, char** argv) {
 }  // namespace ferry::store_member
 
 int main(int argc, char** argv) {
+  // For etcd, which on a large machine spends half of its time waking a thread for every core.
+  if (std::thread::hardware_concurrency() > 4) ::setenv("GOMAXPROCS", "4", /*overwrite=*/0);
   return static_cast<int>(ferry::store_member::run_program(argc, argv));
 }
