@@ -12,7 +12,7 @@ ferry_library(ferry_planner
 # Lowest layer first.
 ferry_library(ferry_fleet
   compatibility.cc decisions.cc roll_policy.cc rules.cc budget_claims.cc model.cc routes.cc
-  observer.cc observer_claims.cc judge_guests.cc judge_hosts.cc reconciler.cc invariants.cc job_views.cc views.cc
+  observer.cc observer_claims.cc observer_moves.cc judge_guests.cc judge_hosts.cc reconciler.cc invariants.cc job_views.cc views.cc
   jobs.cc guard.cc dispatch.cc steering.cc commands.cc orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 

@@ -123,6 +123,10 @@ struct VmObserved {
   std::optional<wire::Outcome> verification;
   bool in_store = false;
 
+  bool is_seen_running() const {
+    const Unproven* unproven = std::get_if<Unproven>(&whereabouts);
+    return unproven ? unproven->has_run : is<Tracked>(whereabouts);
+  }
   const Copy* copy_on(const Host* host, uint64_t generation) const {
     for (const Copy& copy : copies) {
       if (copy.host == host && copy.generation == generation) return &copy;

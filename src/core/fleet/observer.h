@@ -7,6 +7,10 @@
 
 namespace ferry::fleet {
 
+inline bool is_sound(const wire::VmSpec& spec) {
+  return is_valid_name(spec.vm()) && is_valid_name(wire::name_of(spec));
+}
+
 // The only writer of what is observed. It draws no conclusion: it notes what it is told, and marks
 // what must be judged again. The work follows the size of the input, not of the cell, except in
 // tick(), which looks at each host's silence.
@@ -59,16 +63,18 @@ class Observer {
   bool take_over(const Host& host, const Vm& vm, const wire::GuestReport& image);
   bool is_party(const Host& host, const Vm& vm) const;
   bool admit(const Host& host, const Vm& vm);
-  bool admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role, bool started);
   bool admit_unknown(const Host& host, const wire::VmSpec& vm);
   bool refuse(const Host& host, const wire::VmSpec& vm);
   void note_started(const Vm& vm, Place place);
   void confirm(const Vm& vm);
   static void displace(VmObserved& guest, const Host& host);
-  const Migration& adopt(const Host& host, const wire::MigrationSpec& spec);
   void absorb(const Host& host, const Vm& vm, const wire::GuestReport& image);
-  void absorb(const Host& host, const wire::MigrationReport& report);
   void absorb(const Host& host, const wire::Outcome& outcome);
+
+  // observer_moves.cc
+  bool admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role, bool started);
+  const Migration& adopt(const Host& host, const wire::MigrationSpec& spec);
+  void absorb(const Host& host, const wire::MigrationReport& report);
   void absorb_end(const Host& host, const wire::Outcome& outcome);
   void note_figures(const Migration& migration, const wire::MigrationReport& report);
 
