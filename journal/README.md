@@ -49,6 +49,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
 | [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |
 | [one-way-reconciler](one-way-reconciler.md) | the leader's rebuild: observed, intent and status; old against new | the mutable inventory, `c98eb10` |
+| [lying-hosts](lying-hosts.md) | disputes over a guest, and proof of a later leader | hidden moves, `fea1c97` |
 | [guest-ids](guest-ids.md) | ids for life, which host is believed, and the patch lock | argued |
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |

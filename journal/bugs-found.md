@@ -132,3 +132,11 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A host that was called dead in mid-patch, and came back, showed as `patching` and not as `quarantined`, so its roll waited for an operator who was never asked | the simulator, in 28 of 4.5 million seeds | quarantine is shown first |
 | A host that stalled for 3 ms now and then could hold a move at a seventh of its link, once the window was made larger | `PacerTest.ABusyHostIsNotTakenForAFullLink`, before the change was used | a queue that vanishes at once confirms no capacity ([how](cpu.md#slow-links)) |
 | An agent exceeded its CPU budget while it reserved memory that had never been touched, because the cap on debt forgave eight threads' long steps | `test_cpu_budget.py`, by 2%, on a busy machine | only the debt of threads that can't wait is capped (`CpuBudget.HoldsManyThreads…`) |
+| **A lying host could have a guest lost for good,** if its source had been wrongly declared dead: the leader had the destination destroy the refusal that the source needed | the simulator's intruder, in 3 of 30,000 seeds | [a host that won a dispute is not enough](lying-hosts.md) (`Lies.AHostThatWonADisputeCannotHaveAnOrphanDestroyed`) |
+| A lying host could take back a loss, keep a running guest `lost`, or have a real move called aborted | the simulator, in 4 of 3 million seeds | [the same](lying-hosts.md) (`Lies.*`) |
+| One host's key could force an election every minute, and keep a deleted guest listed | an independent check | leaders sign their terms; a deletion waits only for the guest's own hosts (`lying_hosts`) |
+| A host that alone remembered a move of a dead guest never got a verdict, so it could never be emptied | simulator seeds 600477105 and 600532472 | verdicts need no record (`Lies.AHostGetsAVerdictOnAMoveThatIsNotBelieved`) |
+| **A guest that was reported lost ran again,** when its dead source's last welcome arrived late | simulator seed 610363946 | an orphan gives up the dial that it had begun (`TheEnd.AWelcomeThatWasOnItsWay…`) |
+| **A cloned machine was taken for a reboot,** and the true host's guests were reported lost | an independent check | a second boot is refused while the first is connected (`lying_hosts: a_second_machine…`) |
+| A host that once named the wrong cell had its guests listed twice for ever | an independent check | the hosts file decides (`lying_hosts: a_host_is_heard_only_in_the_cell…`) |
+| **A new leader showed a split guest's move as `queued`** while both hosts were silent, and accepted an abort | an independent check | the guest's record shows the handover (`Verdicts.ANewLeaderKnowsOfAHandover…`) |

@@ -24,7 +24,7 @@ is refused, and the guest is not lost while it stands.
 
 **What remains.** A host that knows a guest's id and lies in its first report is the same, to a new leader, as an honest host that an
 old store has forgotten. It can have a lost guest shown as running on itself, or a move to itself shown as completed. Only a secret that
-travels with each generation could tell the two apart.
+travels with each generation could tell the two apart. [A later entry](lying-hosts.md) limits what such a host can do.
 
 ## The patch command
 | | |
