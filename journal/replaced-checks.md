@@ -440,3 +440,10 @@ On two cores, the drills' `what_is_promised_comes` failed at `834f038`: an evacu
 The backup had been taken in the moment between one evacuation's end and its uncordon, so the restore cordoned that rack again, and it was the
 next job's only destination. The refusal was true, and erring toward a cordon is the safe side. The runbook, which the drill follows, did not
 mention such cordons. It now does, and the drill's operator lifts them if its job is refused, but only once for each restore. Every limit is unchanged.
+## An image that outlives its process
+An agent serves a handed-over image even after its guest's process has been killed. The simulator knew that only if the destination had
+already started the guest. If the kill came a moment earlier, it took the image for gone. So when that live host was then wrongly declared
+dead, the checker did not count the declaration, and failed the true retraction that followed (38 of 4.5 million seeds). A declaration now
+counts for such an image too, while its agent lives. Nothing else that the checker demands has changed.
+
+The liar was also meant to forget the id of a deleted guest, but did so only if it reported in between. It now forgets at once.

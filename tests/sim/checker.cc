@@ -260,7 +260,8 @@ void Checker::on_false_declaration(Node node) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);
     vm.wrongly_declared |= std::ranges::any_of(vm.images, [&](const Guest* image) {
-      return image->node == node && (image->has_image() || image == receiver);
+      return image->node == node &&
+             (image->has_image() || image->mapped_by_agent || image == receiver);
     });
   }
 }

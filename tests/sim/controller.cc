@@ -159,8 +159,8 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
 // run, has not deleted it.
 void Controller::hear(wire::Report report, Time now) {
   const Machine& host = world_.machine(report.host());
+  std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
   if (host.liars > 0) {
-    std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
     const wire::Report claims = world_.liar.claims(host, *cell_, seen_running_);
     if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
     report.MergeFrom(claims);

@@ -86,6 +86,7 @@ class Guest final : public migration::SourceMemory {
   ControlBlock block;
   std::vector<Contents> pages;
   wire::Outcome tombstone;
+  bool mapped_by_agent = false;  // its process is dead, and the agent may still serve its image
   bool served_by_agent = false;  // its process is dead, and the agent must still serve its image
   // Breaks the present agent's connection.
   Task hang_up;

@@ -45,6 +45,7 @@ void Machine::kill_agent() {
   world_.network.close_all(node);
   for (Guest& guest : every_guest_) {
     guest.on_fault = nullptr;
+    guest.mapped_by_agent = false;
     if (std::exchange(guest.served_by_agent, false)) world_.checker.on_killed(guest);
   }
   agent.reset();
@@ -67,6 +68,8 @@ Guest& Machine::make_guest(const wire::VmSpec& spec, uint64_t generation) {
 void Machine::kill_guest(Guest& guest) {
   if (!guest.process.alive()) return;
   world_.trace("{} is killed", guest.name());
+  guest.mapped_by_agent = agent && agent->serves(guest) &&
+                          guest.block.outbound.phase == migration::SourcePhase::kCommitted;
   guest.served_by_agent =
       agent && agent->serves(guest) && world_.checker.has_started_elsewhere(guest);
   guest.served_by_agent ? world_.reach("image outlived its process")

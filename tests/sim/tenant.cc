@@ -59,7 +59,7 @@ void Tenant::kill() {
   machine_.record([&] {
     world_.trace("{} is destroyed", guest_.name());
     if (guest_.has_image()) world_.checker.on_destroyed(guest_);
-    guest_.served_by_agent = false;
+    guest_.served_by_agent = guest_.mapped_by_agent = false;
     guest_.process.kill();
   });
 }
