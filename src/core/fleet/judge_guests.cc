@@ -40,7 +40,7 @@ void end(MigrationStatus& status, const MigrationStatus& before, View::State sta
 }
 
 VmStatus::Verification verification_of(const Vm& vm, const std::optional<Outcome>& outcome,
-                                       bool runs_whole) {
+                                       bool is_there) {
   const std::string& id = vm.intent->verification;
   if (id == vm.status->verification.id && !vm.status->verification.pending()) {
     return vm.status->verification;
@@ -51,7 +51,7 @@ VmStatus::Verification verification_of(const Vm& vm, const std::optional<Outcome
                                                                 : api::Verification::unverified;
     return {id, result, outcome->reason()};
   }
-  if (runs_whole) return {id};
+  if (is_there) return {id};
   return {id, api::Verification::unverified, "it is no longer running there"};
 }
 
@@ -340,6 +340,7 @@ Judge::Verdict Judge::status_of(const Vm& vm, bool reopen) const {
 
   VmStatus::Recorded& now = verdict.vm.recorded;
   now = {life_of(answer), "", seen.place.host, seen.place.incarnation, seen.place.generation};
+  now.contended = seen.contender == seen.place.host;
   if (now.life == Life::LOST || now.life == Life::FAILED) {
     now.reason = now.life == was.life ? was.reason : cause();
     now.shut_down = now.life == was.life ? was.shut_down : seen.shut_down;
@@ -382,7 +383,11 @@ void Judge::describe(const Vm& vm, Facts facts, Verdict& verdict) const {
   for (const Copy& copy : seen.copies) {
     if (copy.host != seen.place.host) status.other_images.push_back(copy.host);
   }
-  status.verification = verification_of(vm, seen.verification, status.runs_whole);
+  // The source's report that a move has completed can arrive before the destination's.
+  const Copy* copy = seen.latest_copy();
+  const bool just_arrived = copy && seen.whole_generation >= seen.place.generation &&
+                            (copy->state == Guest::SPLIT || copy->state == Guest::INCOMING);
+  status.verification = verification_of(vm, seen.verification, status.runs_whole || just_arrived);
   // The order to create is repeated only until the host has answered, since a guest that has died
   // since must not be created again. It goes only to the boot that was chosen, since a later boot
   // may answer orders that did not include it.
@@ -407,10 +412,6 @@ void Judge::describe(const Vm& vm, Facts facts, Verdict& verdict) const {
                        "; the guest will carry on if it returns";
   }
 
-  // The source's report that a move has completed can arrive before the destination's.
-  const Copy* copy = seen.latest_copy();
-  const bool just_arrived = copy && seen.whole_generation >= seen.place.generation &&
-                            (copy->state == Guest::SPLIT || copy->state == Guest::INCOMING);
   // Show it as creating until the store records that it has run: until then the next leader could
   // say that it was never created.
   const bool unborn = life == Life::CREATING || model_.recorded_batch < status.born_batch;

@@ -118,6 +118,16 @@ TEST_F(Lies, AHostThatWonADisputeCannotRetractTheLossThatFollows) {
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
 }
 
+TEST_F(Lies, ANewLeaderStillDoubtsAHostThatWonADispute) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  declare_owner_dead();
+  liar.images["vm"].outbound = invent_move("invented", 2);
+  rig.elect();
+  rig.run(5s);
+  EXPECT_FALSE(was_announced("invented"));
+}
+
 // It may be honest, and the only host that remembers the move.
 TEST_F(Lies, AHostGetsAVerdictOnAMoveThatIsNotBelieved) {
   wire::Report report = rig.hosts.report(liar);

@@ -46,7 +46,9 @@ void Observer::load(const std::vector<records::Record>& records) {
   for (const records::Vm& record : all(&Record::has_vm, &Record::vm)) {
     if (model_.vms().contains(record.spec().vm())) continue;
     const Place place{&host_named(record.host()), record.incarnation(), record.generation()};
-    observed(add_vm(record.spec(), place)).in_store = true;
+    VmObserved& seen = observed(add_vm(record.spec(), place));
+    seen.in_store = true;
+    if (record.contended()) seen.contender = place.host;
   }
   for (const records::Migration& record : all(&Record::has_migration, &Record::migration)) {
     if (model_.migrations().contains(record.spec().id())) continue;

@@ -127,7 +127,12 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
         {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live});
     model_.touch(*vm);
     images[index] = vm;
-    if (believed || take_over(host, *vm, image)) changed.push_back(index);
+    // A move that names this host as its source may be all that put the guest on another.
+    const Place& place = observed(*vm).place;
+    const bool contests =
+        !believed || (is_live && place.host != &host && image.generation() < place.generation &&
+                      may_dispute(host, *vm));
+    if ((contests && take_over(host, *vm, image)) || believed) changed.push_back(index);
   }
   return changed;
 }
@@ -168,7 +173,10 @@ bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
   const auto is_real = [&](const Migration* move) {
     const bool is_denied = (move->source == &host && !observed(*move).source.seen) ||
                            (move->destination == &host && !observed(*move).destination.seen);
-    return move->status->in_flight() && (!is_denied || move->intent->ours());
+    const MigrationStatus& status = *move->status;
+    const bool never_began =
+        answered && status.source_gone && status.destination_gone && !status.committed;
+    return status.in_flight() && !never_began && (!is_denied || move->intent->ours());
   };
   if (!(is_dead || answered) || seen.latest_copy() || std::ranges::any_of(*vm.migrations, is_real))
     return false;

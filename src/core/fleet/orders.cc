@@ -32,7 +32,7 @@ void add_guest(const Vm& vm, Orders& orders) {
     *create.mutable_spec() = *vm.spec;
     create.set_workload(vm.intent->workload);
   }
-  if (vm.status->verification.pending()) {
+  if (vm.status->verification.pending() && vm.status->runs_whole) {
     Orders::Verify& verify = *orders.add_verify();
     verify.set_id(vm.status->verification.id);
     verify.set_vm(vm.spec->vm());

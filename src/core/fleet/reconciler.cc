@@ -51,6 +51,7 @@ void compose(const Model&, const Vm& vm, records::Record& out) {
   record.set_incarnation(status.incarnation);
   record.set_generation(status.generation);
   record.set_shut_down(status.shut_down);
+  record.set_contended(status.contended);
   record.mutable_counted_lost_by()->Assign(status.lost_by.begin(), status.lost_by.end());
 }
 
@@ -114,7 +115,8 @@ void Reconciler::load(const std::vector<records::Record>& records) {
           vm.incarnation(),
           vm.generation(),
           vm.shut_down(),
-          {vm.counted_lost_by().begin(), vm.counted_lost_by().end()}};
+          {vm.counted_lost_by().begin(), vm.counted_lost_by().end()},
+          vm.contended()};
     } else if (record.has_migration()) {
       const Migration& migration = model_.migrations().at(record.migration().spec().id());
       const View& view = migration.progress->figures;

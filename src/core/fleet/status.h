@@ -78,6 +78,7 @@ struct VmStatus {
     uint64_t generation = 0;
     bool shut_down = false;  // it is LOST only because it powered itself off, which is no loss
     std::vector<std::string> lost_by;  // the jobs that count it as lost
+    bool contended = false;            // see VmObserved::contender
 
     bool operator==(const Recorded&) const = default;
   };
