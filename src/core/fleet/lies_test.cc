@@ -128,6 +128,23 @@ TEST_F(Lies, ANewLeaderStillDoubtsAHostThatWonADispute) {
   EXPECT_FALSE(was_announced("invented"));
 }
 
+TEST_F(Lies, AMoveThatNeitherEndHasDoesNotKeepTheTrueHostOut) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  declare_owner_dead();
+  liar.cut = true;
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.cell->migrations().empty(); }, 1s));
+  owner.cut = false;
+  rig.run(1s);
+  const api::Migration move = rig.cell->migrations().at(0);
+  liar.images.clear();
+  liar.cut = false;
+  rig.run(5s);
+  EXPECT_NE(rig.vm("vm").host(), "r0h2");
+  EXPECT_EQ(rig.cell->migration(MigrationId(move.id()))->state(), api::Migration::aborted);
+}
+
 // It may be honest, and the only host that remembers the move.
 TEST_F(Lies, AHostGetsAVerdictOnAMoveThatIsNotBelieved) {
   wire::Report report = rig.hosts.report(liar);

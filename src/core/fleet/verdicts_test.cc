@@ -287,6 +287,23 @@ TEST_F(Verdicts, ANewLeaderKnowsOfAHandoverThoughBothHostsAreSilent) {
   EXPECT_TRUE(rig.command("abort_migration: '" + move.id() + "'").has_error());
 }
 
+TEST_F(Verdicts, AVerificationWaitsForAGuestWhoseSourceReportedTheEndFirst) {
+  move_until(Guest::SPLIT);
+  rig.hosts.pages_per_step = 0;
+  rig.run(1s);
+  wire::Report report = rig.hosts.report(source);
+  wire::Outcome& completed = *report.add_outcomes();
+  *completed.mutable_migration() = report.migrations(0).spec();
+  report.clear_migrations();
+  report.clear_guests();
+  source.cut = destination.cut = true;  // the destination's report is late
+  rig.cell->handle_report(report, rig.now);
+  ASSERT_EQ(rig.vm("vm").state(), api::Vm::running);
+  rig.command("verify_vm: 'vm'");
+  rig.run(1s);
+  EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::pending);
+}
+
 TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   move_until(Guest::SPLIT);
   wire::Report lie = rig.hosts.report(rig.hosts["r0h2"]);
