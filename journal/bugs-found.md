@@ -140,3 +140,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A cloned machine was taken for a reboot,** and the true host's guests were reported lost | an independent check | a second boot is refused while the first is connected (`lying_hosts: a_second_machine…`) |
 | A host that once named the wrong cell had its guests listed twice for ever | an independent check | the hosts file decides (`lying_hosts: a_host_is_heard_only_in_the_cell…`) |
 | **A new leader showed a split guest's move as `queued`** while both hosts were silent, and accepted an abort | an independent check | the guest's record shows the handover (`Verdicts.ANewLeaderKnowsOfAHandover…`) |
+| A liar that had won a dispute was believed in full after an election, and a move ordered from it could keep the true host out for ever | the simulator's intruder | the store records the dispute (`Lies.ANewLeaderStillDoubts…`, `Lies.AMoveThatNeitherEndHas…`) |
+| A verification just after a move could fail at once, if the source had reported the end first | an independent check, and a test that failed 2 times in 4 | it waits for the destination's report (`Verdicts.AVerificationWaits…`) |

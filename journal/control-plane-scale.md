@@ -111,3 +111,21 @@ hosts, which did not run the agent's code.
 | its dry run, s | 0.32 | 0.52 |
 
 The dry run of a large cell was slower, and we did not find out why.
+
+## The third round: the store
+At 24,000 hosts, reads took 271 ms at p99. A profile of the controllers at half that size was flat: a third was the kernel, and no function of ours reached 3%.
+But etcd took 6 cores for about 1,200 writes a second, or 5 ms of processor each, and a read waits for its cell's pending write.
+
+| at 12,000 hosts, on a busy machine | the store's cores |
+| --- | --- |
+| as it was | 6.0 |
+| etcd on four threads, with less frequent garbage collection | 3.4 |
+| one request for all the writes that a controller's cells have ready | 2.6 |
+
+We kept the groups and the four threads. Each cell's transaction is nested in the group's with its own conditions, so fencing is unchanged.
+At 24,000 hosts a write fell from 32 ms to 12, and the median read from 125 ms to 68 ([scale.md](../docs/scale.md)).
+
+**We guessed that this would cure the tail too, and it did not.** Lists take two rounds to all 48 cells, and their p99 stayed at 170 to 340 ms, while a
+read of one guest took 11 to 34 ms at the median. We think that the rest is waiting for a processor: the kernel shares the machine equally
+among 48 processes of hollow hosts and three controllers. The next step is to measure with the hosts elsewhere. If lists are still
+slow then, the second round need ask only the cells that have names on the page.

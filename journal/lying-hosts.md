@@ -26,6 +26,9 @@ Our first version (`fea1c97`) recorded the moves that it did not believe, but hi
 still left without a verdict when they alone remembered a move. A verdict needs only the two hosts' reports, and goes only to the
 host that asked. So such moves are now not recorded at all.
 
+The next campaign found that an election wiped the slate: the store named the winner, and the new leader believed it in full. The record
+now says that the guest was won in a dispute.
+
 **Former hosts.** The liar used to claim only guests that it had never had, though those that it has had are the ones whose ids it knows.
 With that limit lifted, 17 of 20,000 seeds failed. We read seven, and each had a store restored to a time when the guest was on the liar or being moved. No rule in the
 leader can tell that liar from an honest host, so the simulator leaves that one case out, and

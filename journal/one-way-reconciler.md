@@ -21,6 +21,23 @@ job's counts follow from the difference between two statuses, whichever way it g
 (3,569 and 4,280 without comments, blanks and includes). The retraction code that went was about 60 lines. What came was the three
 parts' declarations, the table, the invariants, the running totals, and better handling of lying hosts.
 
+Nor is it smaller for the same behaviour. These are its lines, without tests and the planner, in version 0.1 and after the later features:
+
+| part | `d9a3d6e` | `1d9041e` | what was added |
+| --- | --- | --- | --- |
+| taking in reports | 750 | 980 | ids, and which host is believed |
+| verdicts, events and counts | 530 | 1,290 | the facts for the table, running totals, and verdicts without a record |
+| declarations of the state | 620 | 900 | three parts in place of one |
+| jobs, commands and orders | 1,250 | 1,570 | hooks, health checks and real VMs |
+| the cell and its views | 760 | 940 | |
+| the decision table and the invariants | | 260 | |
+| **the parts that 0.1 had** | **3,900** | **5,900** | |
+| canaries and halts, budgets and policies, routes, compatibility, concerns | | 1,750 | all new |
+
+New features explain the last row and some of the others. But the verdicts more than doubled, and most of that is the design: it spells out
+each fact that the old code tested in passing. What it bought is a folder with no circle of includes, and a cell that copes with twice the hosts.
+The largest part that could still go is the handling of disputes, if [grants were signed](lying-hosts.md).
+
 ## Old against new
 Both builds (`c98eb10` and `27d3cda`) ran seeds 1 to 200,000. The old passed all. The new failed two: one was [a bug of the
 rebuild](bugs-found.md), and the other an orphaned image that neither build could end. Of 65 counts of rare paths, 61 agreed within 5%, and

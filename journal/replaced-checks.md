@@ -447,3 +447,8 @@ dead, the checker did not count the declaration, and failed the true retraction 
 counts for such an image too, while its agent lives. Nothing else that the checker demands has changed.
 
 The liar was also meant to forget the id of a deleted guest, but did so only if it reported in between. It now forgets at once.
+
+## A draft of the test for a verification after a move
+Its first draft had the source report the end while the model destination, still short of pages, went on reporting. The leader rightly
+told that destination that its source was gone, and the guest was lost. The test now delays the destination's report, which is the case that it
+is about. It fails without the fix.
