@@ -25,6 +25,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [pacing](pacing.md) | keeping the network's queues empty, so that faults don't wait behind bulk | `9ddc473`, and [a patch] |
 | [seeing-queues](seeing-queues.md) | the average round trip may trim the rate, and only the quickest packet is believed | `3d6c364`, `2dd0f07` |
 | [congestion](congestion.md) | the fourth pacer: named states, one budget for a host, and storms | `d9a3d6e` |
+| [thin-links](thin-links.md) | a rationed source queues its answers, and has one on its way at a time | `834f038` |
 | [paths](paths.md) | a hung stream, a black hole and a dead switch are all met by a probe that must beat the channel | argued |
 | [avoiding-faults](avoiding-faults.md) | busy pages first, read-ahead and polling | [a patch] |
 | [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |

@@ -142,3 +142,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | **A new leader showed a split guest's move as `queued`** while both hosts were silent, and accepted an abort | an independent check | the guest's record shows the handover (`Verdicts.ANewLeaderKnowsOfAHandover…`) |
 | A liar that had won a dispute was believed in full after an election, and a move ordered from it could keep the true host out for ever | the simulator's intruder | the store records the dispute (`Lies.ANewLeaderStillDoubts…`, `Lies.AMoveThatNeitherEndHas…`) |
 | A verification just after a move could fail at once, if the source had reported the end first | an independent check, and a test that failed 2 times in 4 | it waits for the destination's report (`Verdicts.AVerificationWaits…`) |
+| One destination's thin port held up every guest that left the same source | an attack from outside, minutes after the queue of answers was written | only paths that have resumed or are losing share a ration; `rations_test.cc` |
+| A migration at the lowest rate grew by 6% a second behind its neighbours' queue | `storm-giants` failed now and then | [a least gain each second](congestion.md#four-more-ways-to-starve); `pacer_rate_test.cc` |

@@ -16,7 +16,7 @@ The small storm has 80 migrations on 8 hosts, and 12 Mbit/s. Single runs, on a b
 
 - *Slowing bulk cannot cure it.* One outstanding fault for each guest is 1.2 MB, and the thin uplink's queue holds 31 kB.
 - *One migration hears too seldom.* At 19 kB/s it has a round every second or so. A host pools ten of them.
-- *The destination waits, not the source,* so the time from a fetch to its answer still measures the network.
+- *The destination waits, not the source,* so the time from a fetch to its answer still measures the network. That was [later reversed](thin-links.md).
 - *Equal spacing synchronised a host's migrations.* They lost a quarter of their packets at a ninth of their share, until it was jittered.
 - *Growing by a share in each period was unfair,* as the faster host has more periods. It now gains the same each second.
 - *Pings made it worse.* Each late answer drew a dozen pings, and then a probe. With 600 migrations that gave 909 pauses, and a resume of 9.7 s.
@@ -88,3 +88,44 @@ Two VMs of 8 cores, with a round trip of about 1 ms through tunnels that use the
 | Ferry with pacing off | 1.63 | 73% |
 
 The target of 90% is missed, and pacing is the smaller part of the gap. The rest was not isolated; Ferry's times also include the later guests' staggered starts.
+
+## Four more ways to starve
+These came from a trace of every round of every pacer, after `834f038`. The runs were on a 32-core machine at a load of 30 to 60, unless they say otherwise.
+
+**A crowd took itself for other traffic.** That was storm-300's regression. One slow migration's drain failed before its neighbours had even seen the queue. It competed,
+filled the queue, and so made every other drain fail. In a calm crowd of 120 moves on 12 hosts:
+
+| design | time in Compete | median fault, ms | stall, s |
+| --- | --- | --- | --- |
+| `d9a3d6e` | | 8.0 | 6.9 |
+| the pacer of `834f038` | 42% | 4.8 | 4.7 |
+| ignore the weak signs of other traffic | 26% | 4.1 | 4.3 |
+| yield for 225 ms before competing, and ignore them | 14% | 2.2 | 3.5 |
+| never compete; the same with every lane timed | 0 | 0.9; 1.1 | 2.0; 2.1 |
+| **yield for as long as 768 KiB take,** about 460 ms here | 0 | 0.7, 0.7 and 1.8 | 1.9, 1.9 and 3.4 |
+
+In storm-300 itself, at `249f373`, the median fault fell from 6.9 to 2.05 ms, and stall outside faults from 18.5 to 11.3 s (one run each).
+
+**Jitter passed for a queue.** Between real machines the least round trip was 0.8 ms, and one round in ten had 2 ms more on a link that was not full. Each such round lowered the rate.
+
+| allowance for jitter on a long path | use of a jittery link, in the unit tests' model | seeds of that model with an unfair share |
+| --- | --- | --- |
+| 1.5 round trips, as at `834f038` | 26% | 0 of 60 |
+| that, plus four times the measured change from round to round | 94% | 20 of 60 |
+| the same, with a higher bar for calling a queue other traffic's | 95% | 0 of 50 |
+| 3 round trips, with that bar | 96% | 0 of 50 |
+| **2.25 round trips,** with that bar | 72% | 0 of 60 |
+
+The three fuller ones keep more than the 3 ms of queue that another test allows, so we took the last. Only the first two rows ran on real machines: on four pairs, twice each, a
+whole job's rate rose from 48% to 61% of that of 16 plain streams. The traces show the rest of the gap. The moves of a job start and end at different times, and those VMs
+stall for 50 to 170 ms whenever an image is freed. With all four moves under way, the second row reached at best 83 to 100% of plain TCP's rate.
+
+**A queue that dips but never empties,** as BBR's does, made each drain seem to work. In busy-long-bursts the share was 0.07 to 0.63 in eight runs, and 1.9 in one. A migration
+now competes once the queue has not been empty for 125 ms, which gave 0.32, 0.70 and 0.74. With 250 ms it gave 0.35 to 0.43. The rule never fired among 16 of our own
+moves. On long paths it made our own flows compete, so it is not used there.
+
+**The lowest rate was a trap.** Behind its neighbours' short queue, a migration at 100 kB/s grew by 6% a second, and storm-giants failed now and then. It now gains at least
+100 kB/s each second.
+
+The pacer has grown by these rules, and no constant was shown to be needless. A delay-based window for the whole host, clocked by receipts as the
+[queue of answers](thin-links.md) is, might replace most of it.
