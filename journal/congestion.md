@@ -121,11 +121,14 @@ whole job's rate rose from 48% to 61% of that of 16 plain streams. The traces sh
 stall for 50 to 170 ms whenever an image is freed. With all four moves under way, the second row reached at best 83 to 100% of plain TCP's rate.
 
 **A queue that dips but never empties,** as BBR's does, made each drain seem to work. In busy-long-bursts the share was 0.07 to 0.63 in eight runs, and 1.9 in one. A migration
-now competes once the queue has not been empty for 125 ms, which gave 0.32, 0.70 and 0.74. With 250 ms it gave 0.35 to 0.43. The rule never fired among 16 of our own
+now competes once the queue has not been empty for 125 ms, which gave 0.32 to 1.33 in six runs, with a median of 0.72. With 250 ms it gave 0.35 to 0.43. The rule never fired among 16 of our own
 moves. On long paths it made our own flows compete, so it is not used there.
 
 **The lowest rate was a trap.** Behind its neighbours' short queue, a migration at 100 kB/s grew by 6% a second, and storm-giants failed now and then. It now gains at least
 100 kB/s each second.
+
+The [large fetches](cpu.md) that save CPU made rounds too long to see a burst of 10 ms, and busy-short-bursts' share fell from between 0.60 and 0.93 to 0.17. A migration that drains
+over twelve times a second now keeps its fetches small, which gave 0.50 to 0.64 in three runs.
 
 The pacer has grown by these rules, and no constant was shown to be needless. A delay-based window for the whole host, clocked by receipts as the
 [queue of answers](thin-links.md) is, might replace most of it.

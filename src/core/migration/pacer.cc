@@ -34,6 +34,7 @@ constexpr Duration kWindowAhead = 3ms;  // the window covers this long, in case 
 constexpr double kRoomyWindow = 640 * kKiB;
 constexpr Duration kLongestWindow = 16ms;
 constexpr double kLeastRoomyRate = 8e6;
+constexpr double kMostRoomyDrains = 12;  // each second
 constexpr Duration kTimeToDrain = 6ms;
 constexpr Duration kDrainInterval = 250ms;
 constexpr double kPatientBytes = 768 * kKiB;
@@ -102,6 +103,7 @@ void Pacer::end_round(const Round& round, Time now) {
   // acknowledgement. One such sample would make the empty path look like a queue from then on.
   path_.least_round_trip = std::min(path_.least_round_trip, round.quickest_ever);
   round_trip_ = round.quickest;
+  drains_per_s_ *= std::exp(-to_seconds(round.length));
   if (!is_short_path() || queue(round) < jitter() + kNoise) empty_at_ = now;
   if (delivered_ == 0) delivered_ = std::min(round.delivered(), pace_);
   smooth(delivered_, round.delivered(), round);
@@ -246,6 +248,7 @@ Pacer::State Pacer::meet_queue(const Round& round, Time now) {
 
 Pacer::Drain Pacer::begin_drain(const Round& round, Time now) {
   pace_ = rate_ * (1 - std::min(to_seconds(queue(round)) / to_seconds(kTimeToDrain), 0.5));
+  ++drains_per_s_;
   const auto* steady = std::get_if<Steady>(&state_);
   return {.began_at = now - round.length,
           .cut_at = now,
@@ -397,9 +400,10 @@ uint64_t Pacer::lane_rate(uint32_t lanes_up) const {
 // A fetch costs both hosts about as much CPU whatever its size, so a settled pacer leaves room for
 // large ones. Their answers wait in the source's socket, and not in the network. A fast migration
 // has that room anyway. A very slow one is probably in a crowd, which needs its window as a brake.
+// And one that drains often may be among bursts, which the long rounds of large fetches would hide.
 bool Pacer::has_roomy_window() const {
   return rate_ >= kLeastRoomyRate && rate_ * to_seconds(kWindowAhead) < kRoomyWindow && !window_ &&
-         !std::holds_alternative<Startup>(state_);
+         drains_per_s_ < kMostRoomyDrains && !std::holds_alternative<Startup>(state_);
 }
 
 // The window follows what has been delivered, so that migrations with an untested rate cannot flood

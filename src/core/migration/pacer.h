@@ -102,12 +102,13 @@ class Pacer {
   Rounds rounds_;
   State state_;
 
-  double rate_ = 0;       // our estimate of this migration's share of the path
-  double pace_ = 0;       // what is sent: that, or less while a queue drains
-  double delivered_ = 0;  // smoothed over a few rounds
-  double capacity_ = 0;   // the most that was delivered lately
-  Time capacity_met_at_;  // when a queue last confirmed it
-  Time empty_at_;         // when the queue last was, as far as can be told
+  double rate_ = 0;          // our estimate of this migration's share of the path
+  double pace_ = 0;          // what is sent: that, or less while a queue drains
+  double delivered_ = 0;     // smoothed over a few rounds
+  double capacity_ = 0;      // the most that was delivered lately
+  Time capacity_met_at_;     // when a queue last confirmed it
+  Time empty_at_;            // when the queue last was, as far as can be told
+  double drains_per_s_ = 0;  // over about the last second
   Duration round_trip_{};
   Duration slack_{};  // how late the threads may be
   uint32_t lanes_ = 1;
