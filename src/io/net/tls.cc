@@ -157,7 +157,7 @@ Credentials::Signed Credentials::sign(std::string_view text) const {
   const std::shared_ptr<SSL_CTX> ours = context();
   Signed made{Certificate(SSL_CTX_get0_certificate(ours.get())).certificate_pem()};
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(ours.get(), &chain);
+  SSL_CTX_get0_chain_certs(ours.get(), static_cast<void*>(&chain));
   for (int link = 0; link < sk_X509_num(chain); ++link) {
     made.certificates_pem += Certificate(sk_X509_value(chain, link)).certificate_pem();
   }
