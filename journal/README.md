@@ -19,6 +19,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [completion-proof](completion-proof.md) | an agent frees memory only on evidence that it can check, never on a controller's inference | `d9a3d6e` |
 | [obeying-guests](obeying-guests.md) | the agent compares and corrects; a guest loads its state before the start is recorded | `d9a3d6e` |
 | [halting-orphans](halting-orphans.md) | a guest is halted before it is called lost; an image outlives its process and its folder | argued |
+| [blackout](blackout.md) | short time slices instead of one round trip fewer; where a real VM's blackout and its client's wait go | `834f038` |
 | [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](../bench/qemu/README.md) |
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
 | [push-or-pull](push-or-pull.md) | the destination says what to send, and the source how fast | QEMU, and [a patch] |
