@@ -54,3 +54,20 @@ but came late: it was fetched by address, and its first 2,900 pages were data th
 | that, and each fault's 32 neighbours next in bulk | 156 (98 to 189) |
 
 The ranges overlap. We kept the ranking, which is three more samples, and dropped the neighbours, which would need a rule for each kind of guest.
+
+## The result
+At `fc5b147`, on an idle VM of 32 cores that had just been started. Medians, with the range of the runs:
+
+| `one-guest-10g`, 12 alternating runs | version 0.1 | now |
+| --- | --- | --- |
+| blackout, ms | 0.28 (0.19 to 0.54) | 0.45 (0.30 to 0.96) |
+| median fault, µs | 147 (129 to 170) | 181 (163 to 192) |
+
+| `linux-one-guest`, 3 runs of ten moves, the four side by side | post-copy | hybrid | QEMU's post-copy | QEMU's pre-copy |
+| --- | --- | --- | --- | --- |
+| the client's longest wait, ms | 204 (198 to 208) | 81 (68 to 92) | 573 (540 to 581) | 422 (392 to 442) |
+| blackout, ms | 15.4 (14.6 to 16.6) | 14.9 (13.3 to 16.0) | 38 (25 to 53) | 10.2 (10.2 to 13.2) |
+
+So the model is still slower than in version 0.1, and the real VM still misses its targets. We expected the model to be level, as it was on the
+shared machine, and have not isolated the difference. There, the steps from reading a fault to receiving its page took 35 to 50 µs in both
+versions. So look next at what follows: installing the page, mapping it, and waking the vCPU.

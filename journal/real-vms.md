@@ -17,6 +17,8 @@ out-of-band QMP. The price is a second process whose death ends the VM, and one 
 stopped QEMU with SIGSTOP, and the VM was reported as running for ever. The parent now pings it every second.
 
 ## The blackout
+[blackout.md](blackout.md) continues this section and the next.
+
 The first version took 13 to 30 ms. QEMU's trace points split one of 15.4 ms like this:
 
 | ms | | what we did |
