@@ -92,6 +92,7 @@ Runs side by side on a busy machine, two of each:
 
 Faults got slower, probably because the pacer sees the queue less often. At 2 Gbit/s the larger window saved nothing and made moves 1 to 8% longer. So
 the window is raised only to 640 KiB, which gives fetches of 40 pages and leaves links of 2 Gbit/s and more as they were.
+In that form (8b78827), one-guest-500m cost 4.8 and 7.1 s a GiB, beside 7.6 and 8.5 s for 834f038, on a busy machine.
 A unit test then showed that the pacer had relied on the short window to tell a host's stall from a full link, so it now has a second sign.
 
 A crowd's moves, at 13 Mbit/s each, keep their small fetches. With 30 of them and no polling, a window of 160 ms cut CPU only from 31 to 24 s a GiB, and doubled
@@ -107,6 +108,19 @@ the median fault. Their cost is in paced packets of two segments, and in some 40
 - The agent's heaps grow 16 MiB at a time. Growing one takes the process's mapping lock, and so waited for every thread that was reserving memory:
   a large guest's handshakes took 0.7 s and its first 96 MiB 0.8 s, and now they take 0.14 s and under 0.3 s.
 - Lanes are dialled for the link's speed, and not only for the guest's size.
+
+## Memory
+`./dev bench` divides what the agents grow by during a job by the most migrations that each had at once. One run of each:
+
+| | MiB for each migration |
+| --- | --- |
+| ten small moves at once on each host | 0.25 |
+| one move of 512 MiB on 500 Mbit/s | 1.6 |
+| the main job's guests in hybrid mode, mostly one move at a time | 8.7 |
+| one move of 16 GiB on eight lanes, with its page maps | 17 |
+
+A further migration costs little. Probably most of the larger figures is the buffers that each of the eight bulk threads keeps once it has carried a lane, whatever the
+number of migrations. One pool for all threads would save that, but would pass each buffer between cores' caches, and was not tried.
 
 ## The budget
 Every busy thread pays its CPU time into one token bucket, but only bulk lanes and reservation wait on it, and polling stops

@@ -47,6 +47,10 @@ each 2 GiB, up to eight. A guest with big-guest's workload, one run of each:
 In the last run 1.4 s passed before the first byte, while the guest's memory was being write-protected. The next ideas are to copy the part that is already protected,
 and to scan one part of the memory while another is being copied. A large guest's scan now takes cores from its host for some tens of milliseconds, in the guest's process.
 
+## Outages that don't miss the split
+One run of the main job's guests in hybrid mode, at 8b78827 on a busy machine: with its four outages at random times the mean stall was 0.004 s, and with each aimed
+at a guest that had just been handed over it was 0.69 s. So hybrid mode makes an outage unlikely to catch a split guest, and no cheaper when it does.
+
 ## Dirty pages from the kernel
 The model now uses the same write-protection and scan as a real VM, so `lost_work_s` is in the report. The source asks for each
 scan. A guest that scanned on its own timer would either leave two intervals' writes for post-copy, or protect its busy pages again so
