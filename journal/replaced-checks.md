@@ -422,14 +422,6 @@ The draft restarted the agent of a frozen orphan that ran behind `disobedient_gu
 child process, whereas a new agent wakes only the guest's own process, so that a frozen QEMU stays frozen. The restart is now made with a real VM whose
 `ferry-qemu` hangs. It demands the same completion, and also that QEMU is still frozen after the restart.
 
-## Review of the three checks above
-By someone who wrote neither the changes nor the code that they check.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| The rolls' test waits for the agents' logs | yes: it read them before they were written | yes: it still demands exactly four moves, none overlapping |
-| A frozen orphan's agent is restarted with a real VM | yes: the rig answered from a child process | stricter for a real VM. The reviewer ran the model's case with the plain model guest, and its move completed |
-| The drills' operator lifts cordons that a restore brought back | yes: the refusal was true | yes: only after a restore, once, and with the same limits |
 ## A page's fault that was reported twice
 `Guest.FaultsOnEveryPartOfAHugePage` failed once, on a machine that was compacting its memory, because the kernel reported a fault on a page that had been served.
 It did not fail again in 600 runs, so the cause is not proven. But the kernel does not promise one report: it may wake a vCPU early, or drop a mapping, and the agent
@@ -452,3 +444,17 @@ The liar was also meant to forget the id of a deleted guest, but did so only if 
 Its first draft had the source report the end while the model destination, still short of pages, went on reporting. The leader rightly
 told that destination that its source was gone, and the guest was lost. The test now delays the destination's report, which is the case that it
 is about. It fails without the fix.
+
+## Review of the later changes
+By someone who wrote neither the changes nor the code that they check.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The rolls' test waits for the agents' logs | yes: it read them before they were written | yes: it still demands exactly four moves, none overlapping |
+| A frozen orphan's agent is restarted with a real VM | yes: the rig answered from a child process | stricter for a real VM. The reviewer ran the model's case with the plain model guest, and its move completed |
+| The drills' operator lifts cordons that a restore brought back | yes: the refusal was true | yes: only after a restore, once, and with the same limits |
+| A guest's fault may be reported twice | yes: the kernel promises no single report, although that it was the cause here is not proven | on its purpose, yes: every page must still fault. It is looser about repeats, which nothing promises |
+| A false declaration counts for an image that outlives its process | yes: the retraction was true | yes: it needs a wrong declaration of a host that still had the image |
+| The liar forgets a deleted guest's id at once | yes, it knew more than the simulator's page says | it is the liar that the page describes |
+| The destination of an aborted move no longer lies about that guest | not shown | **no.** It is as strict as in the last release, but weaker than the campaign before it. See [what a liar can still do](../docs/internals/fleet.md#evidence) |
+| The draft of the test for a verification after a move | yes: its false report really lost the guest | yes, and it fails without the fix |

@@ -64,7 +64,7 @@ class Managed(Deployment):
 
     def verify(self, name):
         until(lambda: self.vm(name)["state"] == "running", f"{name} to be at rest")
-        assert "verified" in self.cli("vm", "verify", name)
+        assert f"{name}: verified" in self.cli("vm", "verify", name)
 
     def cli(self, *arguments):
         """Its output, on one line."""
