@@ -13,6 +13,8 @@ namespace {
 // How long a ping may go unanswered: see patience().
 constexpr Duration kLeastPatience = 20ms;
 constexpr Duration kMostPatience = 1s;
+// On a full link, TCP may need a few timeouts to get one packet through.
+constexpr Duration kLeastWaitBesideBulk = 400ms;
 constexpr int kPatientRoundTrips = 8;
 constexpr Duration kWaitHalfLife = 5s;
 // Once this many probes of the present path have failed to beat the channel, the path is taken to
@@ -104,7 +106,7 @@ Time PathFinder::all_silent_since() const { return std::max(*asked_at_, bulk_hea
 Time PathFinder::overdue_at() const {
   if (!asked_at_) return Time::max();
   return std::min(all_silent_since() + patience(),
-                  *asked_at_ + std::min(4 * patience(), kMostPatience));
+                  *asked_at_ + std::clamp(4 * patience(), kLeastWaitBesideBulk, kMostPatience));
 }
 
 bool PathFinder::stalls(Time now) const {

@@ -147,6 +147,19 @@ TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {
   EXPECT_EQ(dials[kFallback], 0);
 }
 
+// On a full link the urgent lane may lose the same packet several times.
+TEST_F(Finding, AnUrgentLaneIsGivenLongerWhileBulkArrives) {
+  const auto run_beside_bulk = [&](Duration limit) {
+    for (const Time end = now + limit; now < end; finder.on_heard(1, now)) {
+      if (run(5ms)) return true;
+    }
+    return false;
+  };
+  finder.on_asked(now);
+  EXPECT_FALSE(run_beside_bulk(300ms));
+  EXPECT_TRUE(run_beside_bulk(200ms));
+}
+
 TEST_F(Finding, AMoveThatHasNotBegunIsInNoHurryToLeaveTheMainNetwork) {
   channel.guest_at_stake = false;
   carries = connects = {kFallback};
