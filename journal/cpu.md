@@ -104,7 +104,8 @@ the median fault. Their cost is in paced packets of two segments, and in some 40
   and then takes the fetches and time stamps together. It sleeps only on time that is covered, so the link never idles.
 - A lane borrows its buffers from its thread, and an idle one has none. It used to keep 0.75 MiB or more.
 - A frame's head and its scattered pages share TLS records, where each had its own.
-- A fault's alarm is put off when its answer comes. Each fault used to leave two timers that rang for nothing.
+- A migration has one alarm, where each fault used to leave two timers that rang for nothing. Putting that one off when the answer comes lost:
+  the system call raised the median fault from 111 to 120 µs, taking turns within the same runs.
 - The agent's heaps grow 16 MiB at a time. Growing one takes the process's mapping lock, and so waited for every thread that was reserving memory:
   a large guest's handshakes took 0.7 s and its first 96 MiB 0.8 s, and now they take 0.14 s and under 0.3 s.
 - Lanes are dialled for the link's speed, and not only for the guest's size.

@@ -65,13 +65,9 @@ bool Migration::step(const std::function<void(Time)>& input) {
 
 // Nearly every fault moves the deadline, so the timer is set only after its fetch has gone out.
 void Migration::plan_alarm(Time now, std::vector<DeferredAction>& deferred) {
-  // An alarm that rings early costs a wake-up, and putting it off costs a system call. So it is put
-  // off only when it is about to ring for nothing.
-  constexpr Duration kSoon = 5ms;
+  // An alarm that is too early is left to ring, since putting it off would delay a fault's page.
   const Time deadline = side().deadline();
-  const Time alarm_at = alarm_at_;
-  const bool is_needless = alarm_at < now + kSoon && deadline > now + 2 * kSoon;
-  if (alarm_at > now && deadline >= alarm_at && !is_needless) return;
+  if (const Time alarm_at = alarm_at_; alarm_at > now && deadline >= alarm_at) return;
   alarm_at_ = deadline;
   deferred.emplace_back([this] {
     // On the first bulk lane's thread, where a paced fetch needs no further wake-up.
