@@ -94,8 +94,11 @@ class StoreCluster:
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls or self.tls)
         )
-        with opener.open(url, json.dumps(request).encode(), timeout=1) as answer:
-            return json.load(answer)
+        try:
+            with opener.open(url, json.dumps(request).encode(), timeout=1) as answer:
+                return json.load(answer)
+        except http.client.HTTPException as error:
+            raise ConnectionError("the member died in mid-answer") from error
 
     def try_write(self, name) -> bool:
         key = encoded(f"k{next(self.keys)}")
