@@ -11,6 +11,7 @@ namespace {
 // At a lower pace, the gaps within one answer would look like silence. A ration goes lower by
 // spacing whole answers.
 constexpr double kLeastRate = 100e3;
+constexpr double kVerySlow = 1e6;  // for a host
 constexpr double kMostRate = 16e9;
 constexpr double kFirstRate = 100e6;
 constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
@@ -74,7 +75,7 @@ void Pacer::start(Time now) {
     rate_ = (path_.capacity > 0 ? path_.capacity / 2 : kFirstRate) / (crowd * crowd);
   }
   pace_ = rate_ = std::max(rate_, kLeastRate);
-  delivered_ = loss_ = 0;
+  delivered_ = loss_ = floor_ = 0;
   slack_ = 0ns;
   lanes_ = 1;
   empty_at_ = now;
@@ -91,8 +92,29 @@ void Pacer::change_path(std::string path) {
 void Pacer::on_sample(uint32_t lane, const LaneSample& sample, Time now) {
   FERRY_CHECK(rate_ > 0);
   share_.on_sample(sample, now);
+  if (const std::optional<uint64_t> ration = share_.ration(now)) return follow_ration(*ration);
   const std::optional<Round> round = rounds_.add(lane, sample, now);
   if (round) end_round(*round, now);
+}
+
+// While there is a ration, it sets the rate. Startup continues from there when it ends, and must
+// not be judged by a round that began in the overload.
+void Pacer::follow_ration(uint64_t ration) {
+  pace_ = rate_ = std::max(static_cast<double>(ration), kLeastRate);
+  delivered_ = capacity_ = loss_ = floor_ = 0;
+  rounds_ = {};
+  window_.reset();
+  state_ = Startup{};
+}
+
+// A very slow migration has so few rounds that its neighbours' queue could keep it slow for good,
+// and it adds next to nothing to that queue. So it yields only to loss, as TCP does.
+void Pacer::hold_floor(const Round& round) {
+  const double factor = round.lost_bytes > 0 ? 0.5 : std::exp2(to_seconds(round.length));
+  floor_ = std::min({std::max(floor_, kLeastRate) * factor, kMostAhead * round.delivered(),
+                     kVerySlow / crowd_.sending});
+  rate_ = std::max(rate_, floor_);
+  pace_ = std::max(pace_, floor_);
 }
 
 void Pacer::end_round(const Round& round, Time now) {
@@ -109,17 +131,9 @@ void Pacer::end_round(const Round& round, Time now) {
   smooth(delivered_, round.delivered(), round);
   capacity_ = std::max(capacity_, std::min(delivered_, rate_));
 
-  if (const std::optional<uint64_t> ration = share_.ration(now)) {
-    // While the host has a ration, the ration sets the rate. Startup continues from there when it
-    // ends.
-    pace_ = rate_ = static_cast<double>(*ration);
-    capacity_ = loss_ = 0;
-    window_.reset();
-    state_ = Startup{};
-  } else {
-    judge_losses(round, now);
-    state_ = std::visit([&](auto state) { return next(state, round, now); }, state_);
-  }
+  judge_losses(round, now);
+  state_ = std::visit([&](auto state) { return next(state, round, now); }, state_);
+  hold_floor(round);
   rate_ = std::clamp(rate_, kLeastRate, kMostRate);
   pace_ = std::clamp(pace_, kLeastRate, rate_);
   // Changing the number of lanes upsets the rate for a moment, so the number changes with
@@ -238,7 +252,7 @@ Pacer::State Pacer::meet_queue(const Round& round, Time now) {
   slack_ = 0ns;
   // A few of our own migrations empty their queue many times a second. Behind one that only dips,
   // each drain would seem to work, and would lower the rate for nothing.
-  const bool never_empties = now > empty_at_ + kDrainInterval / 2;
+  const bool never_empties = rate_ > kVerySlow && now > empty_at_ + kDrainInterval / 2;
   if (never_empties && crowd_.migrations < kLeastCrowd && !is_contested(now)) {
     suspect(kMostSuspicion, now);
   }
@@ -273,7 +287,7 @@ Pacer::State Pacer::next(Drain drain, const Round& round, Time now) {
   drain.vanished =
       has_roomy_window() && !drain.lasted && to_seconds(drain.queue - queue(round)) > 2 * yielded_s;
   if (!has_queue(round)) return end_drain(drain, link, now);
-  const bool can_yield_more = pace_ > kLeastRate;
+  const bool can_yield_more = pace_ > std::max(floor_, kLeastRate);
   if (can_yield_more && pace_ > 0.9 * link) drain.yielding_since = now;
   const Duration shrunk = std::exchange(drain.queue, queue(round)) - queue(round);
   drain.lasted = true;

@@ -70,6 +70,8 @@ class Pacer {
   };
   using State = std::variant<Startup, Steady, Drain, Compete>;
 
+  void follow_ration(uint64_t ration);
+  void hold_floor(const Round& round);
   void end_round(const Round& round, Time now);
   State next(Startup, const Round& round, Time now);
   State next(Steady steady, const Round& round, Time now);
@@ -104,6 +106,7 @@ class Pacer {
 
   double rate_ = 0;          // our estimate of this migration's share of the path
   double pace_ = 0;          // what is sent: that, or less while a queue drains
+  double floor_ = 0;         // no queue lowers the pace below this
   double delivered_ = 0;     // smoothed over a few rounds
   double capacity_ = 0;      // the most that was delivered lately
   Time capacity_met_at_;     // when a queue last confirmed it
