@@ -11,7 +11,7 @@ namespace {
 // At a lower pace, the gaps within one answer would look like silence. A ration goes lower by
 // spacing whole answers.
 constexpr double kLeastRate = 100e3;
-constexpr double kVerySlow = 1e6;  // for a host
+constexpr double kVerySlow = 2e6;  // for a host
 constexpr double kMostRate = 16e9;
 constexpr double kFirstRate = 100e6;
 constexpr double kRateOfOneLane = 550e6;  // what one thread at each end keeps up with
@@ -112,7 +112,7 @@ void Pacer::follow_ration(uint64_t ration) {
 void Pacer::hold_floor(const Round& round) {
   const double factor = round.lost_bytes > 0 ? 0.5 : std::exp2(to_seconds(round.length));
   floor_ = std::min({std::max(floor_, kLeastRate) * factor, kMostAhead * round.delivered(),
-                     kVerySlow / crowd_.sending});
+                     kVerySlow / crowd_.migrations});
   rate_ = std::max(rate_, floor_);
   pace_ = std::max(pace_, floor_);
 }
@@ -252,7 +252,7 @@ Pacer::State Pacer::meet_queue(const Round& round, Time now) {
   slack_ = 0ns;
   // A few of our own migrations empty their queue many times a second. Behind one that only dips,
   // each drain would seem to work, and would lower the rate for nothing.
-  const bool never_empties = rate_ > kVerySlow && now > empty_at_ + kDrainInterval / 2;
+  const bool never_empties = rate_ > kVerySlow / 2 && now > empty_at_ + kDrainInterval / 2;
   if (never_empties && crowd_.migrations < kLeastCrowd && !is_contested(now)) {
     suspect(kMostSuspicion, now);
   }

@@ -64,11 +64,13 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
   const double seconds = to_seconds(now - period.began_at);
   const double delivered = period.delivered_bytes / seconds;
   const bool is_heavy = period.lost_bytes > kHeavyLoss * sent;
-  heavy_periods_ = is_heavy ? heavy_periods_ + 1 : 0;
-  const bool overloaded = heavy_periods_ >= 2 || period.lost_in_a_queue > kToleratedLoss * sent;
+  const bool was_heavy = is_heavy && heavy_since_;
+  heavy_since_ = is_heavy ? heavy_since_.value_or(now) : std::optional<Time>();
+  const bool overloaded = was_heavy || period.lost_in_a_queue > kToleratedLoss * sent;
   if (overloaded || period.lost_in_a_queue > 0) lost_at_ = now;
   if (!rate(now)) {
-    if (heavy_periods_ < 2) return;
+    // One overflow of a fast flow's own window is no overload, and is soon over.
+    if (!was_heavy || now < *heavy_since_ + kBetweenCuts) return;
     rationed_ = Rationed{delivered, now + kLifetime};
   }
   if (lost_at_) rationed_->until = std::max(rationed_->until, *lost_at_ + kLifetime);

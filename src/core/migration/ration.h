@@ -42,7 +42,7 @@ class Ration {
   std::optional<Period> period_;
   std::optional<Time> lost_at_;
   Time cut_at_;
-  uint32_t heavy_periods_ = 0;  // in a row
+  std::optional<Time> heavy_since_;  // every period since has had heavy loss
 };
 
 }  // namespace ferry::migration

@@ -57,6 +57,11 @@ TEST_F(RationTest, ALinkThatSlowsWithoutAPauseIsRationedToo) {
   EXPECT_LT(run(5s, 6e6), 0.15);
 }
 
+TEST_F(RationTest, AMomentOfHeavyLossIsNotOverload) {
+  run(100ms, 6e6);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
 TEST_F(RationTest, LightLossWithNoQueueIsNotOverload) {
   run(5s, 1e9, 0.1);
   for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
