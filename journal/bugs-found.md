@@ -143,6 +143,6 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A liar that had won a dispute was believed in full after an election, and a move ordered from it could keep the true host out for ever | the simulator's intruder | the store records the dispute (`Lies.ANewLeaderStillDoubts…`, `Lies.AMoveThatNeitherEndHas…`) |
 | A verification just after a move could fail at once, if the source had reported the end first | an independent check, and a test that failed 2 times in 4 | it waits for the destination's report (`Verdicts.AVerificationWaits…`) |
 | One destination's thin port held up every guest that left the same source | an attack from outside, minutes after the queue of answers was written | only paths that have resumed or are losing share a ration; `rations_test.cc` |
-| A migration at the lowest rate grew by 6% a second behind its neighbours' queue | `storm-giants` failed now and then | [a least gain each second](congestion.md#four-more-ways-to-starve); `pacer_rate_test.cc` |
+| A migration at the lowest rate grew by 6% a second behind its neighbours' queue | `storm-giants` failed now and then | [a floor that only loss lowers](congestion.md#four-more-ways-to-starve); `pacer_rate_test.cc` |
 | On a full 20 Mbit/s link, a move paused falsely 0.1 s after its start: a probe beat an urgent lane that was only losing packets | `link_faults: a_full_slow_link_is_not_taken_for_a_cut` on two cores; then 11 of 700 starts | while bulk arrives, the urgent lane gets 0.4 s and not 0.08 s: 0 of 700, run side by side (`Finding.AnUrgentLaneIsGivenLongerWhileBulkArrives`) |
 | `systemctl reload` failed on a minimal Debian, so nothing could be revoked without a restart | installing the package under systemd | it depends on `procps` (`package: the_units_run_only_programs_that_installing_the_package_brings`) |

@@ -104,7 +104,7 @@ filled the queue, and so made every other drain fail. In a calm crowd of 120 mov
 | never compete; the same with every lane timed | 0 | 0.9; 1.1 | 2.0; 2.1 |
 | **yield for as long as 768 KiB take,** about 460 ms here | 0 | 0.7, 0.7 and 1.8 | 1.9, 1.9 and 3.4 |
 
-In storm-300 itself, at `249f373`, the median fault fell from 6.9 to 2.05 ms, and stall outside faults from 18.5 to 11.3 s (one run each).
+In storm-300 itself, the median fault fell from 6.9 ms to 2.05 and 2.3, and stall outside faults from 18.5 s to 11.3 and 12.3 (at `249f373` and `c11432e`).
 
 **Jitter passed for a queue.** Between real machines the least round trip was 0.8 ms, and one round in ten had 2 ms more on a link that was not full. Each such round lowered the rate.
 
@@ -124,8 +124,13 @@ stall for 50 to 170 ms whenever an image is freed. With all four moves under way
 now competes once the queue has not been empty for 125 ms, which gave 0.32 to 1.33 in six runs, with a median of 0.72. With 250 ms it gave 0.35 to 0.43. The rule never fired among 16 of our own
 moves. On long paths it made our own flows compete, so it is not used there.
 
-**The lowest rate was a trap.** Behind its neighbours' short queue, a migration at 100 kB/s grew by 6% a second, and storm-giants failed now and then. It now gains at least
-100 kB/s each second.
+**The lowest rate was a trap.** Behind its neighbours' short queue, a migration at 100 kB/s grew by 6% a second, and storm-giants failed now and then. A least gain of
+100 kB/s each second was not enough: storm-giants still failed once in four runs, and storm-thin-wide once. Their traces showed three more causes, and each has its cure:
+
+- The pacer followed a ration only when a round of bulk ended, and under a low ration none does. It came out at the lowest rate, and judged the path by a round of 19 s.
+  It now follows every change of the ration, and starts afresh.
+- One overflow of a competing migration's own window brought a ration, which took it from 21 MB/s to under 1. Heavy loss must now last for 200 ms.
+- A slow migration has a round every 100 ms or so, and its neighbours' queue kept it slow. Below 2 MB/s for a host, the pace now yields only to loss.
 
 The [large fetches](cpu.md) that save CPU made rounds too long to see a burst of 10 ms, and busy-short-bursts' share fell from between 0.60 and 0.93 to 0.17. A migration that drains
 over twelve times a second now keeps its fetches small, which gave 0.50 to 0.64 in three runs.
