@@ -132,6 +132,9 @@ moves. On long paths it made our own flows compete, so it is not used there.
 - One overflow of a competing migration's own window brought a ration, which took it from 21 MB/s to under 1. Heavy loss must now last for 200 ms.
 - A slow migration has a round every 100 ms or so, and its neighbours' queue kept it slow. Below 2 MB/s for a host, the pace now yields only to loss.
 
+busy-network once timed out at `c15e39b`, with a move at 1.7 MB/s for 120 s, and left no trace. The unit tests' model has such a trap at that commit, when the other flow's queue
+is about 3 ms. With the rules above it has none: over 72 paths and queues, the lowest rate was 18 MB/s of 125, on a long path.
+
 The [large fetches](cpu.md) that save CPU made rounds too long to see a burst of 10 ms, and busy-short-bursts' share fell from between 0.60 and 0.93 to 0.17. A migration that drains
 over twelve times a second now keeps its fetches small, which gave 0.50 to 0.64 in three runs.
 

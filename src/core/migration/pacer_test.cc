@@ -236,6 +236,26 @@ TEST_F(PacerTest, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
   EXPECT_LT(mean_queue, 2 * buffer);
 }
 
+// A queue just over the largest target is the worst: each drain of a slow flow seems to work.
+TEST_F(PacerTest, ASlowFlowRecoversBesideBurstsWhateverTheirQueue) {
+  path = 300us;
+  for (Duration others = 2ms; others <= 4ms; others += 500us) {
+    flows.clear();
+    flows.emplace_back();
+    noise = [] { return 0ns; };
+    link_rate = 1.5e6;
+    run(3s);
+    link_rate = 125e6;
+    noise = [&] {
+      const bool is_on = now.time_since_epoch() % 800ms < 700ms;
+      return is_on ? from_seconds(to_seconds(others) * between(0.95, 1.05)) : 0ns;
+    };
+    run(5s);
+    run(5s);
+    EXPECT_GT(use, 0.4) << to_seconds(others);
+  }
+}
+
 TEST_F(PacerTest, ACrowdStartsSlowly) { EXPECT_LT(Flow(19).pacer.lane_rate(1), 1e6); }
 
 // Most bugs found in the pacer so far were a state that it could not climb out of.
