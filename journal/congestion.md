@@ -135,6 +135,11 @@ moves. On long paths it made our own flows compete, so it is not used there.
 busy-network once timed out at `c15e39b`, with a move at 1.7 MB/s for 120 s, and left no trace. The unit tests' model has such a trap at that commit, when the other flow's queue
 is about 3 ms. With the rules above it has none: over 72 paths and queues, the lowest rate was 18 MB/s of 125, on a long path.
 
+**A queue that leaps and empties** is not cured. At `4b4527e`, on machines of 8 cores, busy-network passed 15 runs of 15, but six took 62 to 125 s against about 45.
+The lab's switch was short of CPU there, and the queue leapt between 0.3 and 5 ms. A migration yielded at every leap, and stayed near 10 MB/s for seconds.
+[A patch](experiments/congestion/leaping-queue.patch) takes a leap as a sign of other traffic if the link had room. In the unit tests' model it raised the use of the link
+from 16% to 60%, but it has not run on real processes, so it is not shipped.
+
 The [large fetches](cpu.md) that save CPU made rounds too long to see a burst of 10 ms, and busy-short-bursts' share fell from between 0.60 and 0.93 to 0.17. A migration that drains
 over twelve times a second now keeps its fetches small, which gave 0.50 to 0.64 in three runs.
 
