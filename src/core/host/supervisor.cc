@@ -184,6 +184,7 @@ Supervisor::Work Supervisor::poll() {
   // A Run may wait for a page that will never come, so Halt overtakes it on a new connection.
   if (halt_wanted_ && link_ == Link::kAwaitingAnswer && unanswered_ == Command::kRun) {
     on_disconnected("");
+    may_connect_ = true;  // at once, which closes the socket that Run's answer could still come on
   }
 
   Work work{.replies = std::exchange(replies_, {})};

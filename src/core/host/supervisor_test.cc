@@ -149,6 +149,20 @@ TEST_F(SupervisorTest, AnswersAHaltOnlyOnceTheGuestHasHalted) {
   EXPECT_EQ(next(), Command::kRun);
 }
 
+TEST_F(SupervisorTest, DropsTheOldSocketEachTimeAHaltOvertakesARun) {
+  inbound.phase = DestinationPhase::kStarted;
+  attach(Status::LOADED);
+  for (int turn = 0; turn < 2; ++turn) {
+    EXPECT_EQ(next(), Command::kRun);
+    ask(GuestRequest::kHalt);
+    ASSERT_TRUE(supervisor->poll().connect);
+    supervisor->on_connected();
+    EXPECT_EQ(next(), Command::kHalt);
+    says(Status::STOPPED);
+    ask(GuestRequest::kStart);
+  }
+}
+
 TEST_F(SupervisorTest, ActsOnAChangeOfTheRecordsWithoutWaitingForATick) {
   inbound.phase = DestinationPhase::kStarted;
   attach(Status::LOADED);
