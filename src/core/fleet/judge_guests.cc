@@ -151,6 +151,8 @@ Facts Judge::facts_of(const Vm& vm, const Verdict& verdict) const {
     predecessor |= copy.generation + 1 == seen.place.generation &&
                    (copy.state == Guest::FROZEN || copy.state == Guest::KEPT);
   }
+  // A frozen image runs again as soon as its orphaned receiver has delivered its refusal.
+  held |= frozen && std::ranges::count(seen.copies, Guest::ORPHANED, &Copy::state) > 0;
   bool moving = false, expected = false, lost_a_move = false;
   for (const auto& [migration, status] : verdict.migrations) {
     moving |= status.in_flight();

@@ -154,6 +154,11 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                      (outcome.result() == Outcome::DIED && outcome.last_report().committed()));
   if (completed && migration.intent->ours()) corroborate(guest);
   if (completed || stopped) note_started(*vm, arrival_by(migration));
+  // The orphan has reached its source after all, so its host's last report is out of date.
+  const Copy* latest = guest.latest_copy();
+  if (completed && latest && latest->state == wire::GuestReport::ORPHANED) {
+    guest.place.learned_at = model_.ask(*guest.place.host);
+  }
   if (completed) guest.whole_generation = std::max(guest.whole_generation, next);
   if (stopped && guest.place.generation == next) confirm(*vm);
   if (!completed && outcome.result() != Outcome::ABORTED) {

@@ -304,6 +304,34 @@ TEST_F(Verdicts, AVerificationWaitsForAGuestWhoseSourceReportedTheEndFirst) {
   EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::pending);
 }
 
+TEST_F(Verdicts, AnOrphanIsNotLostOnAReportOlderThanItsCompletion) {
+  move_until(Guest::SPLIT);
+  rig.hosts.pages_per_step = 0;
+  rig.run(1s);
+  source.cut = destination.cut = true;
+  wire::Report orphaned = rig.hosts.report(destination);
+  orphaned.mutable_guests(0)->set_state(Guest::ORPHANED);
+  orphaned.clear_migrations();
+  rig.cell->handle_report(orphaned, rig.now);
+  wire::Report freed = rig.hosts.report(source);
+  *freed.add_outcomes()->mutable_migration() = freed.migrations(0).spec();
+  freed.clear_migrations();
+  freed.clear_guests();
+  rig.cell->handle_report(freed, rig.now);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::unknown);
+}
+
+TEST_F(Verdicts, AFrozenImageWithAnOrphanedReceiverIsNotPresumedLost) {
+  rig.hosts_file.reset();
+  rig.store.clear();
+  source.images.at("vm").guest.set_state(Guest::FROZEN);
+  Guest& orphan = destination.images["vm"].guest = source.images.at("vm").guest;
+  orphan.set_state(Guest::ORPHANED);
+  orphan.set_generation(2);
+  rig.elect();
+  EXPECT_FALSE(becomes(api::Vm::presumed_lost, 100s));
+}
+
 TEST_F(Verdicts, AThirdHostsClaimFreesNoImage) {
   move_until(Guest::SPLIT);
   wire::Report lie = rig.hosts.report(rig.hosts["r0h2"]);
