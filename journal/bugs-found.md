@@ -146,3 +146,5 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A migration at the lowest rate grew by 6% a second behind its neighbours' queue | `storm-giants` failed now and then | [a floor that only loss lowers](congestion.md#four-more-ways-to-starve); `pacer_rate_test.cc` |
 | On a full 20 Mbit/s link, a move paused falsely 0.1 s after its start: a probe beat an urgent lane that was only losing packets | `link_faults: a_full_slow_link_is_not_taken_for_a_cut` on two cores; then 11 of 700 starts | while bulk arrives, the urgent lane gets 0.4 s and not 0.08 s: 0 of 700, run side by side (`Finding.AnUrgentLaneIsGivenLongerWhileBulkArrives`) |
 | `systemctl reload` failed on a minimal Debian, so nothing could be revoked without a restart | installing the package under systemd | it depends on `procps` (`package: the_units_run_only_programs_that_installing_the_package_brings`) |
+| When Halt overtook Run twice in one tick, the old socket stayed open, and Run's answer was counted as a bad message | the simulator, in 10 of 3 million seeds | the agent reconnects at once (`SupervisorTest.DropsTheOldSocket…`) |
+| An orphan whose source had come back was briefly called lost, or presumed lost | simulator seeds 660797254 and 660833455 | the leader waits for a fresh report (`Verdicts.AnOrphanIsNotLost…`, `Verdicts.AFrozenImageWithAnOrphanedReceiver…`) |

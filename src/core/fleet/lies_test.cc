@@ -145,6 +145,20 @@ TEST_F(Lies, AMoveThatNeitherEndHasDoesNotKeepTheTrueHostOut) {
   EXPECT_EQ(rig.cell->migration(MigrationId(move.id()))->state(), api::Migration::aborted);
 }
 
+TEST_F(Lies, NorDoesOneFromALiarThatIsDeclaredDead) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  declare_owner_dead();
+  liar.cut = true;
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.cell->migrations().empty(); }, 1s));
+  owner.cut = false;
+  rig.run(10s);
+  rig.command("declare_dead { host: 'r0h2' }");
+  rig.run(2s);
+  EXPECT_NE(rig.vm("vm").host(), "r0h2");
+}
+
 // It may be honest, and the only host that remembers the move.
 TEST_F(Lies, AHostGetsAVerdictOnAMoveThatIsNotBelieved) {
   wire::Report report = rig.hosts.report(liar);

@@ -174,8 +174,8 @@ bool Observer::take_over(const Host& host, const Vm& vm, const Guest& image) {
     const bool is_denied = (move->source == &host && !observed(*move).source.seen) ||
                            (move->destination == &host && !observed(*move).destination.seen);
     const MigrationStatus& status = *move->status;
-    const bool never_began =
-        answered && status.source_gone && status.destination_gone && !status.committed;
+    const bool never_began = (answered || seen.contender == seen.place.host) &&
+                             status.source_gone && status.destination_gone && !status.committed;
     return status.in_flight() && !never_began && (!is_denied || move->intent->ours());
   };
   if (!(is_dead || answered) || seen.latest_copy() || std::ranges::any_of(*vm.migrations, is_real))
