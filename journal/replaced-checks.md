@@ -458,3 +458,11 @@ By someone who wrote neither the changes nor the code that they check.
 | The liar forgets a deleted guest's id at once | yes, it knew more than the simulator's page says | it is the liar that the page describes |
 | The destination of an aborted move no longer lies about that guest | not shown | **no.** It is as strict as in the last release, but weaker than the campaign before it. See [what a liar can still do](../docs/internals/fleet.md#evidence) |
 | The draft of the test for a verification after a move | yes: its false report really lost the guest | yes, and it fails without the fix |
+
+## The lab stopped looking
+
+`in-flight-2000` failed once: all 20 moves of one pair "had not resumed 10.3 s" after a hang. Its records were not kept, so the cause is inferred. No move was shown as paused meanwhile, the figures were the
+same for all, and the hang came while 2,000 guests were starting. In the next run, one look of the lab's kernel sampler took 13 s at that point, because it was a thread that had to win
+Python's lock back after each system call. The checker dates a resume at no earlier than 2 s before the next sample, so such a gap alone gives that verdict. A replay of that run with one sample left out gave the same 40 violations. Another 120 hangs of a pair showed no resume over 3.5 s.
+
+The checker and its limits are unchanged, and a gap still excuses nothing. The sampler is now a process of its own, and rests for half a second at most. Its longest gap in that scenario fell from 20 s to 2.5 s.

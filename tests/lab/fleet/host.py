@@ -23,6 +23,20 @@ def guest_in(folder):
     return guest.partition("@")[0], int(generation)
 
 
+def guests_in(run_dir):
+    """(vm, generation, pid) for each guest process that is alive under an agent's folder."""
+    found = []
+    for folder in sorted((run_dir / "guests").glob("*.*")):
+        vm, generation = guest_in(folder)
+        try:
+            pid = int((folder / "pid").read_text())
+            os.readlink(f"/proc/{pid}/exe")
+        except (OSError, ValueError):
+            continue
+        found.append((vm, generation, pid))
+    return found
+
+
 def image_holder(pid):
     """The process that maps a guest's image: a model itself, or the QEMU that ferry-qemu started."""
     with contextlib.suppress(OSError):
@@ -77,17 +91,7 @@ class Host(Machine):
         return json.loads(line) if line else None
 
     def guests(self):
-        """(vm, generation, pid) for each guest process that is alive here."""
-        found = []
-        for folder in sorted((self.run_dir / "guests").glob("*.*")):
-            vm, generation = guest_in(folder)
-            try:
-                pid = int((folder / "pid").read_text())
-                os.readlink(f"/proc/{pid}/exe")
-            except (OSError, ValueError):
-                continue
-            found.append((vm, generation, pid))
-        return found
+        return guests_in(self.run_dir)
 
     def kill_guest(self, vm=None):
         """Kills that guest's process, or every guest's. Returns the names of those that it hit."""

@@ -4,50 +4,83 @@ Each line of `kernel_view.jsonl` lists what changed between `since` and `time`:
     mapped    [host, guest, pid]: the number of pages in that guest's page tables
     gone      [host, guest, pid]: its process has ended
     received  [host, peer]: a lane between them has brought the host another page's worth of bytes
+
+It runs as a process of its own. A thread would have to win Python's lock back after every system
+call, and one look at 2,000 starting guests then took 13 s.
 """
 
 import contextlib
+import json
 import os
+import select
+import subprocess
+import sys
 import time
+from pathlib import Path
 
-from tests.lab.fleet.host import image_holder
+from tests.lab import system
+from tests.lab.errors import LabError
+from tests.lab.fleet.host import guests_in, image_holder
 from tests.lab.network.sockets import Sockets
 from tests.lab.plan.topology import LANE_PORT
+from tests.lab.records import Records
 
 PERIOD_S = 0.05
 _SHARE_OF_A_CORE = 0.05  # a large fleet is sampled less often, to stay within this
+# The checker trusts an agent for at most 2 s before a sample, so a longer gap would count against it.
+_LONGEST_REST_S = 0.5
 _PAGE_BYTES = 4096
 
 
 class KernelView:
     def __init__(self, testbed):
-        self._records = testbed.records
-        self._views = [_HostView(host, testbed.topology) for host in testbed.hosts.values()]
-        self._looked = time.time()
+        layout = {
+            "records": str(testbed.records.folder.resolve()),
+            "run_dirs": {name: str(host.run_dir) for name, host in testbed.hosts.items()},
+            "names": {address: name for address, (name, _) in testbed.topology.names.items()},
+        }
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        command = [sys.executable, "-m", __name__]
+        # In a session of its own, so that a Ctrl-C reaches only the lab.
+        self._process = subprocess.Popen(
+            command, cwd=system.REPOSITORY, start_new_session=True, **pipes
+        )
+        print(json.dumps(layout), file=self._process.stdin, flush=True)
+        self._process.stdout.readline()
 
     def follow(self, stopping):
-        rest_s = 0
-        while not stopping.wait(rest_s):
-            cpu_s = time.thread_time()
-            self.look()
-            rest_s = max(PERIOD_S, (time.thread_time() - cpu_s) / _SHARE_OF_A_CORE)
-        self.look()
+        stopping.wait()
+        self._process.communicate()
+        if self._process.returncode != 0:
+            raise LabError("the process that samples the kernel failed")
 
-    def look(self):
-        since, self._looked = self._looked, time.time()
+
+def _sample():
+    """Reads the layout, says when it is ready, and looks for the last time when its input ends."""
+    layout = json.loads(sys.stdin.readline())
+    records = Records(layout["records"])
+    views = [_HostView(*host, layout["names"]) for host in layout["run_dirs"].items()]
+    print(flush=True)
+    looked, rest_s, is_last = time.time(), 0, False
+    while not is_last:
+        is_last = bool(select.select([sys.stdin], [], [], rest_s)[0])
+        since, looked, cpu_s = looked, time.time(), time.process_time()
         changes = {}
-        for view in self._views:
+        for view in views:
             for kind, *what in view.changes():
-                changes.setdefault(kind, []).append([view.host.name, *what])
+                changes.setdefault(kind, []).append([view.name, *what])
         if changes:
-            self._records.add("kernel_view", since=since, **changes)
+            records.add("kernel_view", since=since, **changes)
+        thrifty_s = (time.process_time() - cpu_s) / _SHARE_OF_A_CORE
+        rest_s = min(max(PERIOD_S, thrifty_s), _LONGEST_REST_S)
 
 
 class _HostView:
-    def __init__(self, host, topology):
-        self.host = host
-        self._topology = topology
-        self._sockets = Sockets(host.name)
+    def __init__(self, name, run_dir, names):
+        self.name = name
+        self._run_dir = Path(run_dir)
+        self._names = names  # by address
+        self._sockets = Sockets(name)
         self._folders = set()
         self._guests = {}  # the pid that maps an image -> its _Process
         self._received = {}  # connection -> its bytes, when they were last recorded
@@ -65,11 +98,11 @@ class _HostView:
 
     def _find_new_guests(self):
         try:
-            folders = set(os.listdir(self.host.run_dir / "guests"))
+            folders = set(os.listdir(self._run_dir / "guests"))
         except FileNotFoundError:
             return
         if folders != self._folders:
-            holders = ((vm, pid, image_holder(pid)) for vm, _, pid in self.host.guests())
+            holders = ((vm, pid, image_holder(pid)) for vm, _, pid in guests_in(self._run_dir))
             guests = [(vm, pid, holder) for vm, pid, holder in holders if holder]
             for vm, pid, holder in guests:
                 if holder not in self._guests:
@@ -86,8 +119,7 @@ class _HostView:
                 marks[connection] = count
                 addresses.add(connection[0])
         self._received = marks
-        names = self._topology.names
-        return {names[address][0] for address in addresses if address in names}
+        return {self._names[address] for address in addresses if address in self._names}
 
 
 class _Process:
@@ -106,3 +138,7 @@ class _Process:
         if not size:
             self._statm.close()
         return size > 0
+
+
+if __name__ == "__main__":
+    _sample()
