@@ -81,6 +81,20 @@ def test_a_job_goes_round_a_host_behind_a_black_hole():
 
 
 @managed
+def test_a_black_hole_is_named_though_the_first_channel_broke_before_it_was_found():
+    fleet = Managed()
+    fleet.create("vm", fleet.a, mib=16)
+    path = fleet.a.name, fleet.b.name
+    fleet.fault("black_hole", path, mtu=1400)
+    fleet.submit(kind="migrate", vm="vm", destination=fleet.b.name)
+    soon(lambda: fleet.feed.find("connected"), "the first channel")
+    time.sleep(0.1)  # the source says to proceed meanwhile
+    fleet.fault("reset", path)
+    aborted = soon(lambda: fleet.api.items("/v1/migrations", "&state=aborted"), "the abort")
+    assert "large ones vanish" in aborted[0]["reason"]
+
+
+@managed
 def test_a_move_that_makes_no_progress_is_shown_as_stuck():
     """Even small segments are too large for this path, though TCP's own handshake passes."""
     fleet = Managed()
