@@ -466,3 +466,6 @@ same for all, and the hang came while 2,000 guests were starting. In the next ru
 Python's lock back after each system call. The checker dates a resume at no earlier than 2 s before the next sample, so such a gap alone gives that verdict. A replay of that run with one sample left out gave the same 40 violations. Another 120 hangs of a pair showed no resume over 3.5 s.
 
 The checker and its limits are unchanged, and a gap still excuses nothing. The sampler is now a process of its own, and rests for half a second at most. Its longest gap in that scenario fell from 20 s to 2.5 s.
+
+*Review, by someone else: accepted.* The sampler was at fault, as the replay shows, although the failed run's own records are gone. The checker is
+unchanged, and gets the same evidence more often.
