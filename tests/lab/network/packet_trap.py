@@ -50,7 +50,7 @@ class PacketTrap:
     """Calls `on_packet(packet_trap, packet)`, on its own thread, for all that is sent to `device`."""
 
     def __init__(self, topology, on_packet):
-        self.device = f"packet_trap{next(_numbers)}"
+        self.device = f"trap{next(_numbers)}"  # with "-b", a name has room for 15 characters
         self._edges = {
             socket.inet_aton(address): device("edge", *whose)
             for address, whose in topology.names.items()
