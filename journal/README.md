@@ -56,7 +56,7 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
-| [many-machines](many-machines.md) | a lab with no conductor, and what real links did to the pacer | `9ddc473`, `73dbea6`, `66ba7de` |
+| [many-machines](many-machines.md) | a lab with no conductor, what real links did to the pacer, and the run of 2,000 real-size guests | `9ddc473`, `73dbea6`, `66ba7de` |
 | [dashboard](dashboard.md) | where its curves are sampled, and how often it asks | `9be130d` |
 
 ## Knowing that it works

@@ -149,3 +149,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | When Halt overtook Run twice in one tick, the old socket stayed open, and Run's answer was counted as a bad message | the simulator, in 10 of 3 million seeds | the agent reconnects at once (`SupervisorTest.DropsTheOldSocket…`) |
 | An orphan whose source had come back was briefly called lost, or presumed lost | simulator seeds 660797254 and 660833455 | the leader waits for a fresh report (`Verdicts.AnOrphanIsNotLost…`, `Verdicts.AFrozenImageWithAnOrphanedReceiver…`) |
 | A move whose first channel broke never found a black hole. Its resume brought a ration, so the destination waited 3 s to probe, and the source gave up each channel after 1.5 s. It was aborted safely, but with the wrong cause | `paths: a_job_goes_round_a_host…` failed in 1 of 7 runs on crowded cores | no ration for a move that has sent no page |
+| In the lab, any chaos run ended after about 3.5 minutes, because the hundredth packet trap's interface had too long a name | the hour of chaos; the suite runs only a minute | a shorter name |

@@ -62,3 +62,31 @@ least round trip only from TCP, which obeys Karn's rule. With 25 guests of 256 M
 | --- | --- | --- |
 | before | 112, and three unfinished at 130 | from 1 up |
 | after | 113, 118, 125, 126 | all within about a tenth of their median |
+
+The same traces showed a second cost. Whenever a source freed an image, these machines stalled for about 110 ms. TCP sent packets again, the
+host took that for heavy loss, and its ration held it to a tenth of the link or less for 1 to 3 s. `3293059` stopped counting those.
+
+**The second rehearsal passed, and the real run did not** ([figures](../docs/scale.md#2000-guests-of-1-gib-in-flight-on-160-machines)). Our mistakes:
+
+- The slowest of the rehearsal's 8 pairs took 624 s of the 720 allowed, and its destination had lost the most processor time. We should have expected the slowest of 80 to take
+  much longer, and either allowed for that or set the worst machines aside first. We did not change the limit afterwards.
+- We allowed three minutes for the machines to start, and they took over seven. That left no time to wait for the last two pairs, or to repeat the 16 machines
+  at the same commit. So the two sizes differ in several changes to the pacer.
+- A share replays its guests only once the job has ended, or long after its timeout. To keep the evidence, a one-off script replayed every guest 780 s into the job,
+  with `ferry-verify` and the scenario's seeds, and added the same lines to the records. The lab should let a share take stock on request.
+
+Next we would have the planner spread each source's guests over several destinations, and start fewer moves on a path that has shown itself slow.
+
+## Repeating the tests that depend on chance
+We ran the randomized tests and the scenarios again and again, each copy alone on a machine of 8 cores.
+
+| what failed | how often | cause | at `4b4527e` |
+| --- | --- | --- | --- |
+| the audit of rolls | 2 of 11 at `834f038` | a canary passed without carrying a guest | 0 of 4, and none in between |
+| a tampering that the audit must catch | 1 of 10 | the audit excused a loss too easily | 0 of 2, and none in between |
+| the audit's drills, with a fresh seed | 1 of 7 at `0c0959c` | after a restore, a new leader showed an old move from the store as if it were current | 0 of 4, and none in between |
+| a replay just after a retracted loss | 3 runs of the parallel tests | the leader refused to verify a guest just after its move | 0 of 1 |
+| `storm-giants`, `storm-thin-wide`, `busy-network` | 2, 2 and 1 times, in about 25 runs each | the pacer left a slow migration starved | 0 of 16, 16 and 19 |
+
+Two runs of the parallel tests, at `51fc6da` and `4b4527e`, each showed one more failure, and we stopped their machines before the test was named. By its place in the run,
+the second was probably the job that goes round a black hole, which `636af3f` fixes. The first is unexplained.
