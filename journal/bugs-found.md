@@ -150,3 +150,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | An orphan whose source had come back was briefly called lost, or presumed lost | simulator seeds 660797254 and 660833455 | the leader waits for a fresh report (`Verdicts.AnOrphanIsNotLost…`, `Verdicts.AFrozenImageWithAnOrphanedReceiver…`) |
 | A move whose first channel broke never found a black hole. Its resume brought a ration, so the destination waited 3 s to probe, and the source gave up each channel after 1.5 s. It was aborted safely, but with the wrong cause | `paths: a_job_goes_round_a_host…` failed in 1 of 7 runs on crowded cores | no ration for a move that has sent no page |
 | In the lab, any chaos run ended after about 3.5 minutes, because the hundredth packet trap's interface had too long a name | the hour of chaos; the suite runs only a minute | a shorter name |
+| A move whose first channel broke never found a black hole. Its resume brought a ration, so the destination waited 3 s to probe, and the source gave up each channel after 1.5 s. It was aborted safely, but with the wrong cause | `paths: a_job_goes_round_a_host…` failed in 1 of 7 runs on crowded cores | before the handover, a source that tells of a ration is as patient as its destination. A first fix (`636af3f`) spared only moves that had sent no page, and hybrid moves still failed |

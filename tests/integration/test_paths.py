@@ -80,13 +80,14 @@ def test_a_job_goes_round_a_host_behind_a_black_hole():
         fleet.verify(name)
 
 
+@pytest.mark.parametrize("mode", ["postcopy", "hybrid"])
 @managed
-def test_a_black_hole_is_named_though_the_first_channel_broke_before_it_was_found():
+def test_a_black_hole_is_named_though_the_first_channel_broke_before_it_was_found(mode):
     fleet = Managed()
     fleet.create("vm", fleet.a, mib=16)
     path = fleet.a.name, fleet.b.name
     fleet.fault("black_hole", path, mtu=1400)
-    fleet.submit(kind="migrate", vm="vm", destination=fleet.b.name)
+    fleet.submit(kind="migrate", vm="vm", destination=fleet.b.name, mode=mode)
     soon(lambda: fleet.feed.find("connected"), "the first channel")
     time.sleep(0.1)  # the source says to proceed meanwhile
     fleet.fault("reset", path)

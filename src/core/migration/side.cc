@@ -66,6 +66,8 @@ Effects Side::poll(Time now) {
 
 void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
 
+void Side::expect_silence(Time now) { patient_until_ = now + kCongestionRemembered; }
+
 void Side::set_overloaded(bool overloaded, Time now) {
   if (std::exchange(overloaded_, overloaded)) congested_until_ = now;
   if (overloaded) expect_congestion(now);
@@ -80,7 +82,8 @@ Duration Side::heartbeat_interval() const {
 // Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
 // redial would only add to the load.
 Duration Side::silence_limit(Time since) const {
-  return std::max(settings_.silence_limit, is_congested(since) ? kCongestedSilenceLimit : 0ns);
+  const bool is_patient = is_congested(since) || since < patient_until_;
+  return std::max(settings_.silence_limit, is_patient ? kCongestedSilenceLimit : 0ns);
 }
 
 // A bulk lane gets twice as long. It loses more packets on a full link, and no vCPU waits for it

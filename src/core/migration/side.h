@@ -75,6 +75,8 @@ class Side {
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
   void expect_congestion(Time now);
+  // Bears silence as long as under congestion, and changes nothing else.
+  void expect_silence(Time now);
   // An overloaded path is congested until the overload ends, or nothing has been heard of it for a
   // while.
   void set_overloaded(bool overloaded, Time now);
@@ -135,6 +137,7 @@ class Side {
   std::optional<Time> paused_since_;
   Time polled_at_;
   Time congested_until_;
+  Time patient_until_;
   bool overloaded_ = false;
   HoldPoints reached_;
   HoldPoints released_;

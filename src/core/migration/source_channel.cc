@@ -107,10 +107,8 @@ Result<> Source::welcome(Time now) {
   }
   mark_established();
   // After an outage the link may be much slower, so the host starts with a ration. After a hung
-  // stream it has not changed. A move that has yet to send a page needs none, and a ration would
-  // make its destination too patient to find a black hole before we gave up each channel.
-  const bool has_sent = record_.data_pages_arrived > 0 || phase() == SourcePhase::kCommitted;
-  if (has_sent && !hello.rerouted()) pacer_.share().on_resumed(now);
+  // stream it has not changed.
+  if (record_.data_pages > 0 && !hello.rerouted()) pacer_.share().on_resumed(now);
   auto& answer = *send(kUrgentLane, now).message.mutable_welcome();
   answer.set_agreed(agreed);
   answer.set_ration_bytes_per_s(ration(now));

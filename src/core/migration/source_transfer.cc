@@ -19,6 +19,9 @@ constexpr uint64_t kLeastRationedPace = 1'000'000;
 uint64_t Source::ration(Time now) {
   const uint64_t ration = pacer_.share().ration(now).value_or(0);
   set_overloaded(ration != 0 && pacer_.share().is_overloaded(now), now);
+  // A destination that is told of a ration is slow to probe. Before the handover, its padded ping
+  // blocks the lane in a black hole, and we must not give up each channel before it has found that.
+  if (ration != 0 && !committed()) expect_silence(now);
   return ration;
 }
 
