@@ -38,6 +38,24 @@ So there is no feeding host any more. Single guests are given the canary as thei
 may move, a canary passes only by carrying one. Four counts and two flags went, as did the clash with `max_hosts_down`. The simulator had checked only that no other host is patched before the canary passes,
 and never why it passed. It now checks that too.
 
+Handing the place on was itself a wrong guess at first. Firmware that takes away a host's bridge or memory makes every canary unfit, and so it went through five hosts in seconds. We could have
+failed every unfit canary, but then one small or cordoned host would halt a good roll. So a canary's abilities are noted before its patch, and it fails only if they changed.
+
+## When is a patch over?
+The first answer was "when the host has rebooted". Real firmware reboots twice, and three guests died at the second reboot. The options were argued.
+
+| a patch is over | why not |
+| --- | --- |
+| at the first reboot | as above, and a command that fails after it is ignored |
+| when the command exits with 0 | a command may only arrange a reboot, or do nothing at all |
+| when both the command has ended and the host shows the level | (kept) a new leader can't learn how an earlier leader's run exited, so it waits for that run's lock and then goes by the level and the health |
+
+The price is that a controller which dies for good in mid-run holds its hosts until `--patch-time-limit-s`.
+
+The simulator had no patch command, and its operator rebooted each host once. Given a command that reboots up to three times and outlives leaders, it found within seconds that a
+retry, a second roll and an uncordon could each open a host between two reboots. All had one cause: a host's failure was cleared when it was given another try. It is now cleared only when
+the host has passed. Millions of seeds then found two more ways, which are in [bugs-found.md](bugs-found.md).
+
 ## Budgets across cells
 Replicas are spread over racks on purpose, so a budget that counts within one cell fails the very groups that need it. The options were argued, and only the last was built.
 
@@ -59,6 +77,7 @@ the memory and of the links' speed.
 | and no less than the fullest host needs | an eighth, 54 s | +21% at first, then +14% to -12% |
 | that, without the wait for the first patches in the pace | an eighth, 57 s | +10% to -26% |
 | the pace without that wait, plus half of the fullest host's own time (kept) | full size, 62 s | up to +25% until 36% of the way, then +19% to -4% |
+| the same, two later runs | an eighth, 54 and 56 s | +14% to -14% |
 
 The end is slow because few hosts are left to send. The early error came from the first wave's wait for its patches, which does not recur. Leaving that wait out made the estimate too
 hopeful in the middle, until the slow end was added by Graham's bound for list scheduling. We did not tune the last five points away, since that would fit one scenario.
