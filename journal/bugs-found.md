@@ -151,3 +151,4 @@ passed. The bugs were where a peer, a guest or the host misbehaves.
 | A move whose first channel broke never found a black hole. Its resume brought a ration, so the destination waited 3 s to probe, and the source gave up each channel after 1.5 s. It was aborted safely, but with the wrong cause | `paths: a_job_goes_round_a_host…` failed in 1 of 7 runs on crowded cores | no ration for a move that has sent no page |
 | In the lab, any chaos run ended after about 3.5 minutes, because the hundredth packet trap's interface had too long a name | the hour of chaos; the suite runs only a minute | a shorter name |
 | A move whose first channel broke never found a black hole. Its resume brought a ration, so the destination waited 3 s to probe, and the source gave up each channel after 1.5 s. It was aborted safely, but with the wrong cause | `paths: a_job_goes_round_a_host…` failed in 1 of 7 runs on crowded cores | before the handover, a source that tells of a ration is as patient as its destination. A first fix (`636af3f`) spared only moves that had sent no page, and hybrid moves still failed |
+| An overdue host that was retried while still away stayed cordoned after it had passed. The fix for retries in mid-patch brought this | read, the same day | a retry lifts the cordon again, and only the failure stays |

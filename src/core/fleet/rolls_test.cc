@@ -155,6 +155,20 @@ TEST(Rolls, AHostThatIsRetriedDuringAnotherCanarysTrialWaitsItsTurn) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(Rolls, AnOverdueHostThatIsRetriedWhileAwayReturnsToService) {
+  Rig rig(1, 1, 2048);
+  rig.submit(kRoll + "patch_deadline_s: 20");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  rig.hosts["r0h0"].cut = true;
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().halted(); }));
+  rig.command("retry_host: 'r0h0'");
+  rig.command("resume_job: 'job'");
+  rig.hosts["r0h0"].cut = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  rig.run(2s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+}
+
 TEST(Rolls, AHaltOutlastsItsLeaderAndIsLiftedOnlyOnceTheHostIsDealtWith) {
   Rig rig(2, 4, 2048);
   populate(rig, 2);

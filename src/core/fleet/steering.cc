@@ -78,7 +78,9 @@ Reply retry_host(Model& model, const Host& host) {
     return refuse(Error::conflict, "{} has not failed in a rolling job that is unfinished",
                   host.id);
   }
-  model.edit(host).record.clear_skipped();
+  records::Host& record = model.edit(host).record;
+  record.clear_skipped();
+  record.set_cordoned(!record.cordon_reason().empty());
   // A host that is still away from its patch gets another deadline, and is not emptied again.
   const bool away = !host.status->reachable && host.vms->empty();
   set_phase(model, host, away ? Phase::PATCHING : Phase::EMPTYING);
