@@ -90,3 +90,5 @@ We ran the randomized tests and the scenarios again and again, each copy alone o
 
 Two runs of the parallel tests, at `51fc6da` and `4b4527e`, each showed one more failure, and we stopped their machines before the test was named. By its place in the run,
 the second was probably the job that goes round a black hole, which `636af3f` fixes. The first is unexplained.
+At `3678a11`, which has that fix, one of three runs of the parallel tests failed in `test_no_guest_is_handed_over_across_a_black_hole[out-HYBRID]`,
+which waited 30 s in vain for its diagnosis. We did not find out why.
