@@ -89,6 +89,6 @@ We ran the randomized tests and the scenarios again and again, each copy alone o
 | `storm-giants`, `storm-thin-wide`, `busy-network` | 2, 2 and 1 times, in about 25 runs each | the pacer left a slow migration starved | 0 of 16, 16 and 19 |
 
 Two runs of the parallel tests, at `51fc6da` and `4b4527e`, each showed one more failure, and we stopped their machines before the test was named. By its place in the run,
-the second was probably the job that goes round a black hole, which `636af3f` fixes. The first is unexplained.
-At `3678a11`, which has that fix, one of three runs of the parallel tests failed in `test_no_guest_is_handed_over_across_a_black_hole[out-HYBRID]`,
-which waited 30 s in vain for its diagnosis. We did not find out why.
+the second was probably the job that goes round a black hole, which `636af3f` fixed only in part. The first is unexplained.
+At `3678a11`, one of three runs of the parallel tests failed in `test_no_guest_is_handed_over_across_a_black_hole[out-HYBRID]`,
+which waited 30 s in vain for its diagnosis. It was the same livelock in hybrid mode, and `de247ad` fixes both ([bugs-found.md](bugs-found.md)). That test then passed in 4 runs of 4 on the cores where it had failed in 3 of 4.
