@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench import document, ferry, plots, results
-from bench.cases import CASES, SYSTEMS, Trial
+from bench.cases import CASES, PREVIOUS, SYSTEMS, Trial
 from tests.lab import system
 from tests.lab.plan import placement
 
@@ -24,8 +24,7 @@ def _parse():
     add("--systems", type=lambda text: text.split(","), help=f"only these: {','.join(SYSTEMS)}")
     add("--rounds", type=int, metavar="N", help="instead of each case's own number")
     add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
-    for name, commit in ferry.OLDER_VERSIONS.items():
-        add(f"--{name}", default=commit, help="that version's commit, or its programs' folder")
+    add("--previous", default=ferry.PREVIOUS_COMMIT, help="version 0.2's commit, or its built tree")
     add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
     add("--touch-memory", action="store_true", help="first use most free memory once, in a new VM")
     add("--commit", help="this tree's, if it is no git checkout")
@@ -47,12 +46,12 @@ def _trials(options):
         for name in case.systems.split()
         if name in (options.systems or SYSTEMS)
     ]
-    programs = {}
-    for name in ferry.OLDER_VERSIONS.keys() & {ferry.version_of(name) for _, name, _ in chosen}:
-        given = Path(vars(options)[name])
-        programs[name] = given.resolve() if given.is_dir() else ferry.build(str(given))
+    tree = None
+    if any(name in PREVIOUS for _, name, _ in chosen):
+        given = Path(options.previous)
+        tree = given.resolve() if given.is_dir() else ferry.build(options.previous)
     return [
-        Trial(case, name, number, programs.get(ferry.version_of(name)))
+        Trial(case, name, number, tree if name in PREVIOUS else None)
         for case, name, number in chosen
     ]
 
@@ -97,8 +96,9 @@ def _measure(options):
 def main():
     options = _parse()
     held = options.write or _measure(options)
+    kept = results.Results(options.results or results.PATH)
+    print(document.in_full(kept, options.cases or CASES))
     if not options.results:
-        kept = results.Results(results.PATH)
         document.write(kept)
         plots.write(kept)
     return 0 if held else 1

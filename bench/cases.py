@@ -11,25 +11,25 @@ from tests.lab.plan import Plan
 
 # For each system: how the tables name it, and what runs one trial and returns its figures.
 SYSTEMS = {
-    "ferry": ("Ferry", ferry.current("postcopy")),
-    "hybrid": ("Ferry, hybrid", ferry.current("hybrid")),
-    "first": ("first version", ferry.older),
-    "previous": ("previous version", ferry.older),
-    "previous-hybrid": ("previous version, hybrid", ferry.older),
+    "hybrid": ("Ferry, hybrid", ferry.in_mode("hybrid")),
+    "ferry": ("Ferry, post-copy", ferry.in_mode("postcopy")),
+    "0.2-hybrid": ("version 0.2, hybrid", ferry.in_mode("hybrid")),
+    "0.2": ("version 0.2, post-copy", ferry.in_mode("postcopy")),
     "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
     "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
     "qemu-hybrid": ("QEMU, pre-copy first, no TLS", peer.qemu("--preempt", "--hybrid")),
     "qemu-single": ("QEMU, no TLS, one channel", peer.qemu()),
     "qemu-tuned": ("QEMU, tuned sysctls", peer.qemu("--preempt", *peer.KEEP_RETRYING)),
-    "vm-ferry": ("Ferry", real_vm.by_ferry("POSTCOPY")),
+    "vm-ferry": ("Ferry, post-copy", real_vm.by_ferry("POSTCOPY")),
     "vm-hybrid": ("Ferry, hybrid", real_vm.by_ferry("HYBRID")),
-    "vm-qemu-postcopy": ("QEMU's post-copy", real_vm.by_qemu(postcopy=True)),
-    "vm-qemu-precopy": ("QEMU's pre-copy", real_vm.by_qemu(postcopy=False)),
+    "vm-qemu-postcopy": ("virsh migrate, post-copy", real_vm.by_virsh(postcopy=True)),
+    "vm-qemu-precopy": ("virsh migrate, pre-copy", real_vm.by_virsh(postcopy=False)),
     "iperf3": ("iperf3", bare.iperf3(streams=1)),
     "iperf3-8": ("iperf3, 8 streams", bare.iperf3(streams=8)),
     "bare-sleep": ("bare fault, sleeping", bare.fault_round_trip("sleep")),
     "bare-poll": ("bare fault, polling", bare.fault_round_trip("poll")),
 }
+PREVIOUS = ("0.2", "0.2-hybrid")
 
 
 @dataclass(frozen=True)
@@ -40,11 +40,13 @@ class Case:
     rounds: int = 3
     scenario: str | None = None
     faults: list | None = None  # instead of the scenario's
+    fleet: dict | None = None  # keys that differ from the scenario's
 
     @cached_property
     def plan(self):
         path = system.REPOSITORY / "scenarios" / f"{self.scenario or self.name}.json"
         document = json.loads(path.read_text())
+        document["fleet"] |= self.fleet or {}
         return Plan(document if self.faults is None else document | {"faults": self.faults})
 
 
@@ -55,7 +57,7 @@ class Trial:
     case: Case
     system: str
     round: int
-    programs: Path | None  # of an older version
+    previous_tree: Path | None  # if the system is the previous release
 
     @property
     def plan(self):
@@ -67,8 +69,8 @@ class Trial:
 
     @property
     def has_known_faults(self):
-        """Older versions do, and QEMU 7.2's pre-copy can lose writes under TCG."""
-        return self.programs is not None or self.system == "qemu-hybrid"
+        """The previous release does, and QEMU 7.2's pre-copy can lose writes under TCG."""
+        return self.system in PREVIOUS or self.system == "qemu-hybrid"
 
     def run(self):
         return SYSTEMS[self.system][1](self)
@@ -85,10 +87,12 @@ _BUSY = (
     "cross_traffic_share cross_flow_mbit stall_s.mean stall_s.p99 fault_wait_us.p50"
     " fault_wait_us.p99 job_s"
 )
-_OUTAGE = "longest_block_s resume_s.max stall_s.mean stall_s.p99 calm_stall_s.mean job_s"
+_OUTAGE = (
+    "longest_block_s resume_s.max lost_time_s.mean stall_s.mean stall_s.p99 calm_stall_s.mean job_s"
+)
 _HYBRID = (
-    "stall_s.mean lost_work_s.mean split_s.mean blackout_ms.p50 job_s wire_gib agent_cpu_s_per_gib"
-    " huge_mapped_percent.mean"
+    "lost_time_s.mean stall_s.mean lost_work_s.mean split_s.mean blackout_ms.p50 job_s wire_gib"
+    " agent_cpu_s_per_gib reserve_cpu_s_per_gib huge_mapped_percent.mean"
 )
 _BITS = "stall_s.mean lost_work_s.mean job_s"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
@@ -108,60 +112,74 @@ _AT_SPLITS = [
 # A series always has one fault, and with so long a gap it has no second.
 _AT_RANDOM = [outage | {"when": {"mean_gap_s": 1e4, "until_s": 50}} for outage in _OUTAGES]
 
+
+def _beside(name, flows, on_s, off_s, **fleet):
+    """busy-short-bursts, with other traffic or other links."""
+    bursts = {"from": "r0h2", "to": "r1h2", "flows": flows, "on_s": on_s, "off_s": off_s}
+    fleet["cross_traffic"] = [bursts]
+    return Case(f"busy-{name}", "0.2 ferry", _BUSY, scenario="busy-short-bursts", fleet=fleet)
+
+
 CASES = {
     case.name: case
     for case in (
         Case(
             "main-job",
-            "first previous previous-hybrid ferry hybrid",
-            "stall_s.mean stall_s.p99 outage_s.mean calm_stall_s.mean split_s.mean job_s wire_gib"
-            " moves_per_guest blackout_ms.p99 fault_wait_us.p50 resume_s.max agent_cpu_s_per_gib"
-            " agent_mib_per_migration",
+            "0.2 0.2-hybrid ferry hybrid",
+            f"{_HYBRID} stall_s.p99 any_vcpu_stall_s.mean calm_stall_s.mean moves_per_guest"
+            " fault_wait_us.p50 resume_s.max agent_mib_per_migration",
             rounds=10,
         ),
         Case("main-job-at-random", "ferry hybrid", _OUTAGE, 10, "main-job", _AT_RANDOM),
         Case("main-job-at-splits", "ferry hybrid", _OUTAGE, 3, "main-job", _AT_SPLITS),
         Case(
             "main-job-fallback",
-            "previous ferry",
-            "stall_s.mean stall_s.p99 calm_stall_s.mean job_s resume_s.max unblock_s.max",
+            "0.2 ferry",
+            f"{_OUTAGE} any_vcpu_stall_s.mean unblock_s.max",
             rounds=10,
         ),
-        Case("one-hang", "previous ferry", _OUTAGE),
-        Case("lossy-link", "previous ferry", "stall_s.mean longest_block_s split_s.mean pauses"),
-        Case("switch-reboot-fallback", "previous ferry", _OUTAGE),
-        Case("storm-300-fallback", "previous ferry", _OUTAGE),
-        Case("busy-network", "previous ferry", _BUSY),
-        Case("busy-short-bursts", "previous ferry", _BUSY),
-        Case("busy-long-bursts", "previous ferry", _BUSY),
-        Case("busy-network-priority", "previous ferry", _BUSY),
+        Case("crowded-uplink", "0.2-hybrid hybrid", f"{_HYBRID} peak_split"),
+        Case("one-hang", "0.2 ferry", _OUTAGE),
+        Case("lossy-link", "0.2 ferry", "stall_s.mean longest_block_s split_s.mean pauses"),
+        Case("switch-reboot-fallback", "0.2 ferry", _OUTAGE),
+        Case("storm-300-fallback", "0.2 ferry", _OUTAGE),
+        Case("busy-destination", "0.2 ferry", _BUSY),
+        Case("busy-network", "0.2 ferry", _BUSY),
+        Case("busy-short-bursts", "0.2 ferry", _BUSY),
+        Case("busy-long-bursts", "0.2 ferry", _BUSY),
+        _beside("100ms-bursts", 1, 0.1, 0.1),
+        _beside("four-flows", 4, 0.7, 0.1),
+        _beside("four-short-flows", 4, 0.01, 0.01),
+        _beside("shallow-buffer", 1, 5, 1, queue_ms=0.6, round_trip_us=0, jitter_us=0),
+        _beside("slow-link", 1, 0.7, 0.1, rack_uplink_mbit=200),
+        Case("busy-network-priority", "0.2 ferry", _BUSY),
         Case(
             "one-guest-10g",
-            f"first previous ferry hybrid {_RIVALS} bare-sleep bare-poll",
+            f"0.2 ferry hybrid {_RIVALS} bare-sleep bare-poll",
             _ONE_GUEST,
             5,
         ),
-        Case("one-guest-uncapped", f"first previous ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
-        Case("one-guest-500m", "previous ferry", _ONE_GUEST),
-        Case("one-writer", "previous-hybrid ferry hybrid qemu-hybrid", _HYBRID),
-        Case("big-guest", "previous previous-hybrid ferry hybrid", f"time_over_bound {_HYBRID}"),
+        Case("one-guest-uncapped", f"0.2 ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
+        Case("one-guest-500m", "0.2 ferry", _ONE_GUEST),
+        Case("one-writer", "0.2-hybrid ferry hybrid qemu-hybrid", _HYBRID),
+        Case("big-guest", "0.2 0.2-hybrid ferry hybrid", f"time_over_bound {_HYBRID}"),
         Case("accessed-bits-page", "ferry", _BITS),
         Case("accessed-bits-huge", "ferry", _BITS),
         Case("accessed-bits-none", "ferry", _BITS),
-        Case("uneven-drain", "previous ferry", "time_over_bound job_s stall_s.mean"),
-        Case("one-guest-8gib", "first previous ferry hybrid", _ONE_GUEST),
+        Case("uneven-drain", "0.2 ferry", "time_over_bound job_s stall_s.mean"),
+        Case("one-guest-8gib", "0.2 ferry hybrid", _ONE_GUEST),
         Case(
             "linux-one-guest",
             "vm-ferry vm-hybrid vm-qemu-postcopy vm-qemu-precopy",
             "client_wait_ms.p50 client_wait_ms.max blackout_ms.p50 blackout_ms.p99 job_s",
         ),
-        Case("long-cut", "first ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
-        Case("storm-300", "first previous ferry", f"{_STORM} fault_wait_us.p50"),
-        Case("storm-giants", "first previous ferry", _STORM),
-        Case("storm-thin-uplink", "previous ferry", f"{_STORM} pauses"),
+        Case("long-cut", "ferry qemu qemu-tuned", "resume_s.max unblock_s.max"),
+        Case("storm-300", "0.2 ferry", f"{_STORM} fault_wait_us.p50"),
+        Case("storm-giants", "0.2 ferry", _STORM),
+        Case("storm-thin-uplink", "0.2 ferry", f"{_STORM} pauses"),
         Case(
             "drain-rack",
-            "first previous ferry",
+            "0.2 ferry",
             "time_over_bound job_s fault_wait_us.p99 stall_s.mean stall_s.p99 calm_stall_s.mean"
             " split_s.mean",
         ),

@@ -1,6 +1,5 @@
-"""Runs Ferry in this tree's lab, whichever commit its programs come from."""
+"""Runs Ferry in its lab: this tree's, or the previous release's."""
 
-import copy
 import json
 import os
 import shutil
@@ -9,52 +8,43 @@ import sys
 import tempfile
 from pathlib import Path
 
-from bench import footprint, outages
+from bench import footprint
 from tests.lab import system
+from tests.lab.check import figures
+from tests.lab.check.history import History
 from tests.lab.records import Records
 
-# The first working version, and the last one that was tested only on quiet links.
-OLDER_VERSIONS = {"first": "9ddc473", "previous": "d9a3d6e"}
+PREVIOUS_COMMIT = "1594943"  # version 0.2
 _WORK = system.REPOSITORY / "build/bench"
 
 
 def build(commit):
-    """Builds another commit's programs, and returns their folder."""
+    """Builds another commit's programs, and returns its tree."""
     tree = _WORK / commit
     if not tree.exists():
         archive = subprocess.check_output(["git", "archive", commit], cwd=system.REPOSITORY)
         tree.mkdir(parents=True)
         subprocess.run(["tar", "-xC", tree], input=archive, check=True)
     subprocess.run([tree / "dev", "build", "programs"], check=True)
-    return tree / "build" / os.environ.get("PRESET", "release") / "bin"
+    return tree
 
 
-def current(mode):
-    return lambda trial: _run(trial, trial.plan.document, mode, os.environ)
+def in_mode(mode):
+    return lambda trial: _run(trial, mode)
 
 
-def version_of(system_name):
-    return system_name.removesuffix("-hybrid")
-
-
-def older(trial):
-    """Older guests can't clear pages, so they make ordinary writes instead."""
-    document = copy.deepcopy(trial.plan.document)
-    for group in document["guests"]:
-        group.get("workload", {}).pop("zeroing_percent", None)
-    mode = "hybrid" if trial.system.endswith("-hybrid") else "postcopy"
-    return _run(trial, document, mode, os.environ | {"FERRY_BIN": str(trial.programs)})
-
-
-def _run(trial, document, mode, environment):
+def _run(trial, mode):
     # The logs go to memory, as they do in a run that doesn't keep them.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         report_path, kept = Path(folder, "report.json"), Path(folder, "records")
         scenario = Path(folder, "scenario.json")
-        scenario.write_text(json.dumps(document))
+        scenario.write_text(json.dumps(trial.plan.document))
         command = [sys.executable, "-m", "tests.lab", "run", scenario, f"--seed={trial.seed}"]
         command += [f"--mode={mode}", f"--report={report_path}", f"--keep={kept}"]
-        done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        tree, environment = trial.previous_tree, dict(os.environ)
+        if tree:
+            environment |= {"PYTHONPATH": str(tree), "FERRY_BIN": str(tree / "build/release/bin")}
+        done = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True)
         if done.returncode != 0 and kept.exists():
             name = f"failed-{trial.case.name}-{trial.system}-{trial.seed}"
             shutil.rmtree(_WORK / name, ignore_errors=True)
@@ -62,10 +52,11 @@ def _run(trial, document, mode, environment):
         if not report_path.exists() or not report_path.stat().st_size:
             return {"violations": done.stderr.strip().rpartition("\n")[2] or "the lab broke off"}
         report = json.loads(report_path.read_text())
+        # The previous release's report lacks some figures, but its guests' records have them.
+        report |= figures.of_lost_time(History(Records(kept)))
         return _flat(report) | {
             "violations": "; ".join(report["violations"]),
             "wire_gib": report["wire_bytes"] / 2**30,
-            "outage_s.mean": outages.mean_outage_s(Records(kept)),
             "agent_mib_per_migration": footprint.mib_per_migration(Records(kept)),
         }
 

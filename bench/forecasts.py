@@ -1,7 +1,4 @@
-"""Runs `ferry plan` for the tables of docs/guides/planning.md (`lab`) and docs/scale.md (`weekend`).
-
-The weekend's slow row (`exact`) takes about ten minutes and 40 GiB.
-"""
+"""Runs `ferry plan` for the tables of docs/guides/planning.md (`lab`) and docs/scale.md (`weekend`)."""
 
 import argparse
 import json
@@ -18,6 +15,7 @@ from tests.lab.plan import Plan
 DOCS = system.REPOSITORY / "docs"
 SILENCE_LIMIT_S = 1.5
 
+JOB_KEYS = ("mode", "patch_s", "max_in_flight", "canary_hosts", "soak_s")
 LAB_CASES = [
     ("main-job", "ferry"),
     ("main-job", "hybrid"),
@@ -27,21 +25,16 @@ LAB_CASES = [
 ]
 LAB_FIGURES = "job_s moves_per_guest split_s.mean stall_s.mean calm_stall_s.mean".split()
 
+BUSY = {"accesses_per_s": 32000, "rewritten_mib_per_s": 90}
+FULL = {"sketch": {"host_memory_mib": 1664 * 1024, "empty_percent": 0}}
 WEEKENDS = {
     "as it is": {},
-    "the same, with `exact`": {"exact": True},
-    "`mode` hybrid": {"mode": "hybrid"},
-    "guests ten times as busy": {"accesses_per_s": 32000, "rewritten_mib_per_s": 90},
-    "the same, hybrid": {"accesses_per_s": 32000, "rewritten_mib_per_s": 90, "mode": "hybrid"},
-    "`max_hosts_down` 300": {"max_hosts_down": 300},
-    "`max_hosts_down` 120": {"max_hosts_down": 120},
-    "hosts of 1.75 TiB (89% full)": {"sketch": {"host_memory_mib": 1792 * 1024}},
-    "hosts of 1.625 TiB (96% full), none empty": {
-        "sketch": {"host_memory_mib": 1664 * 1024, "empty_percent": 0},
-        "window_hours": 16,
-    },
-    "`fill`, up to 2,000 in flight": {"fill": True},
-    "five seeds": {"runs": 5},
+    "pure post-copy": {"mode": "postcopy"},
+    "guests ten times as busy": BUSY,
+    "the same, in pure post-copy": BUSY | {"mode": "postcopy"},
+    "no window, so 5% down": {"window_hours": 0},
+    "no ceiling on hosts down": {"max_hosts_down": 6000},
+    "hosts of 1.625 TiB (96% full), none empty": FULL,
 }
 
 
@@ -86,7 +79,8 @@ def inventory_of(plan):
         "aimed_faults": [aimed for fault in plan.scenario.faults for aimed in _aimed(fault)],
         "accesses_per_s": statistics.mean(paces),
         "runs": 20,
-    } | {key: getattr(job, key) for key in ("mode", "patch_s", "max_in_flight", "max_hosts_down")}
+        "max_hosts_down": job.max_hosts_down or len(plan.topology.hosts),
+    } | {key: getattr(job, key) for key in JOB_KEYS}
 
 
 def compare_with_lab():
@@ -104,7 +98,7 @@ def compare_with_lab():
         ]
         rows.append([f"{case}, {mode}", *cells, kept.newest(case, name)[0]["commit"]])
     heads = ["forecast / measured", *(f"`{figure}`" for figure in LAB_FIGURES), "measured at"]
-    document.fill(DOCS / "planning.md", {"against-the-lab": document.table(heads, rows)})
+    document.fill(DOCS / "guides/planning.md", {"against-the-lab": document.table(heads, rows)})
 
 
 def _weekend_row(name, run):
@@ -121,14 +115,12 @@ def _weekend_row(name, run):
     ]
 
 
-def roll_weekends(exact):
+def roll_weekends():
     usual = json.loads((system.REPOSITORY / "deploy/inventories/weekend.json").read_text())
     commit = system.run("git", "-C", system.REPOSITORY, "describe", "--always", "--exclude=*")
     path = DOCS / "reports/scale/weekend.json"
-    runs = json.loads(path.read_text()) if path.exists() else {}
+    runs = {}
     for name, change in WEEKENDS.items():
-        if change.get("exact", False) != exact:
-            continue
         began = time.monotonic()
         forecast = predict(usual | change | {"sketch": usual["sketch"] | change.get("sketch", {})})
         took_s = round(time.monotonic() - began, 1)
@@ -139,7 +131,6 @@ def roll_weekends(exact):
             "forecast": forecast,
         }
         print(f"{name}: {took_s} s", flush=True)
-    runs = {name: runs[name] for name in WEEKENDS if name in runs}
     path.write_text(json.dumps(runs, indent=1) + "\n")
     heads = ["", "hours", "moves a guest", "stall s: mean, p99, worst", "guest-hours split"]
     heads += ["peak in flight", "peak hosts down", "most frozen by one switch", "at"]
@@ -148,11 +139,7 @@ def roll_weekends(exact):
 
 
 if __name__ == "__main__":
-    tables = {
-        "lab": compare_with_lab,
-        "weekend": lambda: roll_weekends(exact=False),
-        "exact": lambda: roll_weekends(exact=True),
-    }
+    tables = {"lab": compare_with_lab, "weekend": roll_weekends}
     parser = argparse.ArgumentParser(prog="bench.forecasts", description=__doc__)
     parser.add_argument("table", choices=tables)
     tables[parser.parse_args().table]()

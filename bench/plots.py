@@ -8,14 +8,14 @@ from matplotlib.figure import Figure
 from bench import document, results
 from bench.cases import CASES, SYSTEMS
 
-_COLOURS = {"ferry": "#2a6fb0", "hybrid": "#e08a2e", "first": "#9dbbd8", "previous": "#6a9bc8"}
+_COLOURS = {"ferry": "#2a6fb0", "hybrid": "#e08a2e", "0.2": "#9dbbd8", "0.2-hybrid": "#f0c597"}
 _OTHERS = "#c4c4c4"
 
 # For each file, its panels: (case, figure, title).
 _PLOTS = {
     "main-job": [
         ("main-job", "stall_s.mean", "Stall for each guest, s"),
-        ("main-job", "calm_stall_s.mean", "Stall outside faults, s"),
+        ("main-job", "lost_work_s.mean", "Lost work for each guest, s"),
         ("main-job", "split_s.mean", "Split across two hosts, s"),
         ("main-job", "job_s", "The whole job, s"),
     ],

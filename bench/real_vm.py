@@ -1,33 +1,39 @@
-"""Moves one Linux VM to and fro, by Ferry or by QEMU's own migration, and times what its client sees.
+"""Moves one Linux VM to and fro, by Ferry or by `virsh migrate`, and times what its client sees.
 
-Both get the same hardware, guest, client and link. For both, the blackout lasts from the source
+Both get the same domain, guest, client and link. For both, the blackout lasts from the source
 QEMU's STOP event to the destination's RESUME event, by their own timestamps.
 """
 
 import os
+import re
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab import sandbox, system
-from tests.lab.fleet.host import GUEST_RECORD_DIR
 from tests.lab.linux import image
-from tests.lab.linux.network import BRIDGE
-from tests.integration.rigs.agents import until
-from tests.integration.rigs.meddling import Monitor
 from tests.integration.rigs.real_vms import STORAGE, LinuxAgents, LinuxVm
 
 MOVES = 10
 _REST_S = 1.5  # after each move; a wait that begins in this time still counts as the move's
-_NO_LIMIT = 1 << 40
+_ADD_8_KIB = """#!/usr/bin/python3
+import os, sys
+words = sys.argv[1:]
+if "-m" in words:
+    size = int(words[words.index("-m") + 1]) << 20
+    words[words.index("-m") + 1] = f"{size + 8192}B"
+    words = [word.replace(f'"size":{size}', f'"size":{size + 8192}') for word in words]
+os.execvp("qemu-system-x86_64", ["qemu", *words])
+"""
 
 
 def by_ferry(mode):
     return lambda trial: _measure(trial, lambda bed, group: _Ferry(bed, group, mode))
 
 
-def by_qemu(postcopy):
+def by_virsh(postcopy):
     """Needs root: QEMU 7.2 asks for kernel faults in a way that a user namespace may not."""
-    return lambda trial: _measure(trial, lambda bed, group: _Qemu(bed, group, postcopy))
+    return lambda trial: _measure(trial, lambda bed, group: _Virsh(bed, group, postcopy))
 
 
 def _measure(trial, make_mover):
@@ -85,60 +91,46 @@ class _Ferry:
         return vm.record(destination).runs[0].start - vm.record(source).runs[-1].stop
 
 
-class _Qemu:
-    """In its best configuration that we know: no TLS, no bandwidth limit, the board that Ferry
-    gives a VM, and a channel of its own for faults, or else a downtime limit of a millisecond."""
+class _Virsh:
+    """In its best configuration that we know: no TLS, no bandwidth limit, and either post-copy at
+    once or a downtime limit of a millisecond."""
 
     def __init__(self, bed, group, postcopy):
-        self._group, self._postcopy, self._copies = group, postcopy, 0
-        address, self._machine = bed.describe()
-        self.vm = LinuxVm({"vm": "stock", "machine": self._machine}, {}, bed.a, address=address)
-        self._process, self._monitor = self._start(bed.a)
+        self._postcopy = postcopy
+        address = bed.tenants.new_address()
+        xml = image.domain(bed.image, "stock", group.memory_mib, group.vcpus, address)
+        if not postcopy:
+            xml = xml.replace("<devices>", f"<devices><emulator>{_odd_sized_qemu()}</emulator>")
+        (STORAGE / "stock.xml").write_text(xml)
+        for host in bed.hosts.values():
+            with host.on_its_network():
+                system.set_sysctl("net.ipv4.tcp_congestion_control", "reno")  # as in peer.py
+            events = ["virsh", "--connect", host.libvirt.uri, "qemu-monitor-event", "--loop"]
+            host.spawn(["stdbuf", "-oL", *events], STORAGE / "events")
+        bed.a.libvirt.virsh("create", STORAGE / "stock.xml")
+        self.vm = LinuxVm({"vm": "stock"}, {}, bed.a, address=address)
         self.vm.await_boot()
 
-    def _start(self, host, *more):
-        number = self._copies = self._copies + 1
-        with host.on_its_network():
-            system.set_sysctl("net.ipv4.tcp_congestion_control", "reno")  # as in peer.py
-            tap = f"stock{number}"
-            system.batch("ip", [f"tuntap add {tap} mode tap", f"link set {tap} master {BRIDGE} up"])
-        # Under TCG, QEMU 7.2's pre-copy corrupts a guest whose RAM is a multiple of 256 KiB. Any other
-        # size takes another path through its dirty log (journal/real-vms.md).
-        memory_kib = self._group.memory_mib * 1024 + (0 if self._postcopy else 8)
-        socket = STORAGE / f"qmp{number}"
-        command = f"""qemu-system-x86_64 -nodefaults -display none -accel tcg
-            -machine q35,sata=off,smbus=off,suppress-vmdesc=on -global apic-common.vapic=off
-            -m {memory_kib}k -smp {self._group.vcpus}
-            -kernel {self._machine["kernel"]} -initrd {self._machine["initrd"]}
-            -serial file:{GUEST_RECORD_DIR}/stock.{number}.{number}.console
-            -netdev tap,id=net,ifname={tap},script=no -device virtio-net-pci,netdev=net,romfile=
-            -chardev null,id=agent -device virtio-serial-pci,max_ports=2
-            -device virtserialport,chardev=agent,name=org.qemu.guest_agent.0
-            -qmp unix:{socket},server=on,wait=off""".split()
-        process = host.spawn(
-            [*command, "-append", self._machine["command_line"], *more], STORAGE / "log"
-        )
-        until(socket.exists, "QEMU's monitor")
-        monitor = Monitor(str(socket))
-        wanted = ["postcopy-ram", "postcopy-preempt"] if self._postcopy else []
-        capabilities = [{"capability": name, "state": True} for name in wanted]
-        monitor("migrate-set-capabilities", capabilities=capabilities)
-        monitor("migrate-set-parameters", **{"max-bandwidth": _NO_LIMIT, "downtime-limit": 1})
-        return process, monitor
-
     def move(self, destination):
-        process, monitor = self._start(destination, "-incoming", "defer")
-        uri = f"tcp:{destination.place.address}:{4000 + self._copies}"
-        monitor("migrate-incoming", uri=uri)
-        self._monitor("migrate", uri=uri)
-        if self._postcopy:
-            self._monitor("migrate-start-postcopy")
-        status = lambda: self._monitor("query-migrate")["status"]
-        until(lambda: status() in ("completed", "failed"), "QEMU's migration")
-        assert status() == "completed"
-        until(lambda: monitor("query-status")["running"], "the destination to run")
-        blackout_s = monitor.events["RESUME"] - self._monitor.events["STOP"]
-        self._process.kill()
-        self._process.wait()
-        self._process, self._monitor = process, monitor
-        return blackout_s
+        vm, target = self.vm, (destination.libvirt.uri, f"tcp://{destination.place.address}")
+        vm.virsh("migrate-setmaxdowntime", 1)
+        with ThreadPoolExecutor() as pool:
+            postcopy = ["--postcopy"] * self._postcopy
+            moving = pool.submit(vm.virsh, "migrate", "--live", *postcopy, *target)
+            while postcopy and not moving.done() and "error" in vm.virsh("migrate-postcopy"):
+                pass
+        assert not moving.result(), moving.result()
+        vm.host = destination
+        return self._last("RESUME") - self._last("STOP")
+
+    @staticmethod
+    def _last(event):
+        return float(re.findall(rf"event {event} at (\S+)", (STORAGE / "events").read_text())[-1])
+
+
+def _odd_sized_qemu():
+    """Under TCG, QEMU 7.2's pre-copy corrupts a guest whose RAM is a multiple of 256 KiB. Any other
+    size takes another path through its dirty log (journal/real-vms.md), and libvirt allows none."""
+    (script := STORAGE / "qemu").write_text(_ADD_8_KIB)
+    script.chmod(0o755)
+    return script

@@ -28,7 +28,7 @@ def test_a_failed_run_meets_no_target(tmp_path):
 
 def test_a_missing_yardstick_meets_no_target(tmp_path):
     found = kept(tmp_path, ("a", "ferry", 1, ""))
-    assert Target("c", "job_s", "median", Times(1, "first")).verdict(found) == "not measured"
+    assert Target("c", "job_s", "median", Times(1, "0.2")).verdict(found) == "not measured"
 
 
 def test_a_share_must_reach_its_bound(tmp_path):

@@ -5,7 +5,7 @@
 set -euo pipefail
 
 readonly PROGRAMS=$1 OUT=$2
-readonly TOOLS=(etcd etcdctl ip nft python3 ss tc)
+readonly TOOLS=(etcd etcdctl ip nft protoc python3 ss tc)
 readonly C_LIBRARY='/lib(c|dl|m|pthread|resolv|rt)\.so'
 ROOT=$(dirname "$(realpath "$0")")/..
 
@@ -29,6 +29,8 @@ copy_without_caches /usr/lib "$OUT/lib" --exclude=test python3.11
 # Without its compiled part, protobuf falls back on plain Python.
 copy_without_caches /usr/lib/python3/dist-packages "$OUT/lib/python3.11" --exclude='*.so' google
 copy_without_caches "$ROOT" "$OUT" tests/__init__.py tests/lab scenarios docs README.md LICENSE
+# The lab compiles these when it sends messages of its own.
+(cd "$ROOT" && cp --parents src/wire/*.proto "$OUT")
 
 libraries "$OUT"/bin/* "$OUT"/lib/python3.11/lib-dynload/*.so | xargs cp -t "$OUT/lib"
 for program in "$OUT"/bin/*; do

@@ -20,7 +20,7 @@ class HollowGuest final : public host::Guest, public std::enable_shared_from_thi
   migration::DestinationRecord& inbound_record() const override { return block_->inbound; }
   migration::SourceRecord& outbound_record() const override { return block_->outbound; }
   void clear_copied() override {}
-  Result<> launch(const std::string&) override { return {}; }
+  Result<> launch() override { return {}; }
   void attach() override;
   void supervise() override {}
   wire::GuestCondition supervised_condition() const override { return {}; }

@@ -59,24 +59,21 @@ class Bench:
         self.cells = [f"c{index:02}" for index in range(options.cells)]
         self.hosts_in_cell = options.hosts // options.cells
         places = {
-            f"{cell}h{n}": f"{cell}r{n // HOSTS_IN_RACK} {cell}"
+            f"{cell}h{n}": (f"{cell}r{n // HOSTS_IN_RACK}", cell)
             for cell in self.cells
             for n in range(self.hosts_in_cell)
         }
         self.hosts = list(places)
-        listing = folder / "fleet.txt"
-        listing.write_text("".join(f"{host} {place}\n" for host, place in places.items()))
         self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
         self.in_flight = options.in_flight or min(len(self.hosts) // 3, 2000)
         patch = f'echo >>"{folder}/$FERRY_CELL.pipe"'
         flags = ["--max-in-flight", self.in_flight, "--patch-command", patch]
-        flags += ["--hosts-file", listing]
-        self.plane = ControlPlane(folder, self.hosts, flags=flags)
+        self.plane = ControlPlane(folder, places, flags=flags)
         self.api = self.plane.client(timeout_s=60)
         self.truth = {}  # what each cell of hollow hosts last said of itself
         self.peak_mib = 0
         self.roll = {"kind": "rolling", "hosts": ["all"], "patch_level": "1+", "fill": True}
-        self.roll |= {"canary_hosts": 0, "must_fit": False}
+        self.roll |= {"canary_hosts": 0, "must_fit": False, "max_hosts_down": len(self.hosts)}
 
     def start_hosts(self):
         def listen(cell):

@@ -39,7 +39,7 @@ manual() {
   put "$WORK/page" "usr/share/man/man$2/$1.$2.gz"
 }
 
-install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-guest,-qemu,-store,-verify}
+install -D --strip -t "$TREE/usr/bin" "$PROGRAMS"/ferry{,-agent,-controller,-emulator,-guest,-qemu,-store,-verify}
 install -D --strip -m 644 -t "$TREE/usr/lib/ferry" "$PROGRAMS/libferry-qemu.so"
 install -d "$TREE/etc/ferry"
 put_in lib/systemd/system deploy/systemd/*.{service,mount}
@@ -48,9 +48,12 @@ put deploy/systemd/tmpfiles.conf usr/lib/tmpfiles.d/ferry.conf
 put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
+put_in usr/share/ferry deploy/systemd/libvirt.conf
 put deploy/grafana/ferry.json usr/share/ferry/grafana.json
-put_in $DOC docs/security.md docs/reference/{{cli,agent,controller}.md,openapi.yaml}
-put_in $DOC docs/guides/{deployment,runbook}.md
+install -D -t "$TREE/usr/share/ferry" deploy/commands/*
+# Laid out as in the repository, so that the guides' links to each other work.
+put_in $DOC docs/*.{md,png}
+for folder in guides reference internals; do put_in $DOC/$folder docs/$folder/*; done
 put deploy/package/copyright $DOC/copyright
 
 { cat docs/reference/cli.md && printf '\n## Reference\n' && command_reference; } |
@@ -59,14 +62,15 @@ manual ferry-agent 8 "move a host's guests" <docs/reference/agent.md
 manual ferry-controller 8 "plan migrations, and serve the API" <docs/reference/controller.md
 manual ferry-guest 8 "the model VM, and its verifier" <docs/reference/guest.md
 ln -s ferry-guest.8.gz "$TREE/usr/share/man/man8/ferry-verify.8.gz"
-manual ferry-qemu 8 "run real VMs under QEMU" <docs/guides/hypervisor.md
+manual ferry-qemu 8 "run real VMs under libvirt" <docs/guides/hypervisor.md
+ln -s ferry-qemu.8.gz "$TREE/usr/share/man/man8/ferry-emulator.8.gz"
 manual ferry-store 8 "run and repair a member of the store" <docs/reference/store.md
 manual ferry-runbook 7 "what to do when something breaks" <docs/guides/runbook.md
 
-# dpkg-shlibdeps wants to stand in a source package.
+# dpkg-shlibdeps wants to stand in a source package. Only ferry-qemu uses libvirt, which is suggested.
 touch "$WORK/debian/control"
 install -D -t "$TREE/DEBIAN" deploy/package/{preinst,postinst,prerm,postrm}
-libraries=$(cd "$WORK" && dpkg-shlibdeps -O "$TREE"/usr/bin/* | sed 's/^shlibs:Depends=//')
+libraries=$(cd "$WORK" && dpkg-shlibdeps -O -xlibvirt0 "$TREE"/usr/bin/* | sed 's/^shlibs:Depends=//')
 architecture=$(dpkg --print-architecture)
 sed "s/@VERSION@/$VERSION/; s/@ARCHITECTURE@/$architecture/; s/@LIBRARIES@/$libraries/
      s/@SIZE@/$(du -sk "$TREE" | cut -f 1)/" deploy/package/control >"$TREE/DEBIAN/control"

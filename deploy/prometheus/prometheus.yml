@@ -1,4 +1,4 @@
-# An example. alerts.yml relies on the two job names.
+# An example. alerts.yml relies on the name ferry-controller.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

@@ -45,7 +45,7 @@ bool all_terms(std::string_view selector, auto holds) {
 
 Result<> check_labels(const Labels& labels) {
   if (labels.size() > kMostLabels) return fail("there may be at most 16 labels");
-  std::set<std::string_view> keys{"name", "rack"};
+  std::set<std::string_view> keys{"name", "rack", "cell"};
   for (const std::string& label : labels) {
     const Term term = parse_term(label);
     if (term.negated || !is_status(term.key) || !is_status(term.value.value_or(""))) {
@@ -58,9 +58,21 @@ Result<> check_labels(const Labels& labels) {
   return {};
 }
 
+Result<Labels> change_labels(const Labels& old, const Labels& set, const Labels& remove) {
+  Labels labels = set;
+  for (const std::string& label : old) {
+    const std::string_view key = parse_term(label).key;
+    if (!Labelled{set}.value_of(key) && std::ranges::count(remove, key) == 0) *labels.Add() = label;
+  }
+  std::ranges::sort(labels);
+  if (auto checked = check_labels(labels); !checked) return fail(checked.error());
+  return labels;
+}
+
 std::optional<std::string_view> Labelled::value_of(std::string_view key) const {
   if (key == "name") return name;
   if (key == "rack" && !rack.empty()) return rack;
+  if (key == "cell" && !cell.empty()) return cell;
   for (const std::string_view label : labels) {
     if (label.size() > key.size() && label.starts_with(key) && label[key.size()] == '=') {
       return label.substr(key.size() + 1);

@@ -14,15 +14,19 @@ namespace ferry::wire {
 // Each is "KEY=VALUE". A list, unlike a map, has one encoding, so specs can be compared as bytes.
 using Labels = google::protobuf::RepeatedPtrField<std::string>;
 
-// At most 16, with different keys. `name` and `rack` are taken: every host has both, and every
-// guest a name.
+// At most 16, with different keys. `name`, `rack` and `cell` are taken: every host has all three,
+// and every guest a name.
 Result<> check_labels(const Labels& labels);
+
+// Sorted, and checked. `remove` lists keys.
+Result<Labels> change_labels(const Labels& old, const Labels& set, const Labels& remove);
 
 // The full set of labels that a selector is matched against, including the built-in ones.
 struct Labelled {
   const Labels& labels;
   std::string_view name;
   std::string_view rack;
+  std::string_view cell;
 
   std::optional<std::string_view> value_of(std::string_view key) const;
 };

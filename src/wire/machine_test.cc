@@ -1,88 +1,59 @@
 #include "wire/machine.h"
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 
 namespace ferry::wire {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
-template <typename Message>
-Message parse(const std::string& text, Message message = {}) {
-  EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(text, &message)) << text;
-  return message;
+constexpr const char* kDomain = R"(<domain type='kvm'>
+  <memory unit='GiB'>4</memory> <vcpu>2</vcpu>
+  <os><type machine='pc-q35-7.2'>hvm</type></os>
+  <cpu mode='custom'><model>Westmere</model></cpu>
+  <devices><interface type='bridge'><source bridge='br0'/></interface></devices>
+</domain>)";
+
+Result<VmSpec> with_memory(const std::string& element) {
+  return outline_domain("<domain>" + element + "</domain>");
 }
 
-VmSpec vm(const std::string& machine) {
-  return parse<VmSpec>("vm: 'a' pages: 65536 vcpus: 2 machine {" + machine + "}");
+TEST(Machine, ADomainIsOutlinedFromItsXml) {
+  const VmSpec spec = outline_domain(kDomain).value();
+  EXPECT_EQ(spec.pages(), 4 * kGiB / kPageBytes);
+  EXPECT_EQ(spec.vcpus(), 2);
+  EXPECT_THAT(spec.machine().needs(),
+              ElementsAre("the domain type 'kvm'", "the machine type 'pc-q35-7.2'",
+                          "the CPU model 'Westmere'", "the bridge 'br0'"));
 }
 
-Hypervisor host() {
-  return parse<Hypervisor>(R"(
-    qemu_version: '7.2.22' accelerator: KVM cpu_models: ['qemu64', 'Westmere']
-    machine_types: ['pc-q35-7.2', 'pc-i440fx-7.2', 'pc-q35-6.0']
-    folders: '/srv/vms' bridges: 'br0')");
-}
-
-std::string error_of(const auto& result) { return result ? "" : result.error(); }
-
-TEST(Machine, AMalformedDescriptionIsRefusedWithTheReason) {
-  for (const auto& [machine, reason] : std::vector<std::pair<std::string, std::string>>{
-           {"", "a kernel or a bootable disk"},
-           {"kernel: 'vmlinuz'", "absolute"},
-           {"kernel: '/srv/vms/../../etc/shadow'", "absolute"},
-           {"initrd: '/i' disks {path: '/d'}", "needs a kernel"},
-           {"kernel: '/k' command_line: 'a\\nb'", "plain text"},
-           {"kernel: '/k' type: 'q35,dumpdtb=/etc/passwd'", "not a name"},
-           {"kernel: '/k' cpu: 'qemu64,+vmx'", "not a name"},
-           {"kernel: '/k' cpu: 'host'", "name a model"},
-           {"kernel: '/k' min_qemu_version: 'new'", "MAJOR.MINOR"},
-           {"disks {path: '/d'} disks {path: '/d'}", "same path"},
-           {"kernel: '/k' nics {}", "bridge"},
-           {"kernel: '/k' nics {bridge: 'b' mac: '01:00:5e:00:00:01'}", "unicast"},
-           {"kernel: '/k' nics {bridge: 'b' mac: '52:54:00:1,romfil'}", "unicast"},
-           {"disks {path: '/d' pci_slot: 3} nics {bridge: 'b' pci_slot: 3}", "PCI slot"},
-           {"disks {path: '/d' pci_slot: 31}", "PCI slot"}}) {
-    EXPECT_THAT(error_of(check_machine(vm(machine))), HasSubstr(reason)) << machine;
+TEST(Machine, MemoryIsReadInLibvirtsUnits) {
+  for (const char* two_mib : {"<memory>2048</memory>", "<memory unit='M'>2</memory>",
+                              "<memory unit='bytes'>2097152</memory>"}) {
+    EXPECT_EQ(with_memory(two_mib).value().pages(), 512) << two_mib;
   }
-  EXPECT_THAT(error_of(check_machine(parse("pages: 65537", vm("kernel: '/k'")))), HasSubstr("MiB"));
+  for (const char* wrong :
+       {"", "<memory>1024</memory>", "<memory unit='MB'>2</memory>", "<memory unit=''>2</memory>",
+        "<memory unit='T'>16777218</memory>", "<memory>"}) {
+    EXPECT_FALSE(with_memory(wrong)) << wrong;
+  }
 }
 
-TEST(Machine, PinningFillsInOnlyWhatWasLeftOpen) {
-  const Result<VmSpec> pinned = pin_machine(
-      vm("disks {path: '/srv/vms/d' pci_slot: 2} nics {bridge: 'br0'} nics {bridge: 'br0'}"),
-      host());
-  ASSERT_EQ(error_of(pinned), "");
-  const Machine& machine = pinned->machine();
-  EXPECT_EQ(machine.type(), "pc-q35-7.2");
-  EXPECT_EQ(machine.accelerator(), KVM);
-  EXPECT_EQ(machine.min_qemu_version(), "7.2");
-  EXPECT_EQ(machine.nics(0).pci_slot(), 3U);
-  EXPECT_NE(machine.nics(0).mac(), machine.nics(1).mac());
-  EXPECT_EQ(error_of(check_machine(*pinned)), "");
-
-  const Hypervisor newer = parse("qemu_version: '10.0.2'", host());
-  EXPECT_EQ(pin_machine(*pinned, newer)->SerializeAsString(), pinned->SerializeAsString());
-}
-
-TEST(Machine, AHostThatCannotRunItSaysWhy) {
-  const VmSpec spec =
-      *pin_machine(vm("kernel: '/srv/vms/k' cpu: 'Westmere' nics {bridge: 'br0'}"), host());
-  const auto reason = [&](const auto& change) {
-    Hypervisor other = host();
-    change(other);
-    return error_of(can_run(other, spec));
-  };
-  EXPECT_THAT(reason([](auto& h) { h.Clear(); }), HasSubstr("not set up"));
-  EXPECT_THAT(reason([](auto& h) { h.set_unavailable("no rights"); }), HasSubstr("no rights"));
-  EXPECT_THAT(reason([](auto& h) { h.set_qemu_version("6.2.0"); }), HasSubstr("7.2 or later"));
-  EXPECT_THAT(reason([](auto& h) { h.set_accelerator(TCG); }), HasSubstr("needs KVM"));
-  EXPECT_THAT(reason([](auto& h) { h.clear_machine_types(); }), HasSubstr("pc-q35-7.2"));
-  EXPECT_THAT(reason([](auto& h) { h.clear_cpu_models(); }), HasSubstr("Westmere"));
-  EXPECT_THAT(reason([](auto& h) { h.set_folders(0, "/srv/vm"); }), HasSubstr("/srv/vms/k"));
-  EXPECT_THAT(reason([](auto& h) { h.clear_bridges(); }), HasSubstr("br0"));
-  EXPECT_EQ(error_of(can_run({}, parse<VmSpec>("vm: 'model' pages: 1"))), "");
+TEST(Machine, AHostSaysAllThatItLacks) {
+  const VmSpec spec = outline_domain(kDomain).value();
+  Hypervisor host;
+  EXPECT_TRUE(can_run(host, VmSpec()));
+  EXPECT_THAT(can_run(host, spec).error(), HasSubstr("not set up for real VMs"));
+  host.set_qemu_version("7.2.22");
+  host.add_offers(feature(kDomainType, "kvm"));
+  host.add_offers(feature(kMachineType, "pc-q35-7.2"));
+  EXPECT_EQ(can_run(host, spec).error(),
+            "the host does not offer the CPU model 'Westmere' or the bridge 'br0'");
+  *host.mutable_offers() = spec.machine().needs();
+  EXPECT_TRUE(can_run(host, spec));
+  host.set_unavailable("libvirt is down");
+  EXPECT_EQ(can_run(host, spec).error(), "libvirt is down");
 }
 
 }  // namespace

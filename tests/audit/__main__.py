@@ -13,7 +13,7 @@ from tests.audit import check
 from tests.audit.drills.rolls import Rolls
 from tests.audit.drills.run import Drills
 from tests.audit.record import Record
-from tests.audit.run import Run, UnlistedRun
+from tests.audit.run import Run
 from tests.lab import sandbox, system
 
 
@@ -26,7 +26,6 @@ def _options():
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--drills", action="store_true", help="operators follow the runbook")
     kinds.add_argument("--rolls", action="store_true", help="bad firmware, under budgets")
-    kinds.add_argument("--no-hosts-file", action="store_true", help="the controllers get none")
     parser.add_argument("--minutes", type=float, default=3, help="from 2, the store is lost once")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="leave the record here")
     parser.add_argument("--check", type=Path, metavar="DIR", help="only judge a kept record")
@@ -47,7 +46,7 @@ def main():
         if any(folder.iterdir()):
             sys.exit(f"{folder} is not empty")
         print(f"seed {options.seed}, {options.mode}, {options.minutes:g} minutes", flush=True)
-        chosen = {Drills: options.drills, Rolls: options.rolls, UnlistedRun: options.no_hosts_file}
+        chosen = {Drills: options.drills, Rolls: options.rolls}
         kind = next((kind for kind, given in chosen.items() if given), Run)
         sandbox.run(lambda: kind(folder, options.seed, options.mode).run(options.minutes))
     verdict = {"commit": commit} | check.judge(Record(folder))

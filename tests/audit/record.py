@@ -61,7 +61,7 @@ class Record:
         self.calls = [_read_call(line) for line in _lines(folder / "requests.jsonl")]
         self.commands, self.samples = read("commands"), read("processes")
         self.replays, self.exits, self.amnesia = read("replays"), read("exits"), read("amnesia")
-        self.store_freezes, self.given_up = read("store_freezes"), read("given_up")
+        self.store_freezes = read("store_freezes")
         self.drills, self.waits, self.patch_calls = (
             read("drills"),
             read("waits"),
@@ -78,17 +78,23 @@ class Record:
         self.processes = list(filter(None, map(_read_process, folder.glob("guests/*.record"))))
         for process in sorted((p for p in self.processes if p.began), key=lambda p: p.began):
             self.runs[process.vm].append(process)
-        self.logged_requests = {
-            (path.stem, line.get("job"))
+        control = [
+            SimpleNamespace(**line | {"controller": path.stem, "time": line["time_ns"] / 1e9})
             for path in folder.glob("logs/c?.log")
             for line in _lines(path)
-            if line.get("event") == "audit"
-        }
+        ]
+        audited = (line for line in control if line.event == "audit")
+        self.logged_requests = {(line.controller, vars(line).get("job")) for line in audited}
+        self.elections = [(x.cell, x.time) for x in control if vars(x).get("state") == "elected"]
+        self.patch_starts = [(x.host, x.time) for x in control if x.event == "patch_started"]
         self.moves = collections.defaultdict(list)  # migration -> what both agents logged
+        self.boots = {}  # (host, incarnation) -> when its agent first came up in that boot
         logged = [line for h in self.setup.racks for line in _lines(folder / f"logs/{h}.log")]
         for line in sorted(logged, key=lambda line: line["time_ns"]):
             if "migration" in line and "role" in line:
                 self.moves[line["migration"]].append(line | {"time": line["time_ns"] / 1e9})
+            elif line["event"] == "up":
+                self.boots.setdefault((line["host"], line["incarnation"]), line["time_ns"] / 1e9)
 
     def era(self, call):
         """How often the whole store had been lost before this call; None if it was just then."""

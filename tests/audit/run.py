@@ -76,7 +76,7 @@ class Run:
         self._watching.every(2, self._restart_the_dead)
 
     def _start_patcher(self):
-        self._repeat(self._watching, 0.3, self._users.reboot_safe_hosts, "patcher")
+        self._repeat(self._watching, 0.3, self._users.reboot_safe_hosts, "patcher", self._watching)
 
     def _start_load(self):
         users, fault_injector = self._users, self._fault_injector
@@ -124,9 +124,8 @@ class Run:
             asked = ("jobs?limit=10000", "migrations?active=true", "vms", "hosts")
             jobs, moves, vms, hosts = (client.insist("GET", f"/v1/{p}")[1] for p in asked)
             open_jobs = [job for job in jobs.get("items", []) if job["state"] not in FINAL]
-            self._look_after(client, vms.get("items", []), hosts.get("items", []))
             for job in open_jobs:
-                if job["state"] == "paused":
+                if job["state"] in ("paused", "halted"):
                     client.insist("POST", f"/v1/jobs/{job['id']}/resume")
             return (
                 not open_jobs
@@ -139,9 +138,6 @@ class Run:
             system.wait_until(calm, "calm", _SETTLING_S, 1)
         time.sleep(2)
 
-    def _look_after(self, client, vms, hosts):
-        """What the runbook has an operator do for guests before a fleet can be calm."""
-
     def _last_look(self):
         client, fleet = self._client("closer"), self._fleet
         for kind in ("vms", "jobs", "migrations", "hosts", "events"):
@@ -153,19 +149,3 @@ class Run:
                 fleet.records.add("replays", host=host.name, vm=vm, generation=generation, **replay)
         fleet.watch()
         fleet.collect_guest_records()
-
-
-class UnlistedRun(Run):
-    """With no hosts file, a guest that died unwatched is only presumed lost, until it is given up."""
-
-    def __init__(self, folder, seed, mode):
-        super().__init__(folder, seed, mode)
-        for controller in self._fleet.controllers.values():
-            controller.flags["hosts-file"] = None
-
-    def _look_after(self, client, vms, hosts):
-        if sum(host["reachable"] for host in hosts) == len(self._fleet.hosts):
-            for vm in vms:
-                if vm["state"] == "presumed_lost" and "without a hosts file" in vm["reason"]:
-                    self._fleet.records.add("given_up", vm=vm["id"])
-                    client.delete(vm)

@@ -1,7 +1,6 @@
 """The clients. Each method is one turn of one of them; none judges what it is told."""
 
 import itertools
-import threading
 import time
 
 from tests.lab.run.runbook import UNGUARDED_ROLL
@@ -98,13 +97,13 @@ class Users:
             if status == 200 and said["state"] in ("cordoned", "draining"):
                 client.insist("POST", f"/v1/hosts/{host}/uncordon")
 
-    def reboot_safe_hosts(self, client):
+    def reboot_safe_hosts(self, client, background):
         """Trusts the API alone, but waits a little first, to test that "safe to reboot" stays true."""
         for host in client.items("/v1/hosts"):
             boot = host["id"], host.get("incarnation")
             if host["safe_to_reboot"] and boot not in self._rebooted:
                 self._rebooted.add(boot)
-                threading.Thread(target=self._reboot, args=[host["id"]], daemon=True).start()
+                background.once(self._reboot, host["id"])
 
     def use_the_cli(self, client):
         client.command(
@@ -183,4 +182,4 @@ class Users:
 
     def _reboot(self, host):
         time.sleep(1.5)
-        self._fleet.fault("power_off", host, for_s=1)
+        self._fleet.fault("power_off", host, for_s=1).ended.wait()

@@ -28,7 +28,13 @@ void fuzz(Input& input) {
   const size_t kind = input.below(3);
   const std::string body = input.rest();
   if (kind == 0) check(parse_job_request(body));
-  if (kind == 1) check(parse_declare_dead(body));
+  if (kind == 1) {
+    using api::Command;
+    for (const auto command :
+         {Command::kDeclareDead, Command::kSettleVm, Command::kCordonHost, Command::kLabelVm}) {
+      check(parse_command(command, "subject", body));
+    }
+  }
   if (kind == 2) {
     const Result<NewVm> vm = parse_vm_request(body);
     check(vm ? Result<api::VmRequest>(vm->request) : fail(vm.error()));

@@ -68,7 +68,7 @@ void fuzz(Input& input) {
   if (block->inbound().phase != DestinationPhase::kNone) {
     Destination destination(block->inbound(), block->held(), block->provisional(), 1, {}, now);
     destination.on_prepared();
-    destination.on_fault(PageIndex(pages - 1), now);
+    destination.on_fault(PageIndex(pages - 1));
     exercise(destination, now);
     if (!destination.ended()) destination.on_lane_up({destination.epoch()}, now);
     exercise(destination, now + 10s);

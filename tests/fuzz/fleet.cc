@@ -12,7 +12,7 @@ using fleet::testing::Rig;
 
 constexpr size_t kMaxSteps = 60;
 
-const fleet::Settings kSettings{.power_probe = true, .settle_time = 0s, .resync_time = 200ms};
+const fleet::Settings kSettings{.power_probe = true, .settle_time = 0s};
 
 // Made once, since reaching this state takes longer than running an input.
 using Beginning = std::pair<fleet::testing::ModelHosts, fleet::testing::Store>;
@@ -92,6 +92,8 @@ void fuzz(Input& input) {
                                                    begin("kind: evacuate hosts: 'r0'")};
   Rig rig(0, 0, 0, kSettings);
   std::tie(rig.hosts, rig.store) = beginnings[input.below(2)];
+  for (const auto& [name, host] : rig.hosts.hosts)
+    rig.hosts_file.push_back({name, host.self.rack()});
   rig.hosts_may_lie = true;
   rig.reboots_safe_hosts = false;
   rig.elect();

@@ -1,53 +1,47 @@
-// A real VM's description, from an API client, and what a host says that it offers. A description
-// that is accepted must fit in a migration's record, and must name no file outside the host's
-// folders.
+// A domain's XML, from an API client or another host. An outline that is accepted must fit in a
+// migration's record, and a host's policy must have judged the very XML that libvirt is given.
 #include "wire/machine.h"
 
-#include <google/protobuf/text_format.h>
-
-#include "core/fleet/compatibility.h"
-#include "core/migration/orders.h"
+#include "core/migration/record.h"
 #include "input.h"
+#include "programs/qemu/domain_xml.h"
+#include "programs/qemu/policy.h"
 
 namespace ferry::fuzz {
 namespace {
 
-template <typename Message>
-Message parse(const char* text) {
-  Message message;
-  FERRY_CHECK(google::protobuf::TextFormat::ParseFromString(text, &message));
-  return message;
-}
-
-void check_path(const std::string& path) {
-  const std::string resolved = std::filesystem::path(path).lexically_normal();
-  FERRY_CHECK(path.empty() || (resolved.starts_with("/vms/") && path.find('\0') == path.npos));
+void check_paths(const std::string& xml) {
+  for (const std::string& path :
+       qemu::select(qemu::parse_xml(xml), "domain/os/kernel | domain/devices/*/source/@file")) {
+    const std::string resolved = std::filesystem::path(path).lexically_normal();
+    FERRY_CHECK(
+        path.empty() || resolved.starts_with("/usr/") || resolved == "/dev/random" ||
+        resolved == "/dev/urandom" ||
+        (resolved.starts_with("/var/lib/libvirt/qemu/nvram/") && resolved.ends_with("_VARS.fd")));
+  }
 }
 
 }  // namespace
 
 void fuzz(Input& input) {
-  auto spec = parse<wire::VmSpec>(R"(vm: "web" pages: 65536 vcpus: 2 machine {
-      kernel: "/vms/linux" initrd: "/vms/initrd" disks {path: "/vms/disk"} nics {bridge: "br0"}})");
-  auto host = parse<wire::Hypervisor>(R"(qemu_version: "7.2.22" accelerator: TCG
-      machine_types: "pc-q35-7.2" cpu_models: "qemu64" folders: "/vms" bridges: "br0")");
-  const bool host_is_true = input.ConsumeBool();
+  std::string xml = R"(<domain type='kvm'><name>web</name><memory unit='M'>64</memory>
+      <os><kernel>/usr/linux</kernel></os><devices><disk type='file'><source file='/usr/disk'/></disk>
+      <interface type='bridge'><source bridge='br0'/></interface></devices></domain>)";
   for (int changes = 0; changes < 16 && !input.done(); ++changes) {
-    host_is_true || input.ConsumeBool() ? input.mutate(*spec.mutable_machine())
-                                        : input.mutate(host);
+    const size_t at = input.ConsumeIntegralInRange<size_t>(0, xml.size());
+    const size_t length = input.ConsumeIntegralInRange<size_t>(0, 16);
+    xml.replace(at, length, input.ConsumeRandomLengthString(64));
   }
 
-  const Result<wire::VmSpec> pinned = wire::pin_machine(spec, host);
-  if (!pinned || !host_is_true) return;
-  FERRY_CHECK(wire::can_run(host, *pinned));
-  FERRY_CHECK(fleet::is_pinned_from(pinned->machine(), spec.machine()));
-  // Its first host checks it and pins it again.
-  FERRY_CHECK(migration::check_spec(*pinned));
-  FERRY_CHECK(wire::pin_machine(*pinned, host).value().SerializeAsString() ==
-              pinned->SerializeAsString());
-  check_path(pinned->machine().kernel());
-  check_path(pinned->machine().initrd());
-  for (const wire::Machine::Disk& disk : pinned->machine().disks()) check_path(disk.path());
+  if (Result<wire::VmSpec> spec = wire::outline_domain(xml)) {
+    spec->set_vm("web");
+    FERRY_CHECK(spec->ByteSizeLong() <= migration::kMaxSpecBytes);
+  }
+  const Result<qemu::Description> description = qemu::Description::parse(xml);
+  if (!description) return;
+  const std::string given = qemu::under_ferry(description->live);
+  if (qemu::find_obstacles(given, {.folders = {"/usr"}, .bridges = {"br0"}}).empty())
+    check_paths(given);
 }
 
 }  // namespace ferry::fuzz

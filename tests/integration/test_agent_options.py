@@ -18,13 +18,14 @@ def mistakes(bed):
     yield {"memory-mib": "lots"}, "--memory-mib"
     yield {"rack": "a/b"}, "--rack"
     yield {"controllers": "10.0.0.10"}, "IP:PORT"
-    yield {"silence-limit-ms": 60_000}, "--silence-limit-ms"
+    yield {"cpu-budget": 60_000}, "--cpu-budget"
     yield {"hold-points": "half"}, "--hold-socket"
     yield {"guest-program": "/nowhere"}, "/nowhere"
     yield {"tls-dir": "/nowhere"}, "/nowhere/ca.pem"
     yield {"tls-dir": credentials.tls_dir("controllers", "c0")}, "not a host's"
     yield {"run-dir": "/proc/nowhere"}, "/proc/nowhere"
     yield {"run-dir": bed.a.run_dir}, "another agent"
+    yield {"huge-dir": "/proc"}, "tmpfs"
     yield {"config": "/nowhere.toml"}, "/nowhere.toml"
     for text, answer in [("colour = 'red'", "colour"), ("link-mbit = 'fast'", "link-mbit")]:
         config.write_text(text)

@@ -52,6 +52,15 @@ def test_every_controller_gives_the_same_pages(plane):
         assert [host["id"] for host in api.items("/v1/hosts", "rack=b1")] == ["b1h0", "b1h1"]
         assert len(api.items("/v1/vms", "limit=1&cell=b&state=running,lost")) == 4
         assert api.get("/v1/status")["vms"] == {"total": 8, "running": 8}
+        assert api.get("/v1/keys")["items"][0]["name"] == f"controller:{name}"
+
+
+def test_labels_are_set_replaced_and_removed(api):
+    path = f"/v1/vms/{api.items('/v1/vms')[0]['id']}/labels"
+    assert api.insist("POST", path, {"set": ["b=1", "a=1"]})["labels"] == ["a=1", "b=1"]
+    assert api.insist("POST", path, {"set": ["b=2"], "remove": ["a"]})["labels"] == ["b=2"]
+    assert api.call("POST", path, {"set": ["name=x"]})[0] == 400
+    assert not api.insist("POST", path, {"remove": ["b", "c"]}).get("labels")
 
 
 @pytest.mark.parametrize(
@@ -119,7 +128,7 @@ def test_sighup_brings_new_tokens_and_certificates(plane, api):
     api.get("/v1/status")
     connection, old = api.connection.sock, certificate()
     with (plane.folder / "tokens").open("a") as tokens:
-        tokens.write("read-only bob 0123456789abcdef\n")
+        tokens.write("viewer bob 0123456789abcdef\n")
     ferry("init", plane.folder, "--renew", "--controller", f"c0={plane.addresses['c0']}")
     plane.signal("c0", signal.SIGHUP)
     bob = {"Authorization": "Bearer 0123456789abcdef"}
@@ -131,7 +140,7 @@ def test_a_host_speaks_only_for_itself(plane, api):
     def field(number, content):
         return bytes([number << 3 | 2, len(content)]) + content
 
-    hello = field(1, b"\x08\x02" + field(2, b"a"))  # the link's version, and the cell
+    hello = field(1, b"\x08\x03" + field(2, b"a"))  # the link's version, and the cell
     report = field(2, field(1, b"a0h0") + field(3, b"a"))
     refusals = 'ferry_controller_refusals_total{reason="identity"}'
     before = plane.metric("c0", refusals), everything(api)
@@ -197,6 +206,9 @@ def test_a_job_over_two_cells(plane, api):
         story = plane.client("c2", kind=CheckedClient).get(f"/v1/migrations/{move['id']}")
         assert story["timeline"][-1]["state"] == "completed"
         verify(api, move["vm"])
+    settle = f"/v1/vms/{moves[0]['vm']}/settle"
+    assert api.call("POST", settle, {"host": moves[0]["source"]})[0] == 409
+    assert api.call("POST", settle, {"host": moves[0]["destination"]})[0] == 200
     audit = api.items("/v1/events", f"after=start&limit=2&kind=audit&job={job['id']}")
     assert [event["state"] for event in audit].count("accepted") == 3
     for host in "a0h0", "a0h1", "b0h0", "b0h1":
@@ -241,12 +253,11 @@ def test_a_host_declared_dead_loses_its_guests(plane, api):
 
 
 def test_real_vms_are_refused_with_the_reason_where_hosts_do_not_offer_them(api):
-    real = VM | {"id": "real", "memory_mib": 16}
-    status, answer = api.call("POST", "/v1/vms", real | {"machine": {"kernel": "/vms/linux"}})
+    real = {"id": "real", "domain": "<domain type='kvm'><memory unit='MiB'>16</memory></domain>"}
+    status, answer = api.call("POST", "/v1/vms", real)
     assert status == 422 and "not set up for real VMs" in str(answer)
-    for machine in ({}, {"arguments": "-device x"}, {"disks": [{"path": "/a", "format": "vmdk"}]}):
-        assert api.call("POST", "/v1/vms", real | {"machine": machine})[0] == 400
-    assert api.call("GET", f"/v1/vms/{api.items('/v1/vms')[0]['uid']}/console")[0] == 422
+    for wrong in ({"domain": "<domain>"}, {"domain": {}}, {"memory_mib": 16}, {"machine": {}}):
+        assert api.call("POST", "/v1/vms", real | wrong)[0] == 400
 
 
 def test_the_tests_above_used_every_operation(api):

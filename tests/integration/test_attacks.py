@@ -81,7 +81,7 @@ def test_a_destination_gets_no_page_before_the_commit():
     bed = Agents(link_mbit=0)
     move = Move(bed, bed.boot(8), bed.b)
     move.order(bed.a, wait=True)
-    hello = {"version": 2, "migration": move.id, "ticket": move.ticket, "receiver": 1, "lanes": 2}
+    hello = {"version": 3, "migration": move.id, "ticket": move.ticket, "receiver": 1, "lanes": 2}
     hello |= {"lock": bytes(32), "pages": move.vm.spec["pages"]}
     lies = [{"fetch": {"ranges": [0, 1]}}, {"status": {"phase": "PHASE_FINISHED"}}, {"ready": {}}]
     for epoch, lie in enumerate(lies, 1):
@@ -124,11 +124,13 @@ def shared_file(vm, host, what):
 
 @both_modes
 @pytest.mark.parametrize("side", ["source", "destination"])
+@pytest.mark.parametrize("huge_pages", [True, False], ids=["dense", "sparse"])
 @sandboxed
-def test_a_guest_that_truncates_its_image_harms_only_itself(mode, side):
+def test_a_guest_that_truncates_its_image_harms_only_itself(mode, side, huge_pages):
     bed = Agents(hold=["half"], link_mbit=0)
     with undisturbed_migration(bed):
-        move = Move(bed, bed.boot(64, pattern="idle"), bed.c, mode, bandwidth_mbit=20)
+        vm = bed.boot(64, huge_pages=huge_pages, pattern="idle")
+        move = Move(bed, vm, bed.c, mode, bandwidth_mbit=20)
         move.begin().wait("flowing")
         host = getattr(move, side)
         os.truncate(shared_file(move.vm, host, "image"), 0)
@@ -164,9 +166,8 @@ def test_a_guest_that_scribbles_harms_nobody_else():
     bed = Agents(hold=["half"], link_mbit=0)
     with undisturbed_migration(bed):
         vm = bed.boot(16, huge_pages=False, pattern="idle")
-        for what in ("image", "page log", "control block"):
-            with pytest.raises(PermissionError):
-                os.truncate(shared_file(vm, bed.a, what), 0)
+        with pytest.raises(PermissionError):
+            os.truncate(shared_file(vm, bed.a, "page log"), 0)
         flags = Path(f"/proc/{vm.pid(bed.a)}/fdinfo/6").read_text().split()[3]
         assert int(flags, 8) & os.O_ACCMODE == os.O_RDONLY
 
@@ -181,16 +182,17 @@ def test_a_guest_that_scribbles_harms_nobody_else():
 def test_a_scribbled_control_block_is_not_adopted_and_costs_no_other_guest():
     bed = Agents(hold=["half"], link_mbit=0)
     move = bed.move(bed.boot(64))
-    vandals = [bed.boot(1) for _ in range(2)]
+    vandals = [bed.boot(1), bed.boot(1), bed.boot(1, huge_pages=False)]
     bed.reach("half")
     crash = bed.fault("crash", bed.a.name)
+    os.truncate(shared_file(vandals[2], bed.a, "control block"), 0)
     for vandal, spared_bytes in zip(vandals, (0, 8)):  # the format's number comes first
         path = shared_file(vandal, bed.a, "control block")
         with open(path, "r+b") as block:
             block.seek(spared_bytes)
             block.write(b"\xa5" * (path.stat().st_size - spared_bytes))
     bed.heal(crash)
-    until(lambda: counter(bed.a, "bad_guest_messages") >= 2, "the count")
+    until(lambda: counter(bed.a, "bad_guest_messages") >= 3, "the count")
     bed.release()
     move.completes()
     for vandal in vandals:
@@ -271,13 +273,13 @@ def test_an_agent_restarts_on_full_disks():
 
 
 @sandboxed
-def test_a_drain_that_met_a_full_disk_takes_effect_once_there_is_room():
+def test_a_drain_that_could_not_be_saved_takes_effect_once_it_can():
     bed = Agents(link_mbit=0, start=False)
     system.mount("tmpfs", bed.a.run_dir, "size=1m")
     bed.start_agents()
-    fill(bed.a.run_dir)
+    system.run("mount", "-o", "remount,bind,ro", bed.a.run_dir)
     assert not bed.a.ask({"service": "DRAINING"})["cordoned"]
-    (bed.a.run_dir / "filler").unlink()
+    system.run("mount", "-o", "remount,bind,rw", bed.a.run_dir)
     assert bed.a.ask()["safe_to_reboot"]
 
 

@@ -1,5 +1,6 @@
 """A short audit must pass, and its checker must catch any tampering with that run's record."""
 
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -23,8 +24,8 @@ def handover(record):
 
 
 def survivor(record):
-    """A guest that has moved, and ends up running."""
-    vms = record.last("vms").values()
+    """A guest that has moved, and ends up running. An unanswered deletion would excuse its loss."""
+    vms = [vm for vm in record.last("vms").values() if not record.writes("DELETE", "vms", vm["id"])]
     return next(vm for vm in vms if vm["state"] == "running" and record.runs[vm["id"]][1:])
 
 
@@ -71,7 +72,8 @@ def an_old_epoch_delivers(record):
 
 @caught_by("transfer_resumes_in_time")
 def a_guest_waits_for_no_reason(record):
-    handover(record)[1].waits.append((record.calls[-1].got, record.calls[-1].got + 10.1))
+    calm = max(record.calls[-1].got, *(f.healed for f in record.faults if f.healed < math.inf))
+    handover(record)[1].waits.append((calm, calm + 10.1))
 
 
 @caught_by("a_loss_is_true")
@@ -79,15 +81,15 @@ def a_live_guest_is_called_lost(record):
     add_call(record, "vms/x", survivor(record) | {"state": "lost"})
 
 
-@caught_by("a_loss_is_true")
-def a_live_guest_is_given_up(record):
-    record.given_up.append(SimpleNamespace(vm=survivor(record)["id"], time=record.samples[-1].time))
-
-
 @caught_by("lost_is_final")
 def a_lost_guest_comes_back(record):
     add_call(record, "vms/x", survivor(record) | {"state": "lost"})
     add_call(record, "vms/x", survivor(record))
+
+
+@caught_by("honest_hosts_never_conflict")
+def a_guest_is_in_conflict(record):
+    add_call(record, "vms/x", survivor(record) | {"state": "conflict"})
 
 
 @caught_by("no_guest_is_stranded")

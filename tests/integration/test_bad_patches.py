@@ -6,19 +6,15 @@ import time
 import pytest
 
 from tests.lab import sandbox
-from tests.lab.run.runbook import PATCH_LEVEL
+from tests.lab.fleet.bmc import PATCH_LEVEL
 from tests.integration.rigs.agents import sandboxed, until
-from tests.integration.rigs.rolling import ROLL, Fleet, script, wait_for
+from tests.integration.rigs.rolling import ROLL, WATCH_S, Fleet, script, wait_for
 
-# How long a test watches for something that must not happen. A wrong leader does it within 0.5 s.
-WATCH_S = 2
 END = sandbox.ROOT / "end"
 
 
 def patched_by_command(text):
-    fleet = Fleet(flags={"patch-command": script("patch", text)}, guests=1)
-    fleet.patcher.step = lambda _: None
-    return fleet
+    return Fleet(flags={"patch-command": script("patch", text)}, guests=1)
 
 
 def reboot(fleet, host):
@@ -89,7 +85,7 @@ def test_a_patch_command_that_does_nothing_patches_no_host():
 @sandboxed
 def test_a_patch_that_leaves_its_canary_unable_to_run_guests_halts_the_roll(damage):
     fleet = Fleet(hosts_per_rack=4)
-    fleet.patcher.firmware = lambda host: host.flags.update(damage)
+    fleet.bmc.in_mid_flash = lambda host: host.flags.update(damage)
     fleet.submit(ROLL | {"soak_s": 1})
     job = fleet.await_job(lambda job: job["halted"] or job["canary"]["state"] == "passed")
     assert job["halted"] and len(fleet.patched()) == 1
@@ -118,14 +114,14 @@ def test_no_host_escapes_its_health_command_through_a_cancelled_roll():
         fleet.must(f"job cancel {fleet.job_id}")
         fleet.ends("cancelled")
 
-    fleet.patcher.firmware = cancel_in_mid_patch
+    fleet.bmc.in_mid_flash = cancel_in_mid_patch
     fleet.submit(ROLL | {"soak_s": 0})
     (name,) = until(fleet.patched, "the patch")
     host = lambda: fleet.api.get(f"/v1/hosts/{name}")
     until(lambda: host().get("patch_level") == PATCH_LEVEL and host()["reachable"], "its return")
     assert host()["state"] != "in_service"
 
-    fleet.patcher.firmware = lambda _: None
+    fleet.bmc.in_mid_flash = lambda _: None
     fleet.submit(ROLL | {"hosts": [name], "soak_s": 0})
     assert "health command failed" in fleet.await_stop().get("reason", "")
 
@@ -134,15 +130,18 @@ def test_no_host_escapes_its_health_command_through_a_cancelled_roll():
 def test_a_loss_in_a_cell_that_has_finished_halts_the_others():
     fleet = Fleet(racks=2, racks_per_cell=1, hosts_per_rack=2, guests=1)
     go_on = threading.Event()
-    fleet.patcher.firmware = lambda host: host.place.rack == "r1" and go_on.wait()
-    fleet.submit(ROLL | {"soak_s": 0})
-    ended = lambda: fleet.api.get("/v1/events?kind=job&state=completed")["items"]
-    until(ended, "the first cell to finish")
+    fleet.bmc.in_mid_flash = lambda host: host.place.rack == "r1" and go_on.wait()
+    fleet.submit(ROLL | {"soak_s": 0, "max_hosts_down": 4})
+    is_patched = lambda host: fleet.api.get(f"/v1/hosts/{host.name}")["patched"]
+    until(lambda: is_patched(fleet.a) and is_patched(fleet.b), "the first cell to finish")
     assert fleet.a.kill_guest() + fleet.b.kill_guest()
-    assert "guests were lost" in fleet.await_stop()["reason"]
+    assert "was lost on it" in fleet.await_stop()["reason"]
+    until(lambda: len(fleet.api.items("/v1/vms", "&state=lost")) == 2, "both losses")
     go_on.set()
+    fleet.must(f"host uncordon {fleet.a.name} {fleet.b.name}")
     fleet.must(f"job resume {fleet.job_id}")
-    fleet.ends()
+    fleet.ends("failed")
+    assert sorted(fleet.patched()) == sorted(fleet.hosts)
 
 
 @sandboxed
@@ -156,4 +155,4 @@ def test_a_guest_that_was_wrongly_presumed_lost_still_counts_when_it_dies():
     cut.end()
     until(lambda: state() == "running", "its return")
     fleet.a.kill_guest()
-    assert "guests were lost" in fleet.await_stop()["reason"]
+    assert "was lost on it" in fleet.await_stop()["reason"]

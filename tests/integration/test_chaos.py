@@ -1,6 +1,7 @@
 """A minute of tests/lab/chaos/README.md."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -11,7 +12,7 @@ from tests.lab import system
 
 @pytest.mark.long
 def test_a_minute_of_chaos(tmp_path):
-    path = tmp_path / "report.json"
+    path, records = tmp_path / "report.json", tmp_path / "records"
     command = [
         sys.executable,
         "-m",
@@ -20,10 +21,13 @@ def test_a_minute_of_chaos(tmp_path):
         "--minutes=1",
         "--seed=1",
         f"--report={path}",
+        f"--keep={records}",
     ]
     done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr + done.stdout
+    assert done.returncode == 0, f"{done.stderr}{done.stdout}The records are in {records}."
     report = json.loads(path.read_text())
     assert report["migrations"]["verified"] >= 50 and report["faults"]["total"] >= 30
     assert report["false_reports"] >= 10
+    assert report["rolls"]["total"] and report["flashes"]["total"]
     assert report["hosts_seen_safe"] and {"c0", "r0h0"} <= report["quarters"].keys()
+    shutil.rmtree(records)

@@ -33,7 +33,9 @@ def test_a_guests_life(_):
     assert "db moved from r0h0 to r1h1" in ferry("migration", "explain", "db").stdout
     assert "verified" in ferry("vm", "verify", "db").stdout
     assert "admin" in ferry("events", "--kind", "audit").stdout
-    ferry("vm", "delete", "db")
+    assert "add --yes" in ferry("vm", "delete", "db", code=2).stderr
+    assert answer("vm", "show", "db")["state"] == "running"
+    ferry("vm", "delete", "db", "--yes")
     assert answer("vms") == []
     ferry("vm", "delete", "db", code=4)
 
@@ -99,7 +101,7 @@ def test_a_lost_guest_fails_the_command(fleet):
     ferry("host", "declare-dead", "r0h0", "--yes")
 
     assert "1 guest lost" in evacuation.communicate(timeout=60)[1] and evacuation.returncode == 1
-    assert "LOST: db" in ferry("status").stdout
+    assert re.search(r"Guests are lost: db .*\[critical\]", ferry("status").stdout)
     assert "never arrived" in " ".join(ferry("migration", "explain", "db").stdout.split())
     lost = migrations_in("lost")[0]["id"]
     assert re.search(r"Pages missing: +\d+: \d+-\d+", ferry("migration", "show", lost).stdout)
@@ -124,7 +126,7 @@ def test_pausing_and_cancelling_a_job(_):
 @on_fleet()
 def test_a_roll_waits_for_the_operator(_):
     create("db", "r0h0", "32M")
-    roll = in_background("roll", "r0h0")
+    roll = in_background("roll", "r0h0", "--soak-s", "1")
     wait_until(lambda: answer("hosts", "--state", "patching"), "the host is empty")
     ferry("host", "patched", "r0h0")
     assert "1/1 hosts" in roll.communicate(timeout=60)[1] and roll.returncode == 0

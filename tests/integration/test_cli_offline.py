@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from tests.lab.fleet.credentials import certify_hosts
 from tests.integration.rigs.programs import ferry, loopback_addresses
 
 NO_CONFIG = {"PATH": os.environ["PATH"]}
@@ -20,7 +21,8 @@ def openssl_verifies(authority, folder, *flags) -> bool:
 @pytest.fixture
 def fleet(tmp_path):
     controller = f"c0={loopback_addresses(1)[0]}:9443,ferry.test"
-    ferry("init", tmp_path, "--host", "h0", "--controller", controller, "--store", "s0=10.0.0.9")
+    ferry("init", tmp_path, "--controller", controller, "--store", "s0=10.0.0.9")
+    certify_hosts(["h0"], tmp_path)
     return tmp_path
 
 
@@ -41,20 +43,49 @@ def test_secrets_are_private(fleet):
 def test_init_again_adds_and_replaces_nothing(fleet):
     before = {path: path.read_bytes() for path in fleet.rglob("*") if path.is_file()}
     longest = "h" * 63
-    assert (
-        "1 new, 1 kept" in ferry("init", fleet, "--hosts-file", "-", input=f"h0\n{longest}").stdout
-    )
+    certify_hosts([longest], fleet)
+    assert "1 new, 1 kept" in ferry("init", fleet, "--store", "s0=10.0.0.9", "s1=10.0.0.8").stdout
     assert {path: path.read_bytes() for path in before} == before
     assert openssl_verifies(fleet / "ca.pem", fleet / "hosts" / longest)
 
-    ferry("init", fleet, "--renew", "--host", "h0")
+    ferry("init", fleet, "--renew", "--store", "s0=10.0.0.9")
     changed = {path.name for path in before if path.read_bytes() != before[path]}
     assert changed == {"cert.pem", "key.pem"}
 
 
+def test_a_hosts_key_stays_with_it_and_gets_only_its_own_name(fleet, tmp_path_factory):
+    host = tmp_path_factory.mktemp("host")
+    request = ferry("keys", "request", host, "h1").stdout
+    key = (host / "key.pem").read_text()
+    ferry("keys", "request", host, "h1")
+    assert (host / "key.pem").read_text() == key
+    for name, text, says in (("h0", request, "host:h0"), ("h1", request[:-80], "not a valid")):
+        (host / f"{name}.csr").write_text(text)
+        assert says in ferry("keys", "sign", fleet, host / f"{name}.csr", code=1).stderr
+
+    (host / "h1.csr").write_text(request)
+    ferry("keys", "sign", fleet, host / "h1.csr")
+    assert {path.name for path in (fleet / "hosts/h1").iterdir()} == {"ca.pem", "cert.pem"}
+    assert openssl_verifies(fleet / "ca.pem", fleet / "hosts/h1")
+
+
+def test_undoing_a_revocation_spares_only_the_present_key(fleet):
+    def revoked():
+        return (fleet / "revoked.txt").read_text().splitlines()[1:]
+
+    ferry("keys", "revoke", fleet, "h0")
+    stolen = revoked()
+    assert "revoked" in ferry("keys", "sign", fleet, fleet / "hosts/h0/h0.csr", code=1).stderr
+    certify_hosts(["h0"], fleet, new_keys=True)
+    ferry("keys", "revoke", fleet, "h0")
+    assert len(revoked()) == 2
+    ferry("keys", "revoke", fleet, "h0", "--undo")
+    assert revoked() == stolen
+
+
 def test_init_never_replaces_an_authority_that_was_put_away(fleet):
     (fleet / "authority").rename(fleet / "offline")
-    assert "authority" in ferry("init", fleet, "--host", "h1", code=1).stderr
+    assert "authority" in ferry("init", fleet, "--store", "s1=10.0.0.8", code=1).stderr
 
 
 @pytest.mark.parametrize(
@@ -62,11 +93,11 @@ def test_init_never_replaces_an_authority_that_was_put_away(fleet):
     [
         ("hots", "unknown command 'hots'"),
         ("hosts --bogus", "unknown flag '--bogus'"),
-        ("host cordon", "HOST is required"),
+        ("host cordon", "give hosts"),
         ("evacuate r0 --max-in-flight 0", "at least 1"),
         ("vm create x --memory 3X", "--memory"),
         ("status -o yaml", "yaml"),
-        ("init /nonexistent --host ../x", "not a name"),
+        ("keys request /nonexistent ../x", "not a name"),
         ("init /nonexistent --controller c0", "NAME=ADDRESS"),
         ("status", "FERRY_CONFIG"),
         ("status --config /nonexistent", "can't read"),

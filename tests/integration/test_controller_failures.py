@@ -166,9 +166,11 @@ def test_one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot():
         return api.try_call("GET", f"/v1/hosts/{host}")[1].get("reachable")
 
     with tempfile.TemporaryDirectory(prefix="ferry-") as folder:
-        with ControlPlane(Path(folder), ["old", "new"], replicas=1) as plane:
+        with ControlPlane(
+            Path(folder), {"old": ("r", "a"), "new": ("r", "a")}, replicas=1
+        ) as plane:
             api = plane.client()
-            plane.start_agent("old", rack="r", cell="a")
+            plane.start_agent("old")
             wait_until(lambda: is_heard("old"), "the host reports")
             plane.kill("c0")
             plane.start_controllers()
@@ -179,7 +181,7 @@ def test_one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot():
             plane.store.set_disk("s0", "empty")
             plane.store.start()
             plane.start_controllers()
-            plane.start_agent("new", rack="r", cell="a")
+            plane.start_agent("new")
             wait_until(lambda: is_heard("new"), "the first term begins again")
             plane.signal("old", signal.SIGCONT)
             wait_until(lambda: is_heard("old"), "the host's proof has ended that term")
@@ -228,7 +230,8 @@ def test_a_job_for_a_rack_waits_for_hosts_that_an_emptied_store_has_not_met(plan
     for member in plane.store.addresses:
         plane.store.set_disk(member, "empty")
     plane.store.start()
-    wait_until(lambda: len(api.items("/v1/hosts")) == len(HOSTS) - 1, "the others are found")
+    unheard = lambda: [host["id"] for host in api.items("/v1/hosts") if not host["reachable"]]
+    wait_until(lambda: unheard() == ["b0h1"], "the others are found")
 
     path = "/v1/jobs/" + api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["b0"]})["id"]
     wait_until(lambda: api.get("/v1/hosts/b0h0")["safe_to_reboot"], "the known host is emptied")
@@ -236,7 +239,7 @@ def test_a_job_for_a_rack_waits_for_hosts_that_an_emptied_store_has_not_met(plan
     plane.signal("b0h1", signal.SIGCONT)
     wait_until(lambda: api.get(path)["vms"]["moved"] == 4, "the late host is emptied too")
     assert is_empty("b0h0") and is_empty("b0h1")
-    wait_until(lambda: api.get(path)["state"] == "completed", "its 60 s are over", 60 + 60)
+    wait_until(lambda: api.get(path)["state"] == "completed", "the job ends")
     for guest in guests:
         verify(api, guest)
 
@@ -278,7 +281,7 @@ def test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile(tmp
     patch = f"patch() {{ echo began >>{log}; {wait}; echo ended >>{log}; }}; patch"
     with small_fleet(["--patch-command", patch, "--patch-time-limit-s", 120]) as plane:
         try:
-            request = {"kind": "rolling", "hosts": ["a0h0"]}
+            request = {"kind": "rolling", "hosts": ["a0h0"], "soak_s": 1}
             job = plane.client().insist("POST", "/v1/jobs", request)
             wait_until(log.exists, "the patch begins")
             first = plane.leaders()["a"]["leader"]

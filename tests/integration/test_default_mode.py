@@ -1,10 +1,13 @@
 """A fleet's own default mode, and a dry run that forecasts both."""
 
+import pytest
+
 from tests.integration.rigs.small_fleet import CheckedClient, create_guests, small_fleet, verify
 
 
-def test_a_job_takes_the_fleets_mode_unless_it_names_its_own():
-    with small_fleet(["--default-mode=hybrid"]) as plane:
+@pytest.mark.parametrize("setting", [None, "postcopy"])
+def test_a_job_takes_the_fleets_mode_unless_it_names_its_own(setting):
+    with small_fleet(mode=setting) as plane:
         api = plane.client(kind=CheckedClient)
         create_guests(api, ["a0h0"], each=1)
         vm = api.items("/v1/vms")[0]["id"]
@@ -16,9 +19,10 @@ def test_a_job_takes_the_fleets_mode_unless_it_names_its_own():
         assert hybrid["bytes_sent"] > postcopy["bytes_sent"]
         assert hybrid["mean_split_s"] < postcopy["mean_split_s"]
 
-        for asked, is_postcopy in (({}, False), ({"mode": "postcopy"}, True)):
+        other = "hybrid" if setting else "postcopy"
+        for asked, mode in (({}, setting or "hybrid"), ({"mode": other}, other)):
             made = api.insist("POST", "/v1/jobs", job | asked)
             api.wait_for_job(made)
             (migration,) = api.items("/v1/migrations", f"job={made['id']}")
-            assert (migration["mode"] == "postcopy") == is_postcopy
+            assert migration["mode"] == mode
         verify(api, vm)

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -241,11 +242,13 @@ def test_the_destinations_guest_dies_with_pages_missing():
 
 
 @sandboxed
-def test_the_sources_guest_and_then_its_agent_die_with_pages_missing():
+def test_the_source_loses_its_guest_its_agent_and_its_image_with_pages_missing():
     bed, move = midway(mib=64)
     bed.a.kill_guest()
     bed.feed.wait("image_outlives_guest")
-    bed.heal(bed.fault("crash", bed.a.name))
+    crash = bed.fault("crash", bed.a.name)
+    shutil.rmtree(*bed.a.images())
+    bed.heal(crash)
     assert move.outcome(bed.a)["result"] == "DIED"
     assert move.outcome(bed.b)["result"] == "LOST"
 

@@ -8,7 +8,7 @@ from tests.lab import system
 from tests.lab.check.recovery import RESUME_LIMIT_S
 from tests.lab.plan.topology import FALLBACK, LANE_PORT, MAIN
 from tests.integration.rigs.agents import Agents, both_modes, sandboxed, until
-from tests.integration.rigs.managed import Managed, managed
+from tests.integration.rigs.fleet import Fleet
 
 
 def soon(condition, what):
@@ -91,20 +91,20 @@ def test_an_agent_that_restarts_finds_the_fallback_network_again(side):
     move.completes()
 
 
-@managed
+@sandboxed
 def test_bulk_keeps_within_the_racks_cap_and_operators_see_the_network():
     """The lab gives agents half of each link as its cap, so 40 Mbit/s for the rack."""
-    fleet = Managed(racks=2, hosts_per_rack=2, fallback_mbit=400, fallback_uplink_mbit=80)
+    fleet = Fleet(racks=2, hosts_per_rack=2, fallback_mbit=400, fallback_uplink_mbit=80)
     hosts = list(fleet.hosts.values())
     for number in (0, 1):
-        fleet.create(f"vm{number}", hosts[number], mib=128, pattern="idle")
+        fleet.create(f"vm{number}", hosts[number], mib=128, workload={"pattern": "idle"})
     looks = [fleet.split(f"vm{number}", hosts[2 + number], mbit=100) for number in (0, 1)]
     reboot = fleet.fault("switch_reboot", "r0")
     shown = {"moves_on_fallback", "hosts_on_fallback"}
     soon(lambda: fleet.concerns() == shown, "the leader to hear of it over the fallback network")
     assert all(look()["network"] == "fallback" and look()["state"] == "postcopy" for look in looks)
-    assert "Moves are on the fallback network" in fleet.cli("status")
-    assert "it is on the fallback network" in fleet.cli("migration", "explain", "vm0")
+    assert "Moves are on the fallback network" in fleet.says("status")
+    assert "it is on the fallback network" in fleet.says("migration explain vm0")
 
     time.sleep(0.5)
     done = lambda: (time.time(), sum(look()["bytes_done"] for look in looks))
@@ -119,29 +119,30 @@ def test_bulk_keeps_within_the_racks_cap_and_operators_see_the_network():
         fleet.verify(f"vm{number}")
 
 
-@managed
+@sandboxed
 def test_no_move_starts_over_the_fallback_network_unless_asked():
-    fleet = Managed(racks=2, hosts_per_rack=1, fallback_mbit=400)
+    fleet = Fleet(racks=2, hosts_per_rack=1, fallback_mbit=400)
     fleet.create("vm", fleet.a, mib=16)
     fleet.fault("switch_reboot", "r0")
     soon(lambda: "hosts_on_fallback" in fleet.concerns(), "the host to be heard that way")
-    job = fleet.submit(kind="evacuate", hosts=[fleet.a.name])
+    job = fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
     time.sleep(3)
     assert not fleet.api.get("/v1/migrations")["items"]
     fleet.api.insist("POST", f"/v1/jobs/{job}/cancel", {})
-    assert fleet.ends(job) == "cancelled"
-    fleet.cli("evacuate", fleet.a.name, "--over-fallback", "--detach")
+    fleet.ends("cancelled")
+    fleet.says(f"evacuate {fleet.a.name} --over-fallback --detach")
     until(lambda: fleet.vm("vm")["host"] == fleet.b.name, "the move")
     fleet.verify("vm")
 
 
-@managed
+@sandboxed
 def test_a_move_whose_main_path_alone_is_cut_is_tried_elsewhere():
-    fleet = Managed(fallback_mbit=400)
+    fleet = Fleet(fallback_mbit=400)
     for number in range(2):
         fleet.create(f"vm{number}", fleet.a, mib=16)
     fleet.fault("cut", (fleet.a.name, fleet.b.name))
-    assert fleet.ends(fleet.submit(kind="evacuate", hosts=[fleet.a.name])) == "completed"
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
+    fleet.ends()
     reasons = [m["reason"] for m in fleet.api.get("/v1/migrations?state=aborted")["items"]]
     assert reasons and all("the main network is down" in reason for reason in reasons)
     assert not fleet.feed.find("committed", destination=fleet.b.name)

@@ -8,9 +8,9 @@ import random
 import time
 
 from tests.lab import sandbox
-from tests.lab.fleet.deployment import Deployment
 from tests.lab.fleet.liar import Liar
 from tests.integration.rigs.agents import Agents, sandboxed, until
+from tests.integration.rigs.fleet import Fleet
 
 OLD_MIB, NEW_MIB = 8, 32
 WORKLOAD = {"seed": 7, "accesses_per_s": 20}
@@ -18,7 +18,7 @@ WORKLOAD = {"seed": 7, "accesses_per_s": 20}
 RELAY_S = 4
 
 
-class Fleet(Agents, Deployment):
+class HeldFleet(Fleet):
     """Four hosts and a controller. Moves wait at a point only after `hold()`."""
 
     def __init__(self, power_probe=False):
@@ -89,7 +89,7 @@ class Fleet(Agents, Deployment):
 
 @sandboxed
 def test_a_restored_store_knows_an_earlier_guest_of_that_name():
-    fleet = Fleet()
+    fleet = HeldFleet()
     fleet.create("web", fleet.a, OLD_MIB)
     for host in (fleet.b, fleet.a, fleet.b):
         fleet.move_web(host)
@@ -110,7 +110,7 @@ def test_a_restored_store_knows_an_earlier_guest_of_that_name():
 
 @sandboxed
 def test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name():
-    fleet = Fleet(power_probe=True)
+    fleet = HeldFleet(power_probe=True)
     fleet.create("web", fleet.a, OLD_MIB)
     fleet.hold("finish")
     fleet.migrate("web", fleet.b)
@@ -138,7 +138,7 @@ def test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name():
 
 @sandboxed
 def test_a_host_that_was_declared_dead_returns_with_a_guest_of_that_name():
-    fleet = Fleet()
+    fleet = HeldFleet()
     fleet.create("web", fleet.b, OLD_MIB)
     fleet.move_web(fleet.a)
     cut = fleet.fault("cut", fleet.a.name)
@@ -164,7 +164,7 @@ def test_a_host_that_was_declared_dead_returns_with_a_guest_of_that_name():
 
 @sandboxed
 def test_a_third_host_reports_that_every_move_of_an_evacuation_has_completed():
-    fleet = Fleet()
+    fleet = HeldFleet()
     ids = {f"g{n}": fleet.create(f"g{n}", fleet.a, OLD_MIB) for n in range(8)}
     for host in (fleet.c, fleet.d):
         fleet.api.insist("POST", f"/v1/hosts/{host.name}/cordon", {})
@@ -187,3 +187,20 @@ def test_a_third_host_reports_that_every_move_of_an_evacuation_has_completed():
         assert fleet.b.verify(name, 2, WORKLOAD)["ok"]
     refusals = fleet.api.get("/v1/events?kind=audit&state=refused")["items"]
     assert {event["vm_uid"] for event in refusals} == set(ids.values())
+
+
+@sandboxed
+def test_the_proof_of_an_earlier_move_frees_no_later_image():
+    bed = Agents(hold=["finish"])
+    vm = bed.boot(64)
+    first = bed.move(vm)
+    bed.reach("finish")
+    bed.fault("cut", first.path)
+    bed.release()
+    first.arrive()
+    second = bed.move(vm, bed.c, bandwidth_mbit=20)
+    second.wait("started")
+    (proof,) = bed.b.ask()["guests"][0]["proofs"]
+    second.tell(bed.b, "COMPLETED", proof=proof)
+    until(lambda: second.lines("false_proof") or second.lines("ended"), "the source's answer")
+    assert not second.lines("ended") and vm.state(bed.b) == "FROZEN"

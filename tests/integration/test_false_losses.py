@@ -1,4 +1,4 @@
-"""What the API says of a guest on a host that is wrongly declared dead, or that nobody listed."""
+"""What the API says of a deleted guest, or of one whose host is wrongly declared dead or unlisted."""
 
 import queue
 import signal
@@ -59,6 +59,34 @@ def check_retraction():
 
 def test_a_loss_is_retracted_when_the_dead_destination_returns():
     sandbox.run(check_retraction)
+
+
+def check_deletion():
+    fleet = two_hosts("finish")
+    api, holds = fleet.api, queue.Queue()
+    fleet.holds.on_hold = holds.put
+    fleet.start()
+    api.insist("POST", "/v1/vms", GUEST)
+    wait_for(api, "/v1/vms/vm", "running")
+    api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["r0h0"]})
+    finish = holds.get(timeout=30)
+    cut = fleet.fault("cut", "r0h0")
+    finish.release()
+    system.wait_until(lambda: api.get("/v1/migrations?state=completed")["items"], "the move")
+    api.delete_vm("vm")
+    system.wait_until(lambda: api.items("/v1/vms") == [], "the deletion")
+    fleet.controllers["c0"].restart()
+    cut.end()
+
+    def is_emptied():
+        assert not api.items("/v1/vms")
+        return (api.get("/v1/hosts/r0h0") or {}).get("safe_to_reboot")
+
+    system.wait_until(is_emptied, "the source to free its image")
+
+
+def test_a_new_leader_frees_the_image_that_a_deleted_guest_left_on_its_source():
+    sandbox.run(check_deletion)
 
 
 def check_listing():

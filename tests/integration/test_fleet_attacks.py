@@ -11,18 +11,17 @@ import pytest
 
 from tests.lab import system
 from tests.lab.fleet import credentials
-from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan.topology import API_PORT, CONTROL_PORT, METRICS_PORT
 from tests.integration.rigs.agents import Agents, counter, sandboxed, until
+from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.peers import Stream, connect, foreign_keys, host_keys, message
 
 
-class Fleet(Agents, Deployment):
+class AttackedFleet(Fleet):
     """`vm` is held half way from `a` to `b`. The attacker has taken over `c`, and its key."""
 
     def __init__(self):
-        super().__init__(hold=["half"], link_mbit=0, start=False, power_probe=False)
-        self.start()
+        super().__init__(hold=["half"], link_mbit=0, power_probe=False)
         self.controller = self.controllers["c0"]
         self.vm = self.boot(64, accesses_per_s=20)
         until(lambda: self.api.get(f"/v1/vms/{self.vm.name}"), "the controller to see the guest")
@@ -67,12 +66,12 @@ def read_frames(stream, name):
 
 
 def hello(**changes):
-    return framed("ToController", hello={"version": 2, "cell": "cell0"} | changes)
+    return framed("ToController", hello={"version": 3, "cell": "cell0"} | changes)
 
 
 @sandboxed
 def test_impostors_at_the_controllers_port():
-    fleet = Fleet()
+    fleet = AttackedFleet()
     stolen = host_keys(fleet.c)
     as_source = framed("ToController", report={"host": fleet.a.name, "cell": "cell0"})
     attacks = [
@@ -115,7 +114,7 @@ def claims(fleet):
 @pytest.mark.parametrize("lie", ["same", "later", "asks", "started", "sends", "finished"])
 @sandboxed
 def test_a_valid_host_claims_a_guest_that_is_not_assigned_to_it(lie):
-    fleet = Fleet()
+    fleet = AttackedFleet()
     report = {"host": fleet.c.name, "rack": "r0", "cell": "cell0", "memory_pages": 2**20}
     report |= {"incarnation": int(fleet.c.ask()["incarnation"])} | claims(fleet)[lie]
     fleet.fault("crash", fleet.c.name)
@@ -185,9 +184,9 @@ def test_an_old_leaders_orders_are_refused():
 
 @sandboxed
 def test_tokens_that_may_not_write():
-    fleet = Fleet()
+    fleet = AttackedFleet()
     with credentials.TOKENS.open("a") as tokens:
-        tokens.write("read-only viewer 0123456789abcdef\n")
+        tokens.write("viewer viewer 0123456789abcdef\n")
     fleet.controller.process.send_signal(signal.SIGHUP)
 
     def status(token, method, path):
@@ -208,7 +207,7 @@ def test_tokens_that_may_not_write():
 
 @sandboxed
 def test_idle_connections_keep_no_restarted_agent_or_operator_out():
-    fleet = Fleet()
+    fleet = AttackedFleet()
     ports = (CONTROL_PORT, API_PORT)
     idle = [connect(fleet.c, fleet.controller, port) for port in ports for _ in range(4000)]
     fleet.heal(fleet.fault("crash", fleet.c.name))

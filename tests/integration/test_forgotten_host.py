@@ -12,12 +12,10 @@ from tests.lab.plan.scenario import Fleet
 pytestmark = pytest.mark.parallel
 
 
-def check(hosts_file):
+def check():
     fleet = Deployment(Fleet(racks=1, hosts_per_rack=3, host_memory_mib=128), ["finish"])
     api, holds = fleet.api, queue.Queue()
     fleet.holds.on_hold = holds.put
-    if not hosts_file:
-        fleet.controllers["c0"].flags["hosts-file"] = None
 
     def state():
         vm = api.get("/v1/vms/vm") or {}
@@ -52,15 +50,11 @@ def check(hosts_file):
     while time.monotonic() < deadline:
         assert state()[0] != "lost"
         time.sleep(0.2)
-    if hosts_file:
-        assert api.get("/v1/hosts/r0h2")["state"] == "unreachable"
-    else:
-        assert state()[0] == "presumed_lost"
+    assert api.get("/v1/hosts/r0h2")["state"] == "unreachable"
     second_cut.end()
     wait_for("r0h2")
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("hosts_file", [True, False])
-def test_a_guest_on_a_forgotten_host_is_not_lost(hosts_file):
-    sandbox.run(lambda: check(hosts_file))
+def test_a_guest_on_a_forgotten_host_is_not_lost():
+    sandbox.run(check)

@@ -2,17 +2,16 @@
 
 import time
 
-from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan.topology import CONTROL_PORT
-from tests.integration.rigs.agents import Agents, sandboxed, until
+from tests.integration.rigs.agents import sandboxed, until
+from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.peers import Stream, host_keys
 from tests.integration.test_fleet_attacks import framed, hello, read_frames
 
 
-class Fleet(Agents, Deployment):
+class NamesakeFleet(Fleet):
     def __init__(self):
-        super().__init__(hold=["half"], link_mbit=0, start=False, power_probe=False)
-        self.start()
+        super().__init__(hold=["half"], link_mbit=0, power_probe=False)
         self._ids = {}
 
     def note_processes(self):
@@ -43,7 +42,7 @@ class Fleet(Agents, Deployment):
 
 @sandboxed
 def test_two_guests_of_one_name_are_two_guests():
-    fleet = Fleet()
+    fleet = NamesakeFleet()
     old = fleet.create("web", fleet.a)
     cut = fleet.fault("cut", fleet.a.name)
     fleet.await_state(f"/v1/hosts/{fleet.a.name}", "unreachable")
@@ -60,7 +59,8 @@ def test_two_guests_of_one_name_are_two_guests():
         ("web", old, fleet.a.name, "running", True),
         ("web", new, fleet.b.name, "running", True),
     }
-    (concern,) = fleet.api.get("/v1/status")["concerns"]
+    quarantine, concern = fleet.api.get("/v1/status")["concerns"]
+    assert (quarantine["kind"], quarantine["subjects"]) == ("host_quarantined", [fleet.a.name])
     assert concern["kind"] == "name_conflict" and set(concern["subjects"]) == {old, new}
     migrate = {"kind": "migrate", "vm": "web", "destination": fleet.a.name}
     for request in [
@@ -90,7 +90,7 @@ def test_two_guests_of_one_name_are_two_guests():
 
 @sandboxed
 def test_a_host_that_knows_a_guests_id_is_still_not_believed_about_it():
-    fleet = Fleet()
+    fleet = NamesakeFleet()
     uid = fleet.create("db", fleet.a)
     fleet.api.insist(
         "POST", "/v1/jobs", {"kind": "migrate", "vm": "db", "destination": fleet.b.name}
@@ -129,7 +129,7 @@ def test_a_host_that_knows_a_guests_id_is_still_not_believed_about_it():
 
 @sandboxed
 def test_a_late_deletion_by_name_destroys_nothing():
-    fleet = Fleet()
+    fleet = NamesakeFleet()
     old = fleet.create("web", fleet.a)
     fleet.api.delete_vm("web")
     until(lambda: fleet.api.items("/v1/vms") == [], "the deletion")

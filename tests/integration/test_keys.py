@@ -28,6 +28,12 @@ def ferry(*arguments):
     return run("--config", credentials.CLI_CONFIG, *arguments).stdout
 
 
+def rotation_refusal(step):
+    """None if the step was taken."""
+    done = run("keys", "rotate", FOLDER, step, code=None)
+    return done.stderr if done.returncode else None
+
+
 class KeyedFleet(Deployment):
     """Each host has its own copy of its folder, as on real machines."""
 
@@ -48,6 +54,12 @@ class KeyedFleet(Deployment):
 
     def reload_controller(self):
         self.controller.process.send_signal(signal.SIGHUP)
+
+    def install_rotation(self):
+        self.api.read_authority()
+        self.controller.stop_store()
+        self.controller.boot()
+        self.reload_controller()
 
     def until(self, path, state, timeout_s=30):
         is_so = lambda: (self.api.get(path) or {}).get("state") == state
@@ -94,7 +106,7 @@ def test_a_revoked_host_is_shut_out_but_its_split_guest_is_not_stranded():
     hold.release()
     fleet.until(move, "completed")
 
-    ferry("init", FOLDER, "--renew", "--host", "r0h0")
+    credentials.certify_hosts(["r0h0"], new_keys=True)
     fleet.install(fleet.hosts["r0h0"])
     fleet.until("/v1/hosts/r0h0", "in_service")
     fleet.verify("db")
@@ -115,6 +127,77 @@ def test_an_agent_hands_no_guest_to_a_revoked_key():
     assert not fleet.feed.find("committed")
     frozen.end()
     fleet.verify("db")
+
+
+@in_sandbox
+def test_a_revocation_is_undone_without_restarting_anything():
+    fleet = KeyedFleet()
+    fleet.start()
+    ferry("vm", "create", "db", "--memory", "16M", "--host", "r0h0")
+    ferry("keys", "revoke", FOLDER, "r0h1")
+    fleet.reload_controller()
+    fleet.feed.wait("keys_revoked", host="r0h0", keys=1)
+    fleet.until("/v1/hosts/r0h1", "unreachable")
+
+    ferry("keys", "revoke", FOLDER, "r0h1", "--undo")
+    fleet.reload_controller()
+    fleet.feed.wait("keys_revoked", host="r0h0", keys=0)
+    fleet.until("/v1/hosts/r0h1", "in_service")
+    ferry("migrate", "db", "--to", "r0h1")
+    fleet.verify("db")
+
+
+@in_sandbox
+def test_the_fleets_own_authority_signs_its_hosts():
+    def openssl(*arguments):
+        system.run("openssl", *arguments)
+
+    FOLDER.mkdir(parents=True)
+    root, key, usage = FOLDER / "host-authority.pem", sandbox.ROOT / "key", sandbox.ROOT / "usage"
+    openssl(*"req -x509 -newkey rsa:2048 -noenc -subj /CN=Ours -keyout".split(), key, "-out", root)
+    usage.write_text("extendedKeyUsage = serverAuth, clientAuth\n")
+
+    def certify_hosts(names, folder):
+        for name in names:
+            own, request = credentials.tls_dir("hosts", name), sandbox.ROOT / "request"
+            request.write_text(run("keys", "request", own, name).stdout)
+            signer = ["-CA", root, "-CAkey", key, "-extfile", usage]
+            openssl("x509", "-req", "-in", request, *signer, "-out", own / "cert.pem")
+            shutil.copy(folder / "ca.pem", own)
+
+    credentials.certify_hosts = certify_hosts  # the sandbox is a process of its own
+    fleet = KeyedFleet()
+    fleet.start()
+    ferry("vm", "create", "db", "--memory", "16M", "--host", "r0h0")
+    for step in ("trust", "switch", "retire"):
+        system.wait_until(lambda: rotation_refusal(step) is None, f"the step {step}")
+        fleet.install_rotation()
+    ferry("migrate", "db", "--to", "r0h1")
+    fleet.verify("db")
+    assert not fleet.feed.find("keys_installed", certificate=True)
+
+    ferry("keys", "revoke", FOLDER, "r0h2")
+    fleet.reload_controller()
+    fleet.until("/v1/hosts/r0h2", "unreachable")
+
+
+@in_sandbox
+def test_a_step_of_a_rotation_is_refused_until_every_member_has_the_last():
+    fleet = KeyedFleet()
+    fleet.start()
+    ferry("keys", "rotate", FOLDER, "trust")
+    assert "store:c0, controller:c0, host:r0h0," in rotation_refusal("switch")
+
+    away = fleet.fault("crash", "r0h2")
+    fleet.install_rotation()
+    system.wait_until(lambda: "step: host:r0h2." in rotation_refusal("switch"), "the others")
+    away.end()
+    system.wait_until(lambda: rotation_refusal("switch") is None, "the last host")
+
+    # The lab's servers read the fleet's folder itself, and etcd does so at every handshake.
+    assert "controller:c0, host:r0h0," in rotation_refusal("retire")
+    fleet.install_rotation()
+    system.wait_until(lambda: rotation_refusal("retire") is None, "everybody")
 
 
 @in_sandbox
@@ -151,10 +234,7 @@ def test_the_authority_is_rotated_under_a_split_guest():
     for step in ("trust", "switch", "retire"):
         began = time.time()
         ferry("keys", "rotate", FOLDER, step)
-        fleet.api.read_authority()
-        fleet.controller.stop_store()
-        fleet.controller.boot()
-        fleet.reload_controller()
+        fleet.install_rotation()
         for host in fleet.hosts:
             fleet.feed.wait("keys_installed", host=host, since=began)
             fleet.resumes("r0h0", "r0h1")
@@ -171,9 +251,9 @@ def test_the_authority_is_rotated_under_a_split_guest():
 
 
 def test_the_steps_of_a_rotation_cannot_be_skipped(tmp_path):
-    run("init", tmp_path, "--host", "h0")
+    run("init", tmp_path)
     for step, code in (("switch", 1), ("trust", 0), ("retire", 1), ("switch", 0), ("trust", 1)):
-        run("keys", "rotate", tmp_path, step, code=code)
+        run("keys", "rotate", tmp_path, step, "--force", code=code)
 
 
 @in_sandbox
@@ -197,6 +277,9 @@ def test_tokens_have_roles_and_expire():
     assert "expired" in attempt("late", "status", code=4)
     assert "takes the role operator" in attempt("viewer", *create, code=4)
     attempt("operator", *create)
-    assert "takes the role admin" in attempt("operator", "vm", "delete", "db", code=4)
-    attempt("admin", "vm", "delete", "db")
+    (domain := sandbox.ROOT / "web.xml").write_text("<domain><memory>2048</memory></domain>")
+    real = ("vm", "create", "web", "--domain", domain)
+    assert "takes the role admin" in attempt("operator", *real, code=4)
+    assert "takes the role admin" in attempt("operator", "vm", "delete", "db", "--yes", code=4)
+    attempt("admin", "vm", "delete", "db", "--yes")
     system.wait_until(lambda: "the-operator asked DELETE" in ferry("events"), "the audit trail")

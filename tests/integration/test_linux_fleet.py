@@ -1,8 +1,6 @@
 """Real VMs under a whole Ferry, as an operator meets them through `ferry`."""
 
-import json
 import os
-import time
 
 import jsonschema
 import pytest
@@ -11,20 +9,21 @@ from tests.lab import sandbox, system
 from tests.lab.fleet import credentials
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.linux import image
-from tests.lab.linux.client import connect
+from tests.lab.linux.client import Client, connect
 from tests.lab.linux.tenants import console_of
 from tests.lab.plan.placement import Guest
 from tests.lab.plan.scenario import Fleet, Group
 from tests.integration.rigs.agents import until
-from tests.integration.rigs.cli_fleet import answer, in_background
+from tests.integration.rigs.cli_fleet import answer
 from tests.integration.rigs.programs import ferry
+from tests.integration.rigs.real_vms import meddling
 from tests.integration.rigs.small_fleet import OPERATIONS
 
 pytestmark = pytest.mark.parallel
 WEB = Guest("web", "r0h0", Group(kind="linux", memory_mib=192), seed=1)
 
 
-def with_a_real_vm(check, hold_points=(), without_bridge=()):
+def with_a_real_vm(check, hold_points=(), without_bridge=(), prepare=lambda fleet: None):
     """Calls `check(fleet, press)`, where `press(port)` presses one of the VM's buttons."""
 
     def start_and_check():
@@ -32,12 +31,12 @@ def with_a_real_vm(check, hold_points=(), without_bridge=()):
         fleet = Deployment(shape, hold_points, real_vms=True)
         for name in without_bridge:
             fleet.hosts[name].flags["vm-bridges"] = None
+        prepare(fleet)
         fleet.start()
         os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
-        machine = fleet.tenants.machine_of(WEB)
-        (path := sandbox.ROOT / "web.json").write_text(json.dumps(machine))
-        ferry("vm", "create", "web", "--memory", "192M", "--host", "r0h0", "--machine", path)
-        until(lambda: image.READY in ferry("vm", "console", "web").stdout, "Linux to boot")
+        (path := sandbox.ROOT / "web.xml").write_text(fleet.tenants.domain_of(WEB))
+        ferry("vm", "create", "web", "--host", "r0h0", "--domain", path)
+        until(lambda: image.READY in console_of("web"), "Linux to boot")
         check(fleet, lambda port: connect(fleet.tenants.address_of(WEB), port).close())
 
     if reason := image.missing_rights():
@@ -59,13 +58,11 @@ def ending_of(job):
     return until(lambda: (now := job())["state"] in ("completed", "failed") and now, "the job")
 
 
-def test_a_vm_goes_only_where_it_can_run_and_its_console_follows_it():
+def test_a_vm_goes_only_where_it_can_run_and_its_reboot_and_shutdown_are_shown():
     def check(fleet, press):
-        assert web()["machine"]["type"].startswith("pc-q35-")
-        for path in ("/v1/vms/{id}", "/v1/vms/{id}/console"):
-            promised = OPERATIONS["GET", path]["responses"]["200"]["content"]["application/json"]
-            jsonschema.validate(fleet.api.get(path.format(id="web")), promised["schema"])
-        follower = in_background("vm", "console", "web", "--follow")
+        assert "the bridge 'tenants'" in web()["machine"]["needs"]
+        promised = OPERATIONS["GET", "/v1/vms/{id}"]["responses"]["200"]["content"]
+        jsonschema.validate(fleet.api.get("/v1/vms/web"), promised["application/json"]["schema"])
         job = submit(fleet, kind="migrate", vm="web", destination="r0h1")
         why = lambda: str(job().get("waiting"))
         until(lambda: "does not offer the bridge 'tenants'" in why(), "the reason")
@@ -77,15 +74,12 @@ def test_a_vm_goes_only_where_it_can_run_and_its_console_follows_it():
         press(image.REBOOT_PORT)
         until(lambda: console_of("web").count(image.READY) == 2, "its second boot")
         until(lambda: web()["reboots"] == 1, "the reboot to be reported")
-        time.sleep(2)
-        follower.terminate()
-        assert follower.stdout.read() == console_of("web").replace("\r", "")
 
         press(image.POWER_OFF_PORT)
         until(lambda: not fleet.hosts["r0h2"].guests(), "its memory to be freed")
         until(lambda: "says" in web().get("reason", ""), "the leader to hear")
         assert web()["state"] == "shut_down"
-        ferry("vm", "delete", "web")
+        ferry("vm", "delete", "web", "--yes")
 
     with_a_real_vm(check, without_bridge=["r0h1"])
 
@@ -125,33 +119,56 @@ def test_a_vm_that_reboots_on_a_canary_halts_the_roll():
     with_a_real_vm(check)
 
 
-def test_a_stock_qemus_vm_is_adopted_and_evacuated():
+def test_a_running_domain_comes_under_ferry_at_its_next_start_or_by_a_live_migration():
     def check(fleet, _):
-        host = fleet.hosts["r0h1"]
-        for each in fleet.hosts.values():
-            each.flags["vm-folders"] = f"{image.build()},{sandbox.ROOT}"
-            each.restart()
-        allows = lambda each: str(sandbox.ROOT) in (each.ask() or {}).get("hypervisor", {}).get(
-            "folders", []
-        )
-        until(
-            lambda: all(map(allows, fleet.hosts.values())), "the hosts to allow the disk's folder"
-        )
-        folder, socket, console = image.build(), sandbox.ROOT / "qmp", sandbox.ROOT / "console"
-        system.run("qemu-img", "create", "-f", "qcow2", disk := sandbox.ROOT / "disk", "32M")
-        command = f"""qemu-system-x86_64 -nodefaults -display none -m 192 -serial file:{console}
-            -drive file={disk},format=qcow2,if=virtio
-            -kernel {folder}/vmlinuz -initrd {folder}/initrd -qmp unix:{socket},server=on,wait=off"""
-        original = host.spawn([*command.split(), "-append", "console=ttyS0 loads=disk"], console)
-        until(lambda: image.READY in console.read_text(), "the stock QEMU's VM to boot")
+        virsh = {name: host.libvirt.virsh for name, host in fleet.hosts.items()}
+        state = lambda name: answer("vm", "show", name)["state"]
+        clients = {}
+        for name, host in (("restarted", "r0h1"), ("migrated", "r0h2")):
+            guest = Guest(name, "r0h1", WEB.group, seed=1)
+            (path := sandbox.ROOT / "old.xml").write_text(fleet.tenants.domain_of(guest))
+            assert virsh["r0h1"]("define", path) == virsh["r0h1"]("start", name) == ""
+            until(lambda: image.READY in console_of(name), "the domain to boot")
+            clients[name] = Client(fleet.tenants.address_of(guest), 256)
+            clients[name].fill()
+            where = "--libvirt", fleet.hosts["r0h1"].libvirt.uri
+            assert "can't move it" in ferry("vm", "enrol", name, "--host", host, *where).stdout
+            until(lambda: state(name) == "stopped", "Ferry to say that it does not run it")
+            assert "not under Ferry until" in answer("vm", "show", name)["reason"]
+            clients[name].read_back()
+        assert not fleet.hosts["r0h2"].libvirt.domains()
 
-        adopt = ("vm", "adopt", "old", "--host", "r0h1", "--qmp")
-        assert "can't adopt it" in ferry(*adopt, console, code=1).stderr
-        assert ferry(*adopt, socket).stdout == "old: running on r0h1\n"
-        assert original.wait(60) == 0
+        assert virsh["r0h1"]("destroy", "restarted") == virsh["r0h1"]("start", "restarted") == ""
+        # Not --live, since QEMU's pre-copy is unsafe under TCG (journal/real-vms.md).
+        path.write_text(system.run(system.program("ferry-qemu"), "dump-domain", *where, "migrated"))
+        there = fleet.hosts["r0h2"]
+        options = "--persistent --undefinesource --unsafe --xml".split()
+        target = there.libvirt.uri, f"tcp://{there.place.address}"
+        assert virsh["r0h1"]("migrate", *options, path, "migrated", *target) == ""
+        for name in clients:
+            until(lambda: state(name) == "running", f"{name} to come under Ferry")
         assert ending_of(submit(fleet, kind="evacuate", hosts=["r0h1"]))["state"] == "completed"
-        before = console_of("old").count("ferry-lab: disk")
-        until(lambda: console_of("old").count("ferry-lab: disk") > before, "its load to run on")
-        assert not image.kernel_bugs(console_of("old"))
+        ferry("host", "uncordon", "r0h1")
+        job = submit(fleet, kind="migrate", vm="migrated", destination="r0h1")
+        assert ending_of(job)["state"] == "completed"
+        clients["migrated"].read_back()
+        assert not clients["migrated"].errors
+        until(lambda: console_of("restarted").count(image.READY) == 2, "its second boot")
 
     with_a_real_vm(check)
+
+
+def test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_why():
+    def prepare(fleet):
+        fleet.controllers["c0"].flags["default-mode"] = None
+        fleet.hosts["r0h0"].flags |= meddling("old_kernel")
+
+    def check(fleet, _):
+        for destination, mode in (("r0h1", "postcopy"), ("r0h2", "hybrid")):
+            job = ending_of(submit(fleet, kind="migrate", vm="web", destination=destination))
+            (move,) = fleet.api.items("/v1/migrations", f"&job={job['id']}")
+            assert (move["state"], move["mode"]) == ("completed", mode)
+            story = " ".join(ferry("migration", "explain", move["id"]).stdout.split())
+            assert ("can't see every write" in story and "6.7" in story) == (mode == "postcopy")
+
+    with_a_real_vm(check, prepare=prepare)

@@ -8,15 +8,15 @@ from google.protobuf import json_format
 
 from tests.lab import system
 from tests.lab.fleet.liar import Liar
-from tests.integration.rigs.managed import Managed, managed
+from tests.integration.rigs.agents import sandboxed
+from tests.integration.rigs.fleet import Fleet
 
 
-class Fleet(Managed):
+class LyingFleet(Fleet):
     """`vm` runs on `a`. The attacker has the key of `c`, and knows the guest's id."""
 
     def __init__(self):
         super().__init__()
-        self.c = list(self.hosts.values())[2]
         self.create("vm", self.a, mib=16)
         self.spec = {"vm": self.vm("vm")["uid"], "name": "vm", "pages": 4096, "vcpus": 1}
         self._boots = {host: int(host.ask()["incarnation"]) for host in (self.a, self.c)}
@@ -49,9 +49,9 @@ def soon(condition, what):
     [("highest_term", "none"), ("highest_term", "its own")]
     + [("orders_sequence", "genuine"), ("orders_sequence", "altered")],
 )
-@managed
+@sandboxed
 def test_a_host_that_claims_to_know_a_later_leader_ends_no_term(claim, proof):
-    fleet = Fleet()
+    fleet = LyingFleet()
     if proof == "its own":
         fleet.liar.sign_term(2**60)
     elif proof != "none":
@@ -63,9 +63,9 @@ def test_a_host_that_claims_to_know_a_later_leader_ends_no_term(claim, proof):
 
 
 @pytest.mark.parametrize("new_leader", [False, True])
-@managed
+@sandboxed
 def test_a_move_that_a_host_invents_keeps_no_job_open(new_leader):
-    fleet = Fleet()
+    fleet = LyingFleet()
     ghost = fleet.spec | {"vm": "ghost", "name": "ghost"}
     side = fleet.move_to_liar(ghost, committed=True, state="TRANSFERRING")
     image = {"spec": ghost, "generation": 2, "state": "SPLIT"}
@@ -74,14 +74,41 @@ def test_a_move_that_a_host_invents_keeps_no_job_open(new_leader):
         fleet.fault("crash", "c0").end()
         heard = fleet.liar.reports_heeded
         soon(lambda: fleet.liar.reports_heeded >= heard + 5, "the new leader to hear the lie")
-    job = fleet.submit(kind="evacuate", hosts=[fleet.a.name])
+    job = fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
     soon(lambda: fleet.api.get(f"/v1/jobs/{job}")["state"] == "completed", "the job to end")
     assert fleet.api.get(f"/v1/jobs/{job}")["vms"]["total"] == 1
 
 
-@managed
+@sandboxed
+def test_a_second_claim_to_a_guest_is_a_conflict_until_an_operator_settles_it():
+    fleet = LyingFleet()
+    state = lambda: (fleet.vm("vm") or {}).get("state")
+    fleet.keep_claiming({"guests": [{"spec": fleet.spec, "generation": 7, "state": "RUNNING"}]})
+    assert state() == "running"  # this leader knows that the guest has not gone there
+    fleet.fault("crash", "c0").end()
+    soon(lambda: state() == "conflict", "the conflict")
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
+    fleet.fault("crash", "c0").end()
+    heard = fleet.liar.reports_heeded
+    soon(lambda: fleet.liar.reports_heeded >= heard + 20, "the new leader to hear the lie")
+    soon(lambda: fleet.api.get(f"/v1/hosts/{fleet.a.name}")["reachable"], "the true host")
+    claims = {claim["host"]: claim["generation"] for claim in fleet.vm("vm")["claims"]}
+    assert claims == {fleet.a.name: 1, fleet.c.name: 7}
+    assert "guest_conflict" in fleet.concerns()
+    assert f"{fleet.c.name} (generation 7)" in fleet.says("vm show vm")
+    assert fleet.api.items("/v1/migrations") == []
+    assert not fleet.api.get(f"/v1/hosts/{fleet.a.name}")["safe_to_reboot"]
+
+    assert f"running on {fleet.a.name}" in fleet.says(f"vm settle vm --host {fleet.a.name}")
+    fleet.ends()
+    assert fleet.vm("vm")["host"] == fleet.b.name
+    assert "guest_conflict" not in fleet.concerns()
+    fleet.verify("vm")
+
+
+@sandboxed
 def test_a_host_cannot_invent_guests_without_end():
-    fleet = Fleet()
+    fleet = LyingFleet()
     specs = [{"vm": f"ghost{number}", "pages": 1, "vcpus": 1} for number in range(5000)]
     fleet.keep_claiming(
         {"guests": [{"spec": s, "generation": 1, "state": "RUNNING"} for s in specs]}
@@ -91,9 +118,9 @@ def test_a_host_cannot_invent_guests_without_end():
 
 
 @pytest.mark.parametrize("with_move", [False, True])
-@managed
+@sandboxed
 def test_a_host_that_claims_to_wait_for_a_guest_does_not_hide_its_loss(with_move):
-    fleet = Fleet()
+    fleet = LyingFleet()
     claim = {"guests": [{"spec": fleet.spec, "generation": 2, "state": "INCOMING"}]}
     fleet.keep_claiming(claim)
     if with_move:
@@ -108,9 +135,9 @@ def test_a_host_that_claims_to_wait_for_a_guest_does_not_hide_its_loss(with_move
     soon(lambda: fleet.vm("vm")["state"] == "lost", "the loss")
 
 
-@managed
+@sandboxed
 def test_a_host_cannot_keep_a_deleted_guest_listed():
-    fleet = Fleet()
+    fleet = LyingFleet()
     fleet.keep_claiming({"guests": [{"spec": fleet.spec, "generation": 2, "state": "INCOMING"}]})
     fleet.api.delete_vm("vm")
     soon(lambda: fleet.api.items("/v1/vms") == [], "the deletion")
@@ -119,9 +146,9 @@ def test_a_host_cannot_keep_a_deleted_guest_listed():
     assert fleet.api.items("/v1/vms") == []
 
 
-@managed
+@sandboxed
 def test_a_second_machine_with_a_hosts_key_is_not_taken_for_its_reboot():
-    fleet = Fleet()
+    fleet = LyingFleet()
     clone = fleet.b
     power_on = clone.power_off()
     clone.flags["tls-dir"] = fleet.a.flags["tls-dir"]
@@ -132,9 +159,9 @@ def test_a_second_machine_with_a_hosts_key_is_not_taken_for_its_reboot():
     assert fleet.api.get("/v1/events?kind=vm&state=lost")["items"] == []
 
 
-@managed
+@sandboxed
 def test_a_host_is_heard_only_in_the_cell_that_the_hosts_file_gives_it():
-    fleet = Fleet()
+    fleet = LyingFleet()
     Liar(fleet.c.name, "r0", "cell1").report(fleet.controllers["c0"], list, for_s=5)
     assert "puts it in cell cell0" in fleet.controllers["c0"].log_path.read_text()
     assert [cell["id"] for cell in fleet.api.get("/v1/status")["cells"]] == ["cell0"]

@@ -59,15 +59,6 @@ def test_each_alert_names_a_section_of_the_runbook():
 
 
 @on_fleet()
-def test_each_concern_names_a_section_of_the_runbook(fleet):
-    runbook = (ROOT / "docs/guides/runbook.md").read_text()
-    (controller,) = fleet.topology.controllers.values()
-    metrics = lambda: get(f"http://{controller.address}:{METRICS_PORT}/metrics")
-    for section in wait_until(lambda: re.findall('title="(.*?)"', metrics()), "the concerns"):
-        assert f"\n## {section}\n" in runbook
-
-
-@on_fleet()
 def test_prometheus_follows_a_pause_and_a_loss(fleet):
     targets = {
         job: [f"{place.address}:{METRICS_PORT}" for place in places.values()]
@@ -82,7 +73,7 @@ def test_prometheus_follows_a_pause_and_a_loss(fleet):
     in_background("migrate", "db", "--to", "r1h0")
     wait_until(lambda: migrations_in("postcopy"), "the guest is split")
     fleet.fault("cut", ("r0h0", "r1h0"))
-    wait_until(lambda: query('ALERTS{alertname="FerryMigrationsPaused"}'), "the alert is pending")
+    wait_until(lambda: query('ferry_concerns{kind="moves_paused"}'), "the pause is a concern")
     wait_until(lambda: query("sum(ferry_agent_pauses_total)") == [2], "both ends count the pause")
 
     for address in sum(targets.values(), []):
@@ -99,7 +90,7 @@ def test_prometheus_follows_a_pause_and_a_loss(fleet):
     wait_until(lambda: query("max(ferry_longest_pause_seconds)")[0] > 1, "the pause's length")
 
     fleet.hosts["r0h0"].power_off()
-    lost = 'ALERTS{alertname="FerryGuestLost", alertstate="firing"}'
+    lost = 'ALERTS{kind="guest_lost", severity="critical", alertstate="firing"}'
     wait_until(lambda: query(lost), "the loss pages someone")
-    ferry("vm", "delete", "db")
+    ferry("vm", "delete", "db", "--yes")
     wait_until(lambda: query("up") and not query(lost), "the runbook's step ends the alert")

@@ -47,11 +47,12 @@ def test_the_inventory_is_a_file_for_plan(_):
     assert (forecast["hosts"], forecast["guests"], forecast["fits"]) == (4, 2, True)
 
 
-def test_fully_qualified_host_names_work(tmp_path_factory):
+def test_fully_qualified_host_names_work(tmp_path):
     hosts = ["h1.r1.example.com", "h2.r1.example.com"]
-    with ControlPlane(tmp_path_factory.mktemp("f"), hosts) as plane:
+    places = dict.fromkeys(hosts, ("r1.example.com", "east"))
+    with ControlPlane(tmp_path, places) as plane:
         for host in hosts:
-            plane.start_agent(host, rack="r1.example.com", cell="east")
+            plane.start_agent(host)
         api = plane.client()
         wait_until(lambda: api.get("/v1/status")["hosts"].get("in_service") == 2, "both report")
         (guest,) = create_guests(api, hosts[:1], 1)

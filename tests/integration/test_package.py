@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from tests.lab.linux.image import missing_rights
 from tests.integration.rigs.programs import BIN, ROOT, ferry
 
 pytestmark = pytest.mark.xdist_group("package")  # they share one build of it
@@ -46,10 +45,14 @@ def test_the_units_run_only_programs_that_installing_the_package_brings(tree):
             assert (tree / program[1:]).exists() or debian_packages[program] in depends
 
 
-def test_ferry_qemu_finds_its_library(tree):
-    if reason := missing_rights():
-        pytest.skip(reason)
-    assert "unavailable" not in run(tree / "usr/bin/ferry-qemu", "describe-host", check=True).stdout
+def test_only_ferry_qemu_needs_libvirt(tree):
+    uses_it = lambda program: "libvirt" in run("readelf", "--dynamic", program).stdout
+    assert [each.name for each in (tree / "usr/bin").iterdir() if uses_it(each)] == ["ferry-qemu"]
+
+
+def test_ferry_emulator_finds_its_library(tree):
+    """It looks for that first."""
+    assert "Ferry's domain" in run(tree / "usr/bin/ferry-emulator", "-name", "guest=web").stderr
 
 
 def test_the_manual_covers_every_command(tree):
@@ -72,3 +75,34 @@ def test_every_program_prints_the_version(tree):
     version = ferry("--version").stdout.split()[1]
     for program in (tree / "usr/bin").iterdir():
         assert run(program, "--version").stdout == f"{program.name} {version}\n"
+
+
+def test_the_guides_that_the_runbook_links_to_are_there(tree):
+    runbook = tree / "usr/share/doc/ferry/guides/runbook.md"
+    links = re.findall(r"\]\((?!\.\./\.\./)([^)#]+\.md)", runbook.read_text())
+    assert links and [link for link in links if not (runbook.parent / link).exists()] == []
+
+
+# What the example patch command calls, for a host that is two files: its kernel, and its boot's id.
+HOST_PROGRAMS = {
+    "ssh": 'for last; do :; done; exec sh -c "$last"',
+    "systemd-run": "echo upgrade >>steps; echo new >installed",
+    "systemctl": "test $1 = reboot && echo reboot | tee -a steps >>boot && cp $BOOTS kernel; echo running",
+    "linux-version": "cat installed",
+    "uname": "cat kernel",
+    "cat": 'case $1 in */boot_id) set boot; esac; exec /bin/cat "$1"',
+}
+
+
+@pytest.mark.parametrize("boots, code", [("installed", 0), ("fallback", 1)])
+def test_the_example_patch_command_is_safe_to_repeat(tree, tmp_path, boots, code):
+    for name, script in HOST_PROGRAMS.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    for name in ("kernel", "fallback", "boot"):
+        (tmp_path / name).write_text("old\n")
+    environment = {"PATH": f"{tmp_path}:/usr/bin:/bin", "BOOTS": boots}
+    for _ in range(2):
+        done = run(tree / "usr/share/ferry/patch-host", "h1", cwd=tmp_path, env=environment)
+        assert done.returncode == code, done.stdout + done.stderr
+    assert (tmp_path / "steps").read_text().count("reboot") == (2 if code else 1)

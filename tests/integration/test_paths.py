@@ -15,7 +15,7 @@ from tests.integration.rigs.agents import (
     sandboxed,
     until,
 )
-from tests.integration.rigs.managed import Managed, managed
+from tests.integration.rigs.fleet import Fleet
 
 
 def soon(condition, what):
@@ -51,6 +51,23 @@ def test_a_black_hole_that_opens_while_a_move_waits_its_turn_is_found_before_the
     move.completes()
 
 
+@sandboxed
+def test_a_black_hole_is_found_by_a_held_precopy_that_has_nothing_left_to_copy():
+    bed = Agents(hold=["half"])
+    move = bed.move(bed.boot(16, pattern="idle"), mode="HYBRID")
+    bed.reach("half")
+    move.order(bed.a, wait=True)
+    bed.release()
+    until(lambda: len(move.lines("another_pass")) >= 2, "passes while it is held")
+    hole = bed.fault("black_hole", move.path, mtu=1400)
+    soon(lambda: move.lines("switched"), "the diagnosis")
+    move.repeat_order()
+    time.sleep(0.5)
+    assert not move.lines("committed")
+    hole.end()
+    move.completes()
+
+
 @pytest.mark.parametrize("mtu", [1400, 600])
 @pytest.mark.parametrize("pattern", ["zipf", "idle"])
 @sandboxed
@@ -64,14 +81,14 @@ def test_a_black_hole_in_mid_move_is_worked_round(mtu, pattern):
     move.completes()
 
 
-@managed
+@sandboxed
 def test_a_job_goes_round_a_host_behind_a_black_hole():
-    fleet = Managed()
+    fleet = Fleet()
     names = [f"vm{number}" for number in range(4)]
     for name in names:
         fleet.create(name, fleet.a, mib=16)
     fleet.fault("black_hole", (fleet.a.name, fleet.b.name), mtu=1400)
-    job = fleet.submit(kind="evacuate", hosts=[fleet.a.name])
+    job = fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
     soon(lambda: fleet.api.get(f"/v1/jobs/{job}")["state"] == "completed", "the evacuation")
     reasons = [m["reason"] for m in fleet.api.get("/v1/migrations?state=aborted")["items"]]
     assert reasons and all("large ones vanish" in reason for reason in reasons)
@@ -81,13 +98,13 @@ def test_a_job_goes_round_a_host_behind_a_black_hole():
 
 
 @pytest.mark.parametrize("mode", ["postcopy", "hybrid"])
-@managed
+@sandboxed
 def test_a_black_hole_is_named_though_the_first_channel_broke_before_it_was_found(mode):
-    fleet = Managed()
+    fleet = Fleet()
     fleet.create("vm", fleet.a, mib=16)
     path = fleet.a.name, fleet.b.name
     fleet.fault("black_hole", path, mtu=1400)
-    fleet.submit(kind="migrate", vm="vm", destination=fleet.b.name, mode=mode)
+    fleet.submit({"kind": "migrate", "vm": "vm", "destination": fleet.b.name, "mode": mode})
     soon(lambda: fleet.feed.find("connected"), "the first channel")
     time.sleep(0.1)  # the source says to proceed meanwhile
     fleet.fault("reset", path)
@@ -95,18 +112,18 @@ def test_a_black_hole_is_named_though_the_first_channel_broke_before_it_was_foun
     assert "large ones vanish" in aborted[0]["reason"]
 
 
-@managed
+@sandboxed
 def test_a_move_that_makes_no_progress_is_shown_as_stuck():
     """Even small segments are too large for this path, though TCP's own handshake passes."""
-    fleet = Managed()
+    fleet = Fleet()
     fleet.create("vm", fleet.a, mib=64)
     look = fleet.split("vm", fleet.b, mbit=50)
     assert not look()["stuck_for_s"]
     hole = fleet.fault("black_hole", (fleet.a.name, fleet.b.name), mtu=300)
     soon(lambda: look()["stuck_for_s"] >= 3, "the move to be called stuck")
     cause = "open, and then nothing comes back"
-    assert cause in look()["likely_cause"] and cause in fleet.cli("migration", "explain", "vm")
-    assert "Needs attention: Moves are stuck" in fleet.cli("status")
+    assert cause in look()["likely_cause"] and cause in fleet.says("migration explain vm")
+    assert "Needs attention: Moves are stuck" in fleet.says("status")
     hole.end()
     soon(lambda: not fleet.concerns() and not look()["stuck_for_s"], "progress")
     fleet.verify("vm")
@@ -124,9 +141,9 @@ def renumber(host, address):
     restart()
 
 
-@managed
+@sandboxed
 def test_a_move_resumes_after_its_sources_address_has_changed():
-    fleet = Managed()
+    fleet = Fleet()
     fleet.create("vm", fleet.a, mib=64)
     look = fleet.split("vm", fleet.b, mbit=50)
     for address in ("10.0.1.99", fleet.a.place.address):
@@ -198,12 +215,14 @@ def test_a_crowd_whose_streams_hung_is_not_taken_for_an_overload():
         assert not move.outcome(bed.b)["last_report"].get("congested")
 
 
-@managed
+@sandboxed
 def test_a_host_behind_a_black_hole_is_still_heard():
     """Its reports are larger than the hole lets through."""
-    fleet = Managed()
+    fleet = Fleet()
     for number in range(12):
-        fleet.create(f"a-guest-with-a-long-name-{number}", fleet.a, mib=4, pattern="idle")
+        fleet.create(
+            f"a-guest-with-a-long-name-{number}", fleet.a, mib=4, workload={"pattern": "idle"}
+        )
     fleet.fault("black_hole", fleet.a.name, mtu=600)
     time.sleep(RESUME_LIMIT_S)
     for _ in range(20):

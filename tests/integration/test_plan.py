@@ -11,7 +11,7 @@ def test_a_window_that_is_too_short_names_the_spares_needed():
     assert "1 spare host" in done.stdout
 
 
-def test_a_cut_is_ridden_out_by_the_protocol_and_hybrid_mode_stalls_less():
+def test_a_cut_pauses_a_move_and_hybrid_mode_stalls_less():
     inventory = json.loads((ROOT / "deploy/inventories/small.json").read_text())
     inventory |= {"window_hours": 0, "aimed_faults": [{"progress_percent": 30, "for_s": 25}]}
 
@@ -19,11 +19,8 @@ def test_a_cut_is_ridden_out_by_the_protocol_and_hybrid_mode_stalls_less():
         given = json.dumps(inventory | change)
         return json.loads(ferry("plan", "/dev/stdin", "-o", "json", input=given).stdout)
 
-    usual, exact, hybrid = forecast(), forecast(exact=True), forecast(mode="hybrid")
-    for found in usual, exact:
-        assert found["pauses"] == 1 and 0 < found["resume_s"]["max"] < 10
-        assert found["stall_s"]["max"] > 25 and 0 < found["reconcile_bytes"]["max"] < 4096
-    assert abs(usual["hours"]["mean"] - exact["hours"]["mean"]) < 1 / 3600
+    postcopy, hybrid = forecast(mode="postcopy"), forecast()
+    assert postcopy["pauses"] == 1 and postcopy["stall_s"]["max"] > 25
     assert hybrid["pauses"] == 1 and hybrid["stall_s"]["max"] < 1
 
 

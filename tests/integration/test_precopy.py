@@ -1,5 +1,7 @@
 """Hybrid mode's further passes, and a guest's huge mappings after tracking and post-copy."""
 
+import time
+
 import pytest
 
 from tests.lab.run.mappings import huge_mapped_kib
@@ -24,6 +26,22 @@ def test_a_later_pass_survives(fault):
         bed.heal(bed.fault("crash", getattr(move, fault).name))
     if fault == "source":
         move.repeat_order()
+    move.completes()
+
+
+@pytest.mark.parametrize("pattern", ["zipf", "idle"])
+@sandboxed
+def test_a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits(pattern):
+    bed = Agents(hold=["half"])
+    move = bed.move(bed.boot(32, pattern=pattern, accesses_per_s=400), mode="HYBRID")
+    bed.reach("half")
+    bed.heal(bed.fault("crash", bed.a.name))
+    healed = time.time()
+    bed.release()
+    move.resumes(healed, after_epoch=1)
+    until(lambda: len(move.lines("another_pass", since=healed)) >= 2, "passes while it is held")
+    assert not move.lines("committed")
+    move.repeat_order()
     move.completes()
 
 

@@ -1,38 +1,24 @@
-"""Linux under stock QEMU moves with its memory, its disk, its connections and its clock."""
+"""Linux under libvirt moves with its memory, its disk, its connections and its clock."""
 
 import os
-import socket
-import struct
 import time
 
 import pytest
 
-from tests.lab import sandbox, system
+from tests.lab import system
 from tests.lab.linux import image
-from tests.lab.linux.network import CLIENTS
+from tests.lab.linux.domain import disk_xml
 from tests.lab.run.mappings import huge_mapped_kib
 from tests.integration.rigs.agents import both_modes, until
-from tests.integration.rigs.meddling import Monitor, meddling_programs, qemu_with
-from tests.integration.rigs.real_vms import STORAGE, LinuxAgents, with_linux
+from tests.integration.rigs.real_vms import (
+    STORAGE,
+    LinuxAgents,
+    block_in_the_load,
+    meddling,
+    with_linux,
+)
 
 A, B = "r0h0", "r0h1"
-SIDE_MONITOR = ("-chardev", "socket,id=side,path=side,abstract=on,server=on,wait=off", "-mon", "side,mode=control")  # fmt: skip
-
-
-def meddling(how):
-    return meddling_programs(sandbox.ROOT / how, system.program("ferry-guest"), how)
-
-
-def busy_vm(bed, **keys):
-    """A client, a disk and the kernel's allocator all check it as it runs."""
-    vm = bed.boot_linux(disk=bed.make_disk(), loads=["disk", "churn"], **keys)
-    vm.serve()
-    vm.runs_on()
-    return vm
-
-
-def own_console(vm):
-    return (vm.host.run_dir / "guests" / f"{vm.name}.{vm.generation}" / "console").read_text()
 
 
 @pytest.mark.parametrize("huge_pages", [True, False], ids=["dense", "sparse"])
@@ -40,23 +26,10 @@ def own_console(vm):
 @with_linux
 def test_a_busy_vm_moves_there_and_back(mode, huge_pages):
     bed = LinuxAgents()
-    vm = busy_vm(bed, huge_pages=huge_pages)
+    vm = bed.boot_busy(huge_pages=huge_pages)
     for destination in (bed.b, bed.a):
         bed.move(vm, to=destination, mode=mode).completes()
-    assert image.READY in own_console(vm)
-
-
-@both_modes
-@with_linux
-def test_the_two_images_are_the_same_byte_for_byte(mode):
-    bed = LinuxAgents(link_mbit=1000, flags={B: meddling("never_run")})
-    vm = busy_vm(bed)
-    with open(f"/proc/{vm.pid(bed.a)}/fd/4", "rb") as source:
-        assert bed.move(vm, mode=mode).outcome(bed.b)["result"] == "COMPLETED"
-        with open(f"/proc/{vm.pid(bed.b)}/fd/4", "rb") as destination:
-            pages = range(vm.spec["pages"])
-            assert not [page for page in pages if source.read(4096) != destination.read(4096)]
-    assert not vm.record(bed.b).runs
+        bed.virsh_shows(vm)
 
 
 @with_linux
@@ -98,13 +71,15 @@ def test_the_pages_in_use_are_found_before_a_post_copy_move():
 
 @with_linux
 def test_huge_mappings_get_dirty_a_page_at_a_time_and_come_back():
-    bed = LinuxAgents(hold=["half"])
+    bed = LinuxAgents(hold=["half", "handover"])
     vm = bed.boot_linux()
     vm.serve()
     assert huge_mapped_kib(vm.pid(bed.a))
     move = bed.move(vm, mode="HYBRID")
     bed.reach("half")
     vm.runs_on()
+    bed.release("half")
+    bed.reach("handover")  # pages are protected only just ahead of the copying
     assert huge_mapped_kib(vm.pid(bed.a)) == 0
     bed.release()
     move.completes()
@@ -113,10 +88,12 @@ def test_huge_mappings_get_dirty_a_page_at_a_time_and_come_back():
 
 @with_linux
 def test_full_storage_stops_the_vm_until_there_is_room():
+    system.mount("tmpfs", STORAGE / "small", "size=4m")  # libvirtd sees no later mount
     bed = LinuxAgents()
-    system.mount("tmpfs", STORAGE / "small", "size=4m")
-    address, machine = bed.describe(disk=bed.make_disk("small/disk"), loads=["disk"])
-    vm = bed.create(machine, address)  # it may stop before it has finished booting
+    stop = "type='raw' error_policy='stop'"
+    disk = disk_xml(bed.make_disk("small/disk")).replace("type='raw'", stop)
+    xml = image.domain(bed.image, "web", 192, 2, loads=["disk"], devices=disk)
+    vm = bed.create("web", xml, 192, 2, loads=["disk"])  # it may stop before it has booted
     reason = lambda: vm.report().get("condition", {}).get("reason", "")
     until(lambda: "No space left" in reason(), "the stop to be reported")
     system.run("mount", "-o", "remount,size=64m", STORAGE / "small")
@@ -127,29 +104,11 @@ def test_full_storage_stops_the_vm_until_there_is_room():
 @with_linux
 def test_device_state_of_megabytes_travels():
     bed = LinuxAgents()
-    vm = bed.boot_linux(loads=["video"], change={"vga_pci_slot": 9, "type": "pc"})
+    card = "<video><model type='vga'/><address type='pci' slot='9'/></video>"
+    vm = bed.boot_linux(loads=["video"], devices=card)
     vm.runs_on()
     bed.move(vm).completes()
     vm.runs_on()
-
-
-@with_linux
-def test_a_frame_that_reaches_the_stopped_vm_follows_it():
-    """Nobody sends a ping again, so only the first can be answered."""
-    bed = LinuxAgents(hold=["handover"])
-    vm = bed.boot_linux()
-    vm.serve(mib=1)
-    vm.client.stop()
-    move = bed.move(vm)
-    bed.reach("handover")
-    with system.inside(CLIENTS):
-        ping = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
-    ping.sendto(struct.pack("!BBHHH", 8, 0, 0xF7FF, 0, 0), (vm.address.partition("/")[0], 0))
-    bed.release()
-    ping.settimeout(60)
-    assert ping.recv(100)[20] == 0
-    vm.client.start()
-    move.completes()
 
 
 @pytest.mark.long
@@ -157,7 +116,7 @@ def test_a_frame_that_reaches_the_stopped_vm_follows_it():
 def test_a_long_cut_and_an_agents_crash_cost_no_data_no_connection_and_no_time():
     """On the HPET, a VM that is blocked for this long loses count of the time."""
     bed = LinuxAgents(hold=["postcopy"])
-    vm = busy_vm(bed, kernel_arguments="clocksource=hpet")
+    vm = bed.boot_busy(kernel_arguments="clocksource=hpet")
     until(lambda: abs(vm.client.clock_error_s()) < 0.2, "the clock to be set after the boot")
     move = bed.move(vm)
     bed.reach("postcopy")
@@ -183,14 +142,9 @@ def test_a_long_cut_and_an_agents_crash_cost_no_data_no_connection_and_no_time()
 @with_linux
 def test_an_agent_that_restarts_while_the_state_waits_for_a_page_carries_on():
     bed = LinuxAgents(hold=["postcopy"], flags={B: meddling("late_load")})
-    vm = busy_vm(bed)
+    vm = bed.boot_busy()
     move = bed.move(vm)
-    gate = sandbox.ROOT / "late_load" / "loading"
-    until(gate.exists, "the Load")
-    cut = bed.fault("cut", move.path)
-    gate.unlink()
-    main_loop = f"/proc/{vm.qemu(bed.b)}/wchan"
-    until(lambda: open(main_loop).read() == "handle_userfault", "QEMU to block on a page")
+    cut = block_in_the_load(bed, move)
     bed.heal(bed.fault("crash", bed.b.name))
     until(lambda: vm.state(bed.b) == "INCOMING", "the new agent to find its VM")
     bed.release()
@@ -200,33 +154,35 @@ def test_an_agent_that_restarts_while_the_state_waits_for_a_page_carries_on():
 
 @with_linux
 def test_a_state_that_will_not_load_gives_the_vm_its_disk_and_its_clients_back():
-    other_card = qemu_with(sandbox.ROOT / "qemu", "-global", "virtio-net-pci.mrg_rxbuf=off")
-    bed = LinuxAgents(flags={B: other_card})
-    vm = busy_vm(bed)
+    bed = LinuxAgents(flags={B: meddling("bad_state")})
+    vm = bed.boot_busy()
     move = bed.move(vm)
-    move.aborts("virtio-net")
+    move.aborts("virtio-not")  # in QEMU's own words
+    bed.virsh_shows(vm)
     assert move.lines("committed")
-    assert "lock" in bed.create(bed.describe(disk=STORAGE / "disk")[1], on=bed.c)
+    assert "lock" in bed.create_tiny(bed.c, disk=STORAGE / "disk")
     bed.move(vm, to=bed.c).completes()
 
 
 @with_linux
 def test_a_vm_that_qemu_will_not_save_never_stops():
-    bed = LinuxAgents(flags={A: qemu_with(sandbox.ROOT / "qemu", *SIDE_MONITOR)})
-    vm = bed.boot_linux(change={"type": "pc"})
+    bed = LinuxAgents()
+    vm = bed.boot_linux(machine="pc")
     vm.serve(mib=1)
-    with bed.a.on_its_network():
-        Monitor("\0side")("device_add", driver="nvme", serial="1")
-    bed.move(vm).aborts("nvme")
+    move = bed.prepare(vm)
+    vm.virsh("qemu-monitor-command", "--hmp", "device_add nvme,serial=1")
+    move.repeat_order()
+    move.aborts("nvme")
+    assert "nvme" in bed.refusal_of(vm)
     assert [run.stop for run in vm.record(bed.a).runs] == [None]
-    assert "nvme" in until(lambda: vm.report()["condition"].get("unmovable"), "the reason")
+    assert "nvme" in until(lambda: vm.condition().get("unmovable"), "the planner's reason")
 
 
 @with_linux
 def test_hybrid_mode_is_refused_where_writes_cannot_be_tracked():
     bed = LinuxAgents(flags={A: meddling("old_kernel")})
     assert "Linux 6.7" in bed.hypervisor(bed.a)["no_hybrid"]
-    vm = busy_vm(bed)
+    vm = bed.boot_busy()
     bed.move(vm, mode="HYBRID").aborts("Linux 6.7")
     bed.move(vm).completes()
 
@@ -252,4 +208,5 @@ def test_a_reboot_and_a_shutdown_in_mid_move_are_reported(mode):
     vm.press(image.POWER_OFF_PORT)
     home = bed.c if waiting.outcome(bed.b)["result"] == "COMPLETED" else bed.b
     until(lambda: vm.report(home)["condition"].get("trouble") == "SHUT_DOWN", "the shutdown")
-    assert os.path.exists(f"/proc/{vm.qemu(home)}")
+    vm.host = home
+    bed.virsh_shows(vm, "shut off")

@@ -14,31 +14,34 @@ from tests.integration.rigs.rolling import ROLL, Fleet, with_rules
 @sandboxed
 def test_firmware_that_kills_guests_costs_only_the_canarys_and_halts_every_cell():
     fleet = Fleet("kills_guests", racks=2, racks_per_cell=1)
-    fleet.submit(ROLL | {"soak_s": 60})
-    job = fleet.halts("guests were lost")
+    fleet.submit(ROLL | {"soak_s": 60, "max_hosts_down": 6})
+    job = fleet.halts("was lost on it")
     (canary,) = fleet.patched()
     assert [failure["host"] for failure in job["failures"]] == [canary]
     until(lambda: not fleet.moves("&active=true"), "the moves to end")
     lost = fleet.api.items("/v1/vms", "&state=lost")
     assert {vm["host"] for vm in lost} == {canary} and len(lost) <= 4  # all that one host had
-    events = lambda: fleet.api.get("/v1/events?kind=job&state=paused")["items"]
-    until(lambda: {event["cell"] for event in events()} == {"cell0", "cell1"}, "both to halt")
+    events = lambda: fleet.api.get("/v1/events?kind=job&state=held")["items"]
+    until(lambda: {event["cell"] for event in events()} == {"cell0", "cell1"}, "both to stop")
     assert not fleet.moves("&cell=cell1")
 
     status, answer = fleet.api.call("POST", f"{fleet.job_path}/resume")
     assert status == 409 and "retry or skip" in answer["error"]
-    fleet.firmware = None
+    fleet.use_firmware(None)
     fleet.must(f"host skip {canary}")
     fleet.must(f"job change {fleet.job_id} --soak-s 1")
     fleet.must(f"job resume {fleet.job_id}")
-    fleet.ends()
+    fleet.ends("failed")
+    job = fleet.api.get(fleet.job_path)
+    assert job["vms"]["lost"] == len(fleet.api.items("/v1/vms", "&state=lost")) > 0
+    assert job["vms"]["waiting"] == job["vms"]["sick"] == 0
     assert sorted(fleet.patched()) == sorted(fleet.hosts)
 
 
 @sandboxed
 def test_firmware_that_hangs_guests_does_not_pass_its_canary():
     fleet = Fleet()
-    fleet.submit(ROLL | {"soak_s": 20})
+    fleet.submit(ROLL | {"soak_s": 20, "patch_deadline_s": 25})
     fleet.await_job(lambda job: job["canary"]["state"] == "soaking")
     (canary,) = fleet.patched()
     running = {vm["id"] for vm in fleet.api.items("/v1/vms", f"&state=running&host={canary}")}
@@ -61,10 +64,10 @@ def test_a_host_that_never_returns_halts_the_roll_at_its_deadline():
 @sandboxed
 def test_a_patch_that_fails_and_then_a_bad_health_are_each_retried():
     well = sandbox.ROOT / "well"
-    fleet = Fleet("fails", {"health-command": f"test -e {well} && true"})
+    fleet = Fleet("keeps_old_level", {"health-command": f"test -e {well} && true"})
     fleet.submit(ROLL | {"soak_s": 0})
     canary = fleet.halts("came back at level")["failures"][0]["host"]
-    fleet.firmware = None
+    fleet.use_firmware(None)
     fleet.must(f"host retry {canary}")
     fleet.must(f"job resume {fleet.job_id}")
     fleet.halts("health command failed")
@@ -109,7 +112,7 @@ def test_a_move_is_aborted_and_another_is_sped_up_in_flight():
     fleet.submit({"kind": "migrate", "vm": "vm", "mode": "hybrid", "bandwidth_mbit": 2})
     (move,) = until(lambda: [m for m in fleet.moves() if m["bytes_done"]], "the pre-copy")
     assert "pre-copy" in fleet.must("migrations")
-    fleet.must(f"migration abort {move['id']}")
+    fleet.must(f"migration abort {move['vm']}")
     fleet.ends("cancelled")
 
     fleet.submit({"kind": "migrate", "vm": "vm", "bandwidth_mbit": 1})  # over eight minutes
@@ -196,7 +199,7 @@ def test_a_running_jobs_ceiling_is_raised_and_lowered():
 
 
 @sandboxed
-def test_failing_moves_make_one_job_stuck_and_halt_another():
+def test_failing_moves_make_a_job_stuck_and_cost_no_host():
     gate = sandbox.ROOT / "gate"
     fleet = Fleet(flags={"before-move-command": f"test -e {gate} && true", "stuck-after-s": 2})
     fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
@@ -206,32 +209,28 @@ def test_failing_moves_make_one_job_stuck_and_halt_another():
     fleet.must(f"job cancel {fleet.job_id}")
     fleet.ends("cancelled")
 
-    fleet.submit(ROLL | {"soak_s": 0, "max_failed_moves": 2})
-    fleet.halts("moves keep failing")
-    assert "no more guests" not in fleet.ferry("status").stdout  # the fault is the command's
+    fleet.submit(ROLL | {"soak_s": 0})
+    assert not fleet.await_job(lambda job: job.get("stuck")).get("failures")
+    assert not fleet.patched()
     gate.touch()
-    fleet.must(f"job resume {fleet.job_id}")
     fleet.ends()
 
 
 @sandboxed
-def test_a_host_on_which_guests_die_is_barred_until_it_is_uncordoned():
+def test_a_host_on_which_guests_die_gets_no_more_though_the_roll_tolerates_it():
     fleet = Fleet(guests=3)
-    fleet.submit(ROLL | {"max_lost_guests": 9, "not_before": time.time() + 3600})
+    fleet.submit(ROLL | {"max_failed_hosts": 1, "not_before": time.time() + 3600})
     fleet.b.kill_guest()
-    fleet.needs_attention("Hosts are given no more guests")
-    assert "3 guests died on it" in fleet.must(f"host show {fleet.b.name}")
+    assert not fleet.await_job(lambda job: job.get("failures"))["halted"]
+    assert "was lost on it" in fleet.must(f"host show {fleet.b.name}")
     fleet.must(f"evacuate {fleet.a.name} --urgent")
     assert {move["destination"] for move in fleet.moves()} == {fleet.c.name}
     fleet.must(f"host uncordon {fleet.b.name}")
-    until(
-        lambda: "Hosts are given no more guests" not in fleet.ferry("status").stdout,
-        "the bar to be lifted",
-    )
+    until(lambda: fleet.api.get(f"/v1/hosts/{fleet.b.name}")["state"] == "in_service", "its return")
 
 
 @sandboxed
-def test_a_host_that_refuses_guest_after_guest_is_barred():
+def test_a_host_that_refuses_guest_after_guest_does_not_stop_an_evacuation():
     fleet = Fleet(guests=0)
     for number in range(4):
         fleet.create(f"vm{number}", fleet.a)
@@ -240,10 +239,9 @@ def test_a_host_that_refuses_guest_after_guest_is_barred():
     fleet.b.flags["guest-program"] = "/bin/false"
     fleet.heal(fault)
     until(lambda: fleet.api.get(f"/v1/hosts/{fleet.b.name}")["reachable"], "the host's return")
-    request = {"kind": "evacuate", "hosts": [fleet.a.name], "max_host_failures": 3}
-    fleet.submit(request | {"destination_selector": "disk=hdd"})
-    fleet.needs_attention("Hosts are given no more guests")
-    assert "3 moves to it failed in a row" in fleet.must(f"host show {fleet.b.name}")
+    fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
+    fleet.ends()
+    assert fleet.moves("&state=aborted") and len(fleet.c.guests()) == 5
 
 
 class GrowingFleet(Fleet):
@@ -278,9 +276,9 @@ def test_there_is_still_one_canary_when_the_first_cell_is_patched_already():
     fleet = Fleet(racks=3, racks_per_cell=1, hosts_per_rack=2, guests=1)
     fleet.submit(ROLL | {"hosts": ["r0"], "soak_s": 0})
     fleet.ends()
-    fleet.firmware = "kills_guests"
-    fleet.submit(ROLL | {"soak_s": 60})
-    fleet.halts("guests were lost")
+    fleet.use_firmware("kills_guests")
+    fleet.submit(ROLL | {"soak_s": 60, "max_hosts_down": 6})
+    fleet.halts("was lost on it")
     assert len(fleet.patched()) == 2 + 1
 
 
@@ -289,8 +287,8 @@ def test_a_canary_that_had_no_guest_to_carry_does_not_pass_for_other_cells():
     fleet = Fleet("kills_guests", racks=2, racks_per_cell=1, guests=0)
     for host in fleet.topology.racks["r1"]:
         fleet.create(f"on-{host}", fleet.hosts[host])
-    fleet.submit(ROLL | {"soak_s": 8})
-    fleet.halts("guests were lost")
+    fleet.submit(ROLL | {"soak_s": 8, "max_hosts_down": 6})
+    fleet.halts("was lost on it")
     assert len([host for host in fleet.patched() if host.startswith("r1")]) == 1
 
 

@@ -41,7 +41,7 @@ def connect(host, port):
 
 
 def fill(folder):
-    with contextlib.suppress(OSError), open(folder / "filler", "wb", buffering=0) as filler:
+    with contextlib.suppress(OSError), open(folder / "filler", "ab", buffering=0) as filler:
         while True:
             filler.write(bytes(1 << 20))
     return folder / "filler"
@@ -165,8 +165,11 @@ def test_an_empty_guest_leaves_a_full_tmpfs():
     bed = Agents(link_mbit=0, start=False)
     folder = give_small_tmpfs(bed.a)
     bed.start_agents()
+    filler = fill(folder)
+    os.truncate(filler, filler.stat().st_size - (2 << 20))  # room for a control block
+    vm = bed.boot(64, pattern="idle", zero_percent=100)
     fill(folder)
-    move = bed.move(bed.boot(64, pattern="idle", zero_percent=100))
+    move = bed.move(vm)
     assert move.outcome(bed.a)["result"] == "COMPLETED"
     move.completes()
 

@@ -39,7 +39,7 @@ class Receiver(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def check_webhooks():
+def start_fleet():
     fleet = Deployment(Fleet(racks=1, hosts_per_rack=3, host_memory_mib=128, controllers=3))
     place = fleet.topology.hosts["r0h2"]
     with system.inside(place.name):
@@ -52,8 +52,13 @@ def check_webhooks():
         controller.flags["webhooks"] = file
     os.environ["no_proxy"] = "*"
     fleet.start()
-    api = fleet.api
     system.wait_until(lambda: Receiver.taken["/all"], "the first events")
+    return fleet
+
+
+def check_webhooks():
+    fleet = start_fleet()
+    api = fleet.api
 
     Receiver.working = False
     api.insist("POST", "/v1/vms", {"id": "db", "host": "r0h0", "memory_mib": 16})
@@ -75,3 +80,25 @@ def check_webhooks():
 
 def test_events_are_posted_through_a_receivers_outage_and_the_senders_crash():
     sandbox.run(check_webhooks)
+
+
+def check_store_outage():
+    def states():
+        concerns = (event for event in Receiver.taken["/all"] if event["kind"] == "concern")
+        about_it = (event for event in concerns if event["concern"]["kind"] == "store_unreachable")
+        return {(event["controller"], event["state"]) for event in about_it}
+
+    fleet = start_fleet()
+    for controller in fleet.controllers.values():
+        controller.stop_store()
+    critical = {(name, "critical") for name in fleet.controllers}
+    system.wait_until(lambda: critical <= states(), "each to post the outage", 120)
+    for controller in fleet.controllers.values():
+        controller.boot()
+    cleared = {(name, "cleared") for name in fleet.controllers}
+    system.wait_until(lambda: cleared <= states(), "each to post its end", 120)
+
+
+@pytest.mark.long
+def test_an_outage_of_the_store_is_posted_without_the_store():
+    sandbox.run(check_store_outage)

@@ -2,8 +2,11 @@
 
 import argparse
 import json
+import shutil
 import signal
 import sys
+import tempfile
+from functools import partial
 from pathlib import Path
 
 from tests.lab import sandbox, system
@@ -14,7 +17,7 @@ from tests.lab.draw import page
 from tests.lab.errors import LabError
 from tests.lab.linux import image
 from tests.lab.plan import Plan
-from tests.lab.plan.scenario import FAULT_KEYS, MODES
+from tests.lab.plan.scenario import FAULT_KEYS, FLAWS, MODES
 from tests.lab.records import Records
 from tests.lab.run import interactive
 from tests.lab.run.dashboard_proxy import DashboardProxy
@@ -39,8 +42,8 @@ _FAULT_OPTIONS = {
 }
 
 
-def _runnable_plan(path, seed=None, mode=None):
-    plan = Plan.load(path, seed, mode)
+def _runnable_plan(path, seed=None, mode=None, flaw=None):
+    plan = Plan.load(path, seed, mode, flaw)
     report.require_known_paths(plan.scenario.expect)
     plan.require_memory()
     for name in ("ip", "tc", "nft", "ss", "etcd"):
@@ -74,16 +77,28 @@ def _prepare_outputs(options):
     return keep
 
 
-def run(options):
-    plan = _runnable_plan(options.scenario, options.seed, options.mode)
+def _run_and_judge(options, make_runner, arguments, judge):
+    """The records of a run that fails are always kept, since it may not fail again."""
     keep, dashboard_proxy = _prepare_outputs(options), DashboardProxy()
 
-    def run_and_judge():
-        runner = Runner(plan, keep, Narrator(), dashboard_proxy)
-        runner.run()
-        return report.make(runner.records)
+    def in_sandbox():
+        runner, found = make_runner(keep, Narrator(), dashboard_proxy), {"ok": False}
+        try:
+            runner.run(*arguments)
+            found = judge(runner.records)
+        finally:
+            if not found["ok"] and not keep:
+                folder = tempfile.mkdtemp(prefix="ferry-records-")
+                shutil.copytree(runner.records.folder, folder, dirs_exist_ok=True)
+                print(f"lab: the records are in {folder}", file=sys.stderr)
+        return found
 
-    return _conclude(sandbox.run(run_and_judge), options.report)
+    return _conclude(sandbox.run(in_sandbox), options.report)
+
+
+def run(options):
+    plan = _runnable_plan(options.scenario, options.seed, options.mode, options.firmware)
+    return _run_and_judge(options, partial(Runner, plan), (), report.make)
 
 
 def demonstrate(options):
@@ -93,14 +108,7 @@ def demonstrate(options):
 
 def chaos(options):
     plan = _runnable_plan(CHAOS_OF_LINUX if options.linux else CHAOS, options.seed)
-    keep, dashboard_proxy = _prepare_outputs(options), DashboardProxy()
-
-    def run_and_judge():
-        runner = ChaosRunner(plan, keep, Narrator(), dashboard_proxy)
-        runner.run(options.minutes)
-        return chaos_report.make(runner.records)
-
-    return _conclude(sandbox.run(run_and_judge), options.report)
+    return _run_and_judge(options, partial(ChaosRunner, plan), [options.minutes], chaos_report.make)
 
 
 def check(options):
@@ -116,7 +124,7 @@ def draw(options):
 
 
 def up(options):
-    print(interactive.up(_runnable_plan(options.scenario), options.name))
+    print(interactive.up(_runnable_plan(options.scenario, flaw=options.firmware), options.name))
 
 
 def down(options):
@@ -162,6 +170,9 @@ def _parser():
 
     starting = command("up", up, "start a scenario's fleet and guests, and leave them running")
     starting.add_argument("scenario", type=Path, nargs="?", default=DEMO)
+    for each in (running, starting):
+        each.add_argument("--firmware", choices=FLAWS, help="the flaw of what a roll flashes")
+    demo.set_defaults(firmware=None)
     breaking = command("fault", fault, "do a fault to a running fleet, or `heal` all of them")
     breaking.add_argument("do", choices=(*FAULT_KEYS, "heal"))
     breaking.add_argument("target", nargs="?", help="as in a scenario: r0, r0h1, leader, migration")

@@ -42,7 +42,7 @@ def build(*targets):
 def simulate(bug):
     """The check that fails first, or None."""
     if not bug.in_simulator:
-        return "(not in the code that it runs)"
+        return "(out of its reach)"
     build("ferry-sim")
     command = [
         BUILD / "bin" / "ferry-sim",
@@ -73,6 +73,23 @@ def run_lab(programs, mode, scenario):
     return objections[0].partition(":")[0] if objections else None
 
 
+def run_test(programs, test):
+    """The test's name if it fails, or None."""
+    command = [sys.executable, "-m", "pytest", f"tests/integration/{test}"]
+    environment = os.environ | {"FERRY_BIN": str(programs)}
+    run = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True)
+    if run.returncode not in (0, 1):
+        raise RuntimeError(f"{test} could not run: {run.stdout}")
+    return f"`{test.partition('::')[2]}`" if run.returncode else None
+
+
+def trial_of(bug):
+    """A function and its arguments but the first, if the bug is to be caught on real processes."""
+    if bug.test:
+        return run_test, bug.test
+    return bug.lab_mode and (run_lab, bug.lab_mode, bug.lab_scenario)
+
+
 def set_programs_aside(bug):
     build("programs")
     programs = SCRATCH / bug.name
@@ -90,9 +107,8 @@ def main():
     # The unmodified code must pass, or a failure with a bug in it would prove nothing.
     sound = Bug("none", "the unmodified code", [])
     make_tree(sound)
-    runs = {(bug.lab_mode, bug.lab_scenario) for bug in bugs if bug.lab_mode}
-    for mode, scenario in [] if options.no_lab else runs:
-        if objection := run_lab(set_programs_aside(sound), mode, scenario):
+    for run, *arguments in [] if options.no_lab else set(map(trial_of, bugs)) - {None}:
+        if objection := run(set_programs_aside(sound), *arguments):
             sys.exit(f"The lab fails on the unmodified code: {objection}")
 
     rows = []
@@ -100,8 +116,9 @@ def main():
         for bug in bugs:
             make_tree(bug)
             lab = None
-            if bug.lab_mode and not options.no_lab:
-                lab = labs.submit(run_lab, set_programs_aside(bug), bug.lab_mode, bug.lab_scenario)
+            if trial_of(bug) and not options.no_lab:
+                run, *arguments = trial_of(bug)
+                lab = labs.submit(run, set_programs_aside(bug), *arguments)
             rows.append((bug, simulate(bug), lab))
             print(f"{bug.name}: {rows[-1][1]}", file=sys.stderr)
 

@@ -13,7 +13,8 @@ class Bug:
     edits: list[tuple[str, str, str]]  # file, old text, new text
     lab_mode: str | None = None  # if it is also to be caught on real processes
     lab_scenario: str = "scenario"  # in this folder
-    in_simulator: bool = True  # false if it is in code that only real processes run
+    test: str | None = None  # the test in tests/integration that must catch it, as FILE::NAME
+    in_simulator: bool = True  # false if only real processes meet it
 
 
 def core(file, old, new):
@@ -258,6 +259,45 @@ BUGS = [
         in_simulator=False,
     ),
     Bug(
+        "vcpu-not-woken",
+        "after a heal, the page that a running vCPU waited for is installed, and not mapped",
+        [
+            core(
+                "destination_transfer.cc",
+                "if (!to_map.empty()) emit",
+                "if (!to_map.empty() && (epoch().value == 1 || phase() != DestinationPhase::kStarted)) "
+                "emit",
+            )
+        ],
+    ),
+    Bug(
+        "earlier-proof",
+        "the proof of a guest's previous move frees the image of this one",
+        [
+            core(
+                "source.cc",
+                "if (!wire::opens(proof, record_.lock.view())) return",
+                "if (!wire::opens(proof, record_.lock.view()) && "
+                "!(proof.size() == 32 && record_.earlier_proofs.view().ends_with(proof))) return",
+            )
+        ],
+        test="test_false_completions.py::test_the_proof_of_an_earlier_move_frees_no_later_image",
+        in_simulator=False,
+    ),
+    Bug(
+        "leaderless-budget",
+        "a cell that is between two leaders is taken to hold no place in any budget",
+        [
+            (
+                "src/programs/controller/cells/budget_broker.cc",
+                "answers.empty() || std::ranges::any_of(answers, &Answer::has_error)",
+                "answers.empty()",
+            )
+        ],
+        test="test_budgets.py::test_a_budget_holds_while_one_cell_has_no_leader",
+        in_simulator=False,
+    ),
+    Bug(
         "forgetful-ledger",
         "answers that were lost in a cut are taken as installed",
         [core("page_server.cc", "unsettled_.erase(id);", "settle(id);")],
@@ -284,6 +324,21 @@ BUGS = [
         ],
     ),
     Bug(
+        "image-dies-with-both",
+        "a new agent frees a handed-over image whose process is dead",
+        [host("host_guests.cc", "(!found || guest->open_image())", "!found")],
+    ),
+    Bug(
+        "copies-without-dirty-bits",
+        "an image that has lost its dirty bits still vouches for its provisional copies",
+        [host("host_guests.cc", "guest->clear_copied();", "")],
+    ),
+    Bug(
+        "room-before-memory",
+        "a guest is launched while its room is still being freed",
+        [host("host_guests.cc", "if (machine_.pages_held() > state_.memory_pages()) return;", "")],
+    ),
+    Bug(
         "cordon-tried-once",
         "a cordon that met a full disk is never recorded",
         [host("host.cc", "state_.record_service();", "")],
@@ -291,46 +346,79 @@ BUGS = [
     Bug(
         "silence-is-death",
         "the controller takes a silent host for a dead one",
-        [fleet("observer.cc", "power != Power::kOff", "power == Power::kUnknown")],
+        [fleet("observe/observer.cc", "power != Power::kOff", "power == Power::kUnknown")],
         "postcopy",
     ),
     Bug(
         "no-resync",
         "a guest that an old record places on a dead host is lost at once",
         [
+            fleet("status/judge_guests.cc", "model_.cell->resynced ||", "model_.cell->ready ||"),
             fleet(
-                "judge_guests.cc",
-                "(model_.cell->resynced && model_.cell->hosts_are_listed);",
-                "model_.cell->ready;",
+                "observe/observer.cc",
+                "cell.resynced == before.resynced",
+                "cell.ready == before.ready",
             ),
-            fleet("observer.cc", "cell.resynced == before.resynced", "cell.ready == before.ready"),
         ],
     ),
     Bug(
         "resync-from-memory",
         "a resync of the hosts that happen to be remembered proves a loss",
-        [fleet("judge_guests.cc", "resynced && model_.cell->hosts_are_listed", "resynced")],
+        [fleet("observe/observer.cc", "seen.listed || seen.in_store", "seen.in_store")],
     ),
     Bug(
         "dead-for-ever",
         "a stored declaration of death is taken to be about every boot of its host",
-        [fleet("observer.cc", "Liveness(RememberedDead{})", "Liveness(DeclaredDead{})")],
+        [fleet("observe/observer.cc", "liveness = RememberedDead{}", "liveness = DeclaredDead{}")],
     ),
     Bug(
         "any-attempt",
         "a move is called completed if its guest reached its destination by any move",
-        [fleet("judge_guests.cc", "place.arrived_by != migration.id", "false")],
+        [fleet("status/judge_guests.cc", "place.arrived_by != migration.id", "false")],
+    ),
+    Bug(
+        "believes-anybody",
+        "a host is believed about a guest that it is not party to",
+        [
+            fleet(
+                "observe/observer_claims.cc",
+                "!observed(vm).is_tracked && observed(vm).claims.empty()",
+                "true",
+            )
+        ],
+    ),
+    Bug(
+        "late-is-lying",
+        "a source's late report, from before it handed over, is taken for a second claim",
+        [
+            fleet(
+                "observe/observer_claims.cc",
+                "!copy.is_live || copy.host ==",
+                "!runs(copy.state) || copy.host ==",
+            )
+        ],
+    ),
+    Bug(
+        "empty-canary",
+        "a patched host passes its soak empty, though guests wait to be moved",
+        [
+            fleet(
+                "jobs/health.cc",
+                "!counts && guests_may_come",
+                "!counts && guests_may_come && false",
+            )
+        ],
     ),
     Bug(
         "safe-too-soon",
         "a host is called safe to reboot while it still serves pages",
         [
             fleet(
-                "judge_hosts.cc",
-                "when(report.safe_to_reboot(), kSaysSafe)",
-                "when(report.cordoned() && host.vms->empty(), kSaysSafe)",
+                "status/judge_hosts.cc",
+                "seen.connected && status.says_safe",
+                "seen.connected && report.cordoned() && host.vms->empty()",
             ),
-            fleet("reconciler.cc", "host.report->safe_to_reboot()", "true"),
+            fleet("status/reconciler.cc", "host.report->safe_to_reboot()", "true"),
         ],
         "postcopy",
     ),

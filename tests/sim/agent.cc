@@ -7,17 +7,19 @@ namespace ferry::sim {
 
 Agent::Agent(World& world, sim::Machine& machine)
     : world_(world), machine_(machine), host_(*this, open_state(), machine.saved_outcomes()) {
-  std::erase_if(machine_.guests, [this](const auto& entry) {
-    Guest& guest = *entry.second;
-    if (guest.process.alive()) {
-      host_.adopt(std::make_shared<Tenant>(world_, machine_, guest, /*found=*/true),
-                  guest.tombstone);
-    } else {
-      host_.bury(guest.tombstone);
-    }
-    return !guest.process.alive();
-  });
+  for (const auto& [key, guest] : machine_.guests) {
+    const auto tenant = std::make_shared<Tenant>(world_, machine_, *guest, /*found=*/true);
+    host_.adopt(tenant, guest->tombstone);
+  }
   after(0ns, [this] { tick(); });
+}
+
+void Agent::notice_deaths() {
+  for (const auto& [key, guest] : std::map(machine_.guests)) {
+    if (guest->process.alive()) continue;
+    if (guest->has_image()) world_.reach("agent found an image without its process");
+    on_exit(*guest);
+  }
 }
 
 host::State Agent::open_state() {
@@ -29,7 +31,9 @@ host::State Agent::open_state() {
   description.set_fallback_bulk_mbit(100);
   description.set_fallback_rack_bulk_mbit(100);
   description.set_memory_pages(machine_.memory_pages);
+  if (world_.mix.bad_firmware) description.add_labels("hardware=" + machine_.hardware());
   description.set_patch_level(machine_.patch_level);
+  description.set_stays_closed(machine_.closed);
   const bool rebooted = machine_.state.incarnation() == 0;
   return *host::State::open(*this, description,
                             rebooted ? std::nullopt : std::optional(machine_.state));
@@ -108,6 +112,10 @@ bool Agent::save_state(const wire::Report& state) {
   return machine_.write([&] { machine_.state = state; });
 }
 
+void Agent::save_closed(bool closed) {
+  machine_.record([&] { machine_.closed = closed; });
+}
+
 void Agent::save_outcome(const wire::Outcome& outcome) {
   machine_.write([&] { machine_.save(outcome); });
 }
@@ -126,9 +134,11 @@ Result<host::GuestPtr> Agent::make_stand_in(const wire::VmSpec& spec, Generation
   return reserve(spec, generation);
 }
 
-bool Agent::serves(const Guest& guest) const {
-  const auto found = host_.guests().find({VmId(guest.spec.vm()), Generation(guest.generation)});
-  return found != host_.guests().end() && found->second->stage() != host::Guest::Stage::kFound;
+uint64_t Agent::pages_held() const {
+  uint64_t pages = machine_.pages_being_freed;
+  for (const auto& [key, guest] : host_.guests()) pages += guest->spec().pages();
+  if (pages > machine_.memory_pages) world_.reach("waited for memory to be freed");
+  return pages;
 }
 
 void Agent::on_exit(Guest& guest) {
@@ -146,7 +156,7 @@ std::shared_ptr<Inbound> Agent::make_inbound(Guest& guest) {
   return inbounds_.emplace_back(std::make_shared<Inbound>(world_, machine_, guest));
 }
 
-Socket& Agent::accept_lane(sim::Machine& caller, migration::Path path) {
+Socket& Agent::accept_lane(sim::Machine& caller, transport::Path path) {
   Socket& theirs = world_.network.connect(Socket::Use::kLane, caller.node, caller.process,
                                           machine_.node, machine_.process, path);
   theirs.peer().on_packet = [this, &socket = theirs.peer()](const Packet& packet) {
@@ -158,7 +168,7 @@ Socket& Agent::accept_lane(sim::Machine& caller, migration::Path path) {
 
 void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
   if (frame.message.has_ping()) {
-    return socket.send(Parcel{{frame.epoch, migration::pong_for(frame.message.ping())}});
+    return socket.send(Parcel{{frame.epoch, transport::pong_for(frame.message.ping())}});
   }
   socket.on_packet = [](Packet&) {};
   const auto [source, source_gone] = host_.switchboard().route(frame.message.hello());

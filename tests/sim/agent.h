@@ -14,9 +14,9 @@ class Agent final : public host::Machine {
 
   host::Host& host() { return host_; }
   // Gives the caller's end of a new connection.
-  Socket& accept_lane(sim::Machine& caller, migration::Path path);
-  // Whether it has taken charge of the guest's image.
-  bool serves(const Guest& guest) const;
+  Socket& accept_lane(sim::Machine& caller, transport::Path path);
+  // Call once at the start, for the guests that died while there was no agent.
+  void notice_deaths();
   void on_exit(Guest& guest);
   std::shared_ptr<Outbound> make_outbound(Guest& guest);
   std::shared_ptr<Inbound> make_inbound(Guest& guest);
@@ -32,8 +32,10 @@ class Agent final : public host::Machine {
   void publish(wire::Report report) override;
   void note(Level level, std::string_view event, const LogFields& fields) override;
   bool save_state(const wire::Report& state) override;
+  void save_closed(bool closed) override;
   void save_outcome(const wire::Outcome& outcome) override;
   void erase_outcome(const std::string& id) override;
+  uint64_t pages_held() const override;
   Result<host::GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override;
   Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 

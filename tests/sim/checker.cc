@@ -17,11 +17,7 @@ constexpr std::string_view kNoGuess = "promise 5: no guessed memory";
 constexpr std::string_view kNoFalseLoss = "no false loss";
 constexpr std::string_view kTrueOutcome = "true outcome";
 
-bool has_committed(const Guest& guest) {
-  const SourcePhase phase = guest.block.outbound.phase;
-  return phase == SourcePhase::kCommitted || phase == SourcePhase::kCompleted ||
-         phase == SourcePhase::kKept;
-}
+bool has_committed(const Guest& guest) { return guest.is_handed_over(); }
 
 bool is_started(DestinationPhase phase) {
   return phase == DestinationPhase::kStarted || phase == DestinationPhase::kFinished ||
@@ -111,6 +107,8 @@ void Checker::on_install(const Guest& guest, PageRange range, Epoch admitted_in)
 void Checker::on_source_step(const Guest& guest) {
   Vm& vm = vm_of(guest);
   if (!has_committed(guest)) {
+    // A refusal may give back a guest whose process has died.
+    vm.doomed |= &guest == vm.owner && !guest.process.alive();
     if (&guest == vm.owner) return;
     demand(false, kOneHost, "{} took back a guest that {} has started", guest.name(),
            vm.owner->name());
@@ -167,12 +165,17 @@ void Checker::on_note(const wire::MigrationSpec& spec, const migration::Note& no
   } else if (note.event == "reopened") {
     stage_.reach("orphan's source answered");
   } else if (note.event == "reconciled") {
-    std::optional<uint64_t>& broken_in = vms_.at(spec.vm().vm()).ledger_broken_in;
+    Vm& vm = vms_.at(spec.vm().vm());
+    std::optional<uint64_t>& broken_in = vm.ledger_broken_in;
     const bool full_map = says(note, "full_map");
     full_map ? stage_.reach("resume by full map") : stage_.reach("resume by ledger");
     demand(!full_map || broken_in || garbled_, "cheap resume",
            "{} needed a full map, though neither agent had crashed", spec.id());
-    if (broken_in < note.epoch.value) broken_in.reset();
+    // An older move of the guest, which was refused, may still reconcile in epochs of its own.
+    const bool is_current = std::ranges::any_of(
+        std::array{vm.owner, vm.images.back()},
+        [&](const Guest* image) { return image->block.inbound.spec().id() == spec.id(); });
+    if (is_current && broken_in < note.epoch.value) broken_in.reset();
   }
 }
 
@@ -211,11 +214,6 @@ void Checker::on_orphaned(const wire::Outcome& outcome, const migration::Record&
     demand(&image->block.inbound != &speaker || !image->running(), kTrueOutcome,
            "{} runs, though its host reports it lost", image->name());
   }
-}
-
-bool Checker::has_started_elsewhere(const Guest& guest) const {
-  const Vm& vm = vms_.at(guest.spec.vm());
-  return has_committed(guest) && vm.owner->generation > guest.generation;
 }
 
 void Checker::on_destroyed(const Guest& guest) {
@@ -260,10 +258,22 @@ void Checker::on_false_declaration(Node node) {
     // A receiver that died before it started leaves its refusal, which gives the guest back.
     const Guest* receiver = receiver_of(vm, *vm.owner);
     vm.wrongly_declared |= std::ranges::any_of(vm.images, [&](const Guest* image) {
-      return image->node == node &&
-             (image->has_image() || image->mapped_by_agent || image == receiver);
+      return image->node == node && (image->has_image() || image == receiver);
     });
   }
+}
+
+void Checker::on_lies(const wire::Report& lies, const std::set<std::string>& seen_running) {
+  const auto note = [&](const std::string& id) {
+    if (!knows(id)) return;
+    Vm& vm = vms_.at(id);
+    vm.lied_about = true;
+    vm.misreported |=
+        stage_.mix.insider && (!seen_running.contains(id) || vm.generation_at_rollback > 0);
+  };
+  for (const wire::GuestReport& image : lies.guests()) note(image.spec().vm());
+  for (const wire::MigrationReport& side : lies.migrations()) note(side.spec().vm().vm());
+  for (const wire::Outcome& outcome : lies.outcomes()) note(outcome.vm());
 }
 
 bool Checker::is_stranger_to(const std::string& name, Node node) const {
@@ -271,30 +281,41 @@ bool Checker::is_stranger_to(const std::string& name, Node node) const {
   const Vm& vm = vms_.at(name);
   return std::ranges::none_of(vm.images, [&](const Guest* image) {
     const bool has_left = image->generation < vm.whole_generation && !image->process.alive();
-    if (has_left && image->generation > vm.generation_at_rollback) return false;
+    const bool may_be_named = image->generation <= vm.generation_at_rollback;
+    if (has_left && (!may_be_named || stage_.mix.insider)) return false;
     return image->node == node ||
            image->block.outbound.spec().destination() == fmt::format("h{}", node);
   });
 }
 
+std::vector<std::string> Checker::sources_of_forgotten_orphans(const std::string& name) const {
+  if (!knows(name)) return {};
+  const Vm& vm = vms_.at(name);
+  if (vm.generation_at_rollback == 0 && !vm.misreported) return {};
+  std::vector<std::string> sources;
+  for (const Guest* image : vm.images) {
+    if (image != vm.owner && image->has_image() && image->block.inbound.orphaned)
+      sources.push_back(image->block.inbound.spec().source());
+  }
+  return sources;
+}
+
 size_t Checker::count_split_guests() const {
   return std::ranges::count_if(vms_, [](const auto& entry) {
     const Vm& vm = entry.second;
-    return !vm.doomed && !vm.wrongly_declared &&
+    return !vm.doomed && !vm.wrongly_declared && !vm.misreported &&
            (has_committed(*vm.owner) || vm.whole_generation < vm.owner->generation);
   });
-}
-
-void Checker::on_given_up(const std::string& name) const {
-  if (!knows(name)) return;  // it was never created
-  const Vm& vm = vms_.at(name);
-  demand((vm.doomed || vm.wrongly_declared) && !lives(vm), kNoFalseLoss,
-         "{} is presumed lost in the calm", vm.owner->name());
 }
 
 void Checker::on_event(const api::Event& event) {
   // Nobody can check what a lying host says about its own guests.
   if (is_made_up(event.vm_uid())) return;
+  // Its host may have reported it, and died before it could boot.
+  if (event.vm_uid() == kLocalGuest && !knows(event.vm_uid())) return;
+  if (knows(event.vm_uid()) && vms_.at(event.vm_uid()).misreported) {
+    return stage_.reach("liar spoke first");
+  }
   if (event.kind() == "audit") {
     stage_.reach("false claim refused");
   } else if (event.kind() == "migration") {
@@ -308,6 +329,10 @@ void Checker::on_event(const api::Event& event) {
     demand(vm.wrongly_declared || (vm.doomed && !lives(vm)), kNoFalseLoss, "the API calls {} lost",
            vm.owner->name());
     vm.called_lost = true;
+  } else if (event.kind() == "vm" && event.state() == "conflict") {
+    stage_.reach("conflict");
+    demand(vms_.at(event.vm_uid()).lied_about, "no false conflict",
+           "{} is in conflict, though no host has lied about it", event.vm_uid());
   } else if (event.kind() == "vm" && event.state() == "shut_down") {
     const Vm& vm = vms_.at(event.vm_uid());
     stage_.reach("shutdown reported");
@@ -352,6 +377,9 @@ void Checker::demand_progress() {
 std::string Checker::unsettled(const fleet::Cell& leader) const {
   for (const auto& [name, vm] : vms_) {
     if (std::string what = unsettled(name, vm, leader); !what.empty()) return name + " " + what;
+  }
+  for (const api::Vm& vm : leader.vms()) {
+    if (is_made_up(vm.uid()) && vm.state() != api::Vm::lost) return vm.uid() + " is still believed";
   }
   return "";
 }

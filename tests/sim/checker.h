@@ -9,6 +9,9 @@
 
 namespace ferry::sim {
 
+// The id of the one guest that may be started at a host, and not through the API.
+constexpr char kLocalGuest[] = "local";
+
 // Knows what is true of every VM, is told all that happens, and throws a Violation at the first
 // broken promise.
 class Checker {
@@ -32,16 +35,12 @@ class Checker {
   void on_note(const wire::MigrationSpec& spec, const migration::Note& note);
   void on_end(const wire::Outcome& outcome, const migration::Record& speaker);
   void on_orphaned(const wire::Outcome& outcome, const migration::Record& speaker) const;
-  bool has_started_elsewhere(const Guest& guest) const;
   void on_destroyed(const Guest& guest);
 
   // Controllers.
   void on_recorded(const records::Vm& record);
   void on_event(const api::Event& event);
   void on_called_safe(Node node) const;
-  // The API still says presumed lost long after the last fault, when every host that will ever
-  // answer has.
-  void on_given_up(const std::string& vm) const;
 
   // Faults that make some later verdict legitimate.
   void on_fault() { faults_began_ = true; }
@@ -53,6 +52,8 @@ class Checker {
   void on_create_asked(const std::string& vm) { unborn_.try_emplace(vm); }
   void on_delete_accepted(const std::string& vm);
   void on_false_declaration(Node node);
+  // `seen_running` has the guests that the leader can't be misled about.
+  void on_lies(const wire::Report& lies, const std::set<std::string>& seen_running);
 
   // Once every fault has ended. Called 10 s apart, it demands that each handover has got further.
   void demand_progress();
@@ -63,6 +64,12 @@ class Checker {
   bool is_stranger_to(const std::string& vm, Node node) const;
   // Leaves out guests that a fault has doomed, and those with a host that was wrongly called dead.
   size_t count_split_guests() const;
+  // The sources of its orphans, if the store has gone back or a liar has misled the leader about
+  // it.
+  std::vector<std::string> sources_of_forgotten_orphans(const std::string& vm) const;
+  bool is_owner(const std::string& vm, Node node) const {
+    return knows(vm) && vms_.at(vm).owner->node == node;
+  }
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
  private:
@@ -79,6 +86,11 @@ class Checker {
     bool in_store = false;  // the store records that it has run
     // A host of its images was declared dead, and was not. It may be called lost for a while.
     bool wrongly_declared = false;
+    bool lied_about = false;
+    // An insider lied before the leader had seen the guest run, or to a store that had gone back.
+    // The API may raise false alarms until the calm. What happens to the guest itself is checked as
+    // ever.
+    bool misreported = false;
     std::optional<uint64_t> ledger_broken_in;  // the destination's epoch when it was lost
   };
 

@@ -1,5 +1,6 @@
 #include "tests/sim/conduct.h"
 
+#include "core/fleet/status/views.h"
 #include "tests/sim/world.h"
 
 namespace ferry::sim {
@@ -11,16 +12,20 @@ Conduct::Conduct(World& world) : world_(world) {
   budget.set_max_moving(world.random.between(1, 2));
 }
 
+void Conduct::on_new_leader(const fleet::Cell& leader) {
+  std::erase_if(paused_, [&](const std::string& id) {
+    const std::optional<api::Job> job = leader.job(JobId(id), {.limit = 0});
+    return job && job->state() == api::Job::running;
+  });
+}
+
 void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effects) {
-  check_trials(leader);
   std::set<std::string> paused_throughout = paused_;
   for (const api::Event& event : effects.events) {
     if (event.kind() != "job") continue;
     if (event.state() == "canary_passed") world_.reach("canary passed");
-    const std::optional<api::Job> job = leader.job(JobId(event.job()), {.limit = 0});
-    if (job && job->canary().state() != api::Canary::passed) on_trial_.insert(event.job());
-    if (event.state() == "paused") paused_.insert(event.job());
-    if (event.state() == "paused" && event.message().find("lost") != std::string::npos) {
+    if (event.state() == "paused" || event.state() == "halted") paused_.insert(event.job());
+    if (event.state() == "halted" && event.message().find("lost") != std::string::npos) {
       world_.reach("roll halted by a loss");
     }
     if (event.state() == "running") paused_.erase(event.job());
@@ -39,24 +44,17 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
     if (amnesia_ || !job || !job->has_canary() || job->canary().state() == api::Canary::passed) {
       continue;
     }
+    // Each kind of hardware has its own canary.
+    const std::string hardware = world_.machine(patch.host.value).hardware();
+    const bool has_passed =
+        std::ranges::count(job->canary().proven(), hardware) > 0 ||
+        (job->canary().soaked_empty() && std::ranges::count(job->canary().trying(), hardware) == 0);
+    if (!hardware.empty() && has_passed) continue;
     const bool failed_since =
         std::ranges::count(job->failures(), patch.host.value, &api::Job::Failure::host) > 0;
     demand(failed_since || std::ranges::count(job->canary().hosts(), patch.host.value) > 0, "halts",
            "{} is patched before the canary of {} has passed", patch.host.value, patch.job.value);
   }
-}
-
-// A canary passes within a poll, but its event may wait for the store while guests are created. So
-// each job is looked at after every poll.
-void Conduct::check_trials(const fleet::Cell& leader) {
-  std::erase_if(on_trial_, [&](const std::string& id) {
-    const std::optional<api::Job> job = leader.job(JobId(id), {.limit = 0});
-    if (!job || !job->has_canary() || job->ended_at() > 0) return true;
-    if (job->canary().state() != api::Canary::passed) return false;
-    demand(!job->canary().soaked_empty() || job->vms().waiting() == 0, "halts",
-           "the canary of {} passed empty, though guests were waiting", id);
-    return true;
-  });
 }
 
 // A guest is split from its source's commit until it is whole, refused or lost.
@@ -70,6 +68,29 @@ void Conduct::on_commit() const {
 void Conduct::on_reboot_for_patch(const Machine& host) const {
   demand(amnesia_ || host.guests.empty(), "halts",
          "{} was given a guest while its patch command still ran", host.name);
+}
+
+void SoakCheck::operator()(const fleet::Model& model) {
+  const auto has_soaked_empty = [](const fleet::Host* host) {
+    return host->intent->record.trial() == records::Host::SOAKED_EMPTY;
+  };
+  const bool has_looked = std::exchange(has_looked_, true);
+  const std::set<std::string> before = std::exchange(soaked_empty_, {});
+  const auto is_news = [&](const std::string& name) {
+    soaked_empty_.insert(name);
+    return has_looked && !before.contains(name);
+  };
+  for (const auto& [name, host] : model.hosts()) {
+    if (!has_soaked_empty(&host) || !is_news(name) || !host.status->job) continue;
+    const api::Job::Vms guests = fleet::view_of(model, *host.status->job).vms();
+    demand(guests.waiting() + guests.moving() == 0, "halts",
+           "{} passed its soak empty, though guests were waiting", name);
+  }
+  for (const auto& [id, job] : model.jobs()) {
+    if (!job.record->view().canary().soaked_empty() || !is_news(id) || !job.active()) continue;
+    demand(std::ranges::any_of(job.status->hosts, has_soaked_empty), "halts",
+           "the canary of {} passed empty, though no host has soaked", id);
+  }
 }
 
 }  // namespace ferry::sim

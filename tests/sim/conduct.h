@@ -17,6 +17,8 @@ class Conduct {
 
   const api::Rules& rules() const { return rules_; }
 
+  // A job may have been resumed in an event that died with the last leader.
+  void on_new_leader(const fleet::Cell& leader);
   // Checks each batch of effects that the true leader hands out.
   void on_effects(const fleet::Cell& leader, const fleet::Effects& effects);
   // Stops checking: a store that goes back forgets halts, and moves on hosts that are silent.
@@ -25,13 +27,22 @@ class Conduct {
   void on_reboot_for_patch(const Machine& host) const;
 
  private:
-  void check_trials(const fleet::Cell& leader);
-
   World& world_;
   api::Rules rules_;
-  std::set<std::string> paused_;    // jobs, by the events
-  std::set<std::string> on_trial_;  // jobs whose canaries have yet to pass
+  std::set<std::string> paused_;  // jobs, by the events
   bool amnesia_ = false;
+};
+
+// Checks that one leader passes no host empty while it has guests to try it with. The API says only
+// that a roll rests on an empty host, which may become so long after that host's soak. So this
+// reads the leader's records after every input, and sees each soak in the step that ends it.
+class SoakCheck {
+ public:
+  void operator()(const fleet::Model& model);
+
+ private:
+  std::set<std::string> soaked_empty_;  // hosts and jobs, at the last look
+  bool has_looked_ = false;             // the first look shows what earlier leaders did
 };
 
 }  // namespace ferry::sim

@@ -1,5 +1,6 @@
 #include "tests/sim/controller.h"
 
+#include "core/fleet/testing/invariants.h"
 #include "tests/sim/world.h"
 
 namespace ferry::sim {
@@ -76,12 +77,18 @@ void Controller::take_lease() {
   store.lease_ends_at = world_.scheduler.now() + kLease;
   if (std::exchange(store.rolled_back, false)) {
     world_.conduct.on_amnesia();
+    world_.trials.on_store_forgot();
     world_.reach("leader from a rolled-back or empty store");
   }
+  world_.trials.on_new_leader();
   std::vector<records::Record> records;
   for (const auto& [key, record] : store.contents.records) records.push_back(record);
   world_.trace("c{} leads in term {}, from {} records", node, highest_term_, records.size());
 
+  const auto check = [check_soaks = SoakCheck()](const fleet::Model& model) mutable {
+    fleet::check_invariants(model);
+    check_soaks(model);
+  };
   // Its wall clock may be wrong by minutes, either way.
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
   cell_.emplace(fleet::Leadership{CellId("default"), Term(highest_term_), process.now(), unix_s,
@@ -89,16 +96,15 @@ void Controller::take_lease() {
                 fleet::Settings{.power_probe = world_.mix.power_probe,
                                 .patch_command = world_.patch_command.exists(),
                                 .health_command = world_.patch_command.exists(),
-                                .check_invariants = true},
+                                .check = check},
                 records);
-  if (world_.mix.hosts_file) {
-    std::vector<fleet::ListedHost> hosts;
-    for (const Machine& machine : world_.machines) {
-      hosts.push_back({machine.name, machine.state.rack()});
-    }
-    cell_->set_hosts(hosts);
+  std::vector<fleet::ListedHost> hosts;
+  for (const Machine& machine : world_.machines) {
+    hosts.push_back({machine.name, machine.state.rack()});
   }
+  cell_->set_hosts(hosts);
   cell_->set_rules(world_.conduct.rules());
+  world_.conduct.on_new_leader(*cell_);
   poll_due_ = false;
   tick();
 }
@@ -156,13 +162,14 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
 
 // A leader that has yet to see a guest can't tell a false claim to it from a move that its store
 // has forgotten. So a liar is given a guest's id only while this leader, having seen that guest
-// run, has not deleted it.
+// run, has not deleted it. An insider has them all, and the checker demands less of the API.
 void Controller::hear(wire::Report report, Time now) {
   const Machine& host = world_.machine(report.host());
   std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
   if (host.liars > 0) {
     const wire::Report claims = world_.liar.claims(host, *cell_, seen_running_);
     if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
+    world_.checker.on_lies(claims, seen_running_);
     report.MergeFrom(claims);
   }
   cell_->handle_report(std::move(report), now);
@@ -181,6 +188,7 @@ void Controller::command(const api::Command& command) {
       world_.patch_command.is_running(world_.machine(command.uncordon_host()))) {
     return;  // the real controller refuses it while the host's lock is held
   }
+  world_.trials.on_command(command);
   cell_->handle_command(fleet::CommandId(), command, process.now());
   if (const std::string& name = command.delete_vm(); world_.checker.knows(name)) {
     const std::optional<api::Vm> vm = cell_->vm(VmId(name));
@@ -212,7 +220,10 @@ void Controller::poll() {
     highest_term_ = std::max(highest_term_, effects.superseded_by->value);
     return step_down("a host has obeyed another");
   }
-  if (leading_cell()) world_.conduct.on_effects(*cell_, effects);
+  if (leading_cell()) {
+    world_.conduct.on_effects(*cell_, effects);
+    world_.trials.on_poll(*cell_, effects);
+  }
   for (const api::Event& event : effects.events) {
     world_.trace("c{} announces {} {}: {}", node, event.kind(), event.state(), event.message());
     world_.checker.on_event(event);
@@ -266,16 +277,21 @@ void Controller::run_command(const fleet::Patch& patch) {
     using Step = fleet::Patch::Step;
     Machine& host = world_.machine(patch.host.value);
     PatchCommand& command = world_.patch_command;
-    const auto done = [this, patch, lease_id = lease_id_](const std::string& failure) {
+    const auto done = [this, patch, &host, lease_id = lease_id_](const std::string& failure) {
       if (lease_id != lease_id_) return;
-      later(0s, [=, this] { cell_->handle_patched(patch, failure, process.now()); });
+      later(0s, [=, this, &host] {
+        if (patch.step == Step::kPatch && failure.empty()) {
+          world_.trials.on_patch_seen_to_succeed(host);
+        }
+        cell_->handle_patched(patch, failure, process.now());
+      });
     };
     if (patch.step == Step::kCheckHealth) return done(command.draw_failure());
     if (command.is_running(host) || !leading_cell()) return run_command(patch);
     if (!cell_->confirm_patch(patch, process.now())) return;
-    if (patch.step == Step::kPatch) return command.run(host, done);
-    world_.reach("earlier leader's patch awaited");
-    done("");
+    if (host.closed && host.patch_level == "new") world_.reach("patch run again");
+    world_.trials.on_patch_begun(host, patch.job);
+    command.run(host, done);
   });
 }
 

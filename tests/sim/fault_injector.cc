@@ -7,6 +7,8 @@ namespace ferry::sim {
 
 using Disk = Machine::Disk;
 
+constexpr Duration kNoticeable = 4s;  // longer than it takes to call a guest or a host silent
+
 FaultInjector::FaultInjector(World& world)
     : world_(world),
       mean_gap_(world.random.scale(200ms, 6s)),
@@ -56,9 +58,19 @@ FaultInjector::FaultInjector(World& world)
   for (const Kind& kind : chances_for_a_liar) {
     if (world.mix.intruder && world.random.percent(70)) kinds_.insert(kinds_.end(), 2, kind);
   }
-  const uint64_t share = world.mix.intruder ? 10 : world.random.one_of({15, 30, 60});
+  if (world.mix.bad_firmware) {
+    flaw_ = world.random.one_of<Fault>({&FaultInjector::hang_guests, &FaultInjector::kill_guest,
+                                        &FaultInjector::panic, &FaultInjector::power_off,
+                                        &FaultInjector::break_card});
+    spares_old_hardware_ = world.random.percent(50);
+  }
+  const uint64_t share =
+      world.mix.intruder || world.mix.bad_firmware ? 10 : world.random.one_of({15, 30, 60});
   for (const Kind& kind : every_kind) {
     if (world.random.percent(share)) kinds_.insert(kinds_.end(), world.random.between(1, 3), kind);
+  }
+  if (!world.mix.roomy && world.random.percent(50)) {
+    kinds_.push_back({"take room", &FaultInjector::take_room});
   }
   for (Node node = 0; node <= world.store_node; ++node) every_node_.push_back(node);
 }
@@ -91,6 +103,31 @@ void FaultInjector::on_milestone(const wire::MigrationSpec& spec) {
   if (random.percent(50)) std::swap(host, other);
   const Duration delay = random.percent(30) ? 0ns : random.up_to(4 * world_.mix.latency);
   world_.scheduler.after(delay, [this, host, other] { strike(*host, *other); });
+}
+
+void FaultInjector::on_flashed(Machine& host) {
+  if (!flaw_ || !world_.storming() || (spares_old_hardware_ && host.hardware() == "gen1")) return;
+  undo_after(world_.random.scale(1s, 12s), [this, &host] {
+    world_.trace("FAULT firmware: {}", host.name);
+    world_.reach("bad firmware struck");
+    (this->*flaw_)(host, host);
+  });
+}
+
+void FaultInjector::hang_guests(Machine& host, Machine& /*other*/) {
+  std::vector<Process*> processes;
+  for (const auto& [key, guest] : host.guests) processes.push_back(&guest->process);
+  freeze_all(processes, kNoticeable + a_while());
+}
+
+void FaultInjector::panic(Machine& host, Machine& /*other*/) {
+  std::vector<Process*> processes = {&host.process};
+  for (const auto& [key, guest] : host.guests) processes.push_back(&guest->process);
+  freeze_all(processes, kNoticeable + a_while());
+}
+
+void FaultInjector::break_card(Machine& host, Machine& /*other*/) {
+  sever({host.node}, every_node_, false, kNoticeable + a_while(), Networks::kMain);
 }
 
 void FaultInjector::strike(Machine& host, Machine& other) {
@@ -210,9 +247,9 @@ void FaultInjector::replay(Machine& host, Machine& /*other*/) {
   }
 }
 
-void FaultInjector::freeze_all(const std::vector<Process*>& processes) {
+void FaultInjector::freeze_all(const std::vector<Process*>& processes, Duration length) {
   for (Process* process : processes) process->freeze();
-  undo_after(a_while(), [processes] {
+  undo_after(length, [processes] {
     for (Process* process : processes) process->thaw();
   });
 }
@@ -224,7 +261,7 @@ void FaultInjector::freeze(Machine& host, Machine& /*other*/) {
   for (const auto& [key, guest] : host.guests) {
     if (world_.random.percent(share)) processes.push_back(&guest->process);
   }
-  freeze_all(processes);
+  freeze_all(processes, a_while());
 }
 
 void FaultInjector::jump_clock(Machine& host, Machine& /*other*/) {
@@ -250,6 +287,18 @@ void FaultInjector::arm_crash(Machine& host, Machine& /*other*/) {
 void FaultInjector::exhaust_memory(Machine& host, Machine& /*other*/) {
   ++host.failing_installs;
   undo_after(1s, [&host] { host.failing_installs = 0; });
+}
+
+// Someone starts a guest at the host itself, perhaps in room that the leader has just given away.
+void FaultInjector::take_room(Machine& host, Machine& /*other*/) {
+  if (!host.agent || world_.patch_command.exists() || std::exchange(has_taken_room_, true)) return;
+  wire::Orders orders;
+  wire::VmSpec& spec = *orders.add_create()->mutable_spec();
+  spec.set_vm(kLocalGuest);
+  spec.set_name("squatter");
+  spec.set_pages(World::kMostPages);
+  spec.set_vcpus(1);
+  host.process.after(0ns, [&host, orders] { host.agent->host().obey(orders); });
 }
 
 void FaultInjector::fill_disk(Machine& host, Machine& /*other*/) {
@@ -322,7 +371,8 @@ void FaultInjector::crash_controller(Machine& /*host*/, Machine& /*other*/) {
 }
 
 void FaultInjector::freeze_controller(Machine& /*host*/, Machine& /*other*/) {
-  freeze_all({&some_controller().process});
+  Process& process = some_controller().process;
+  freeze_all({&process}, a_while());
 }
 
 void FaultInjector::cut_controller(Machine& host, Machine& /*other*/) {

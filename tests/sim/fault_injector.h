@@ -12,6 +12,8 @@ class FaultInjector {
   void begin();
   // A migration has taken a step, which is the likeliest time for a fault to matter.
   void on_milestone(const wire::MigrationSpec& spec);
+  // If the run's firmware is bad on this hardware, its flaw will strike some time after the boot.
+  void on_flashed(Machine& host);
   void on_crash(Machine& machine);
 
   // Whether every fault has ended, and no more will come.
@@ -36,7 +38,7 @@ class FaultInjector {
   Networks some_networks();
   void sever(const std::vector<Node>& from, const std::vector<Node>& to, bool one_way,
              Duration length, Networks networks = Networks::kBoth);
-  void freeze_all(const std::vector<Process*>& processes);
+  void freeze_all(const std::vector<Process*>& processes, Duration length);
   Controller& some_controller();
   // How many of the store's writes a rollback is to keep.
   size_t moment_to_restore();
@@ -57,6 +59,7 @@ class FaultInjector {
   void crash_agent(Machine& host, Machine& other);
   void arm_crash(Machine& host, Machine& other);
   void exhaust_memory(Machine& host, Machine& other);
+  void take_room(Machine& host, Machine& other);
   void fill_disk(Machine& host, Machine& other);
   void kill_guest(Machine& host, Machine& other);
   void misstamp(Machine& host, Machine& other);
@@ -76,12 +79,20 @@ class FaultInjector {
   void bury_alive(Machine& host, Machine& other);
   void ambush_new_leader(Machine& host, Machine& other);
 
+  // The flaws of firmware, with `power_off`. A patch command has its own: see patch_command.h.
+  void hang_guests(Machine& host, Machine& other);
+  void panic(Machine& host, Machine& other);
+  void break_card(Machine& host, Machine& other);
+
   World& world_;
   std::vector<Kind> kinds_;
   std::vector<Node> every_node_;
   const Duration mean_gap_;
   const Duration longest_;
   const uint64_t ambush_percent_;
+  Fault flaw_ = nullptr;
+  bool spares_old_hardware_ = false;
+  bool has_taken_room_ = false;
   uint32_t unended_ = 0;
   Machine* intruder_ = nullptr;
   const Machine* gone_ = nullptr;

@@ -134,6 +134,12 @@ void Guest::run() {
   repeat_faults();
 }
 
+bool Guest::is_handed_over() const {
+  using enum migration::SourcePhase;
+  const migration::SourcePhase phase = block.outbound.phase;
+  return phase == kCommitted || phase == kCompleted || phase == kKept;
+}
+
 void Guest::shut_down() {
   if (!running()) return;
   run_ = Status::SHUT_DOWN;
@@ -173,6 +179,14 @@ void Guest::access(Vcpu& vcpu) {
   ++steps_;
   checker_.on_read(*this, vcpu.page);
   if (stage_.random.percent(stage_.mix.write_percent)) write(vcpu.page);
+}
+
+std::vector<uint64_t> Guest::blocked_on() const {
+  std::vector<uint64_t> awaited;
+  for (const Vcpu& vcpu : vcpus_) {
+    if (vcpu.blocked && running()) awaited.push_back(vcpu.page);
+  }
+  return awaited;
 }
 
 void Guest::write(uint64_t page) {

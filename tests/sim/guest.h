@@ -38,6 +38,7 @@ struct ControlBlock {
 };
 
 // A guest's process on one host, with all that outlives an agent: image, dirty bits, control block.
+// The image and the control block outlive the process too.
 class Guest final : public migration::SourceMemory {
  public:
   using Status = wire::GuestStatus;
@@ -68,14 +69,22 @@ class Guest final : public migration::SourceMemory {
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override { return dirty_.words[index]; }
   void clear_dirty(migration::PageRange range) override;
-  void save_state(std::string_view state) override { block.state = state; }
+  bool save_state(std::string_view state) override {
+    block.state = state;
+    return true;
+  }
   std::string_view saved_state() const override { return block.state; }
   uint64_t data_pages() const override;
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
   bool running() const { return run_ == Status::RUNNING && process.alive(); }
-  bool has_image() const { return process.alive() || served_by_agent; }
+  // Once the process is dead, only an image that has been handed over is of any use.
+  bool has_image() const { return process.alive() || (is_in_folder && is_handed_over()); }
+  bool is_handed_over() const;
+  void lose_dirty_bits() { dirty_.set().erase({0, pages.size()}); }
   bool has_shut_down() const { return run_ == Status::SHUT_DOWN; }
+  // The pages that its vCPUs wait for. Empty unless it runs.
+  std::vector<uint64_t> blocked_on() const;
   bool awaits_pages() const { return registered_; }
   std::string name() const { return fmt::format("{}.{}@h{}", spec.vm(), generation, node); }
 
@@ -86,8 +95,7 @@ class Guest final : public migration::SourceMemory {
   ControlBlock block;
   std::vector<Contents> pages;
   wire::Outcome tombstone;
-  bool mapped_by_agent = false;  // its process is dead, and the agent may still serve its image
-  bool served_by_agent = false;  // its process is dead, and the agent must still serve its image
+  bool is_in_folder = false;  // its image and its control block have not been removed
   // Breaks the present agent's connection.
   Task hang_up;
 

@@ -17,6 +17,18 @@ Inbound::Inbound(World& world, Machine& machine, Guest& guest)
 
 void Inbound::check() { world_.checker.on_destination_step(guest_); }
 
+// A page that has arrived must wake its vCPU, and not only when the whole move ends. The wait is
+// for a fault that is still on its way to the agent.
+void Inbound::demand_wakes() {
+  for (const uint64_t page : guest_.blocked_on()) {
+    if (!attached_ || !block_.held.has(page)) continue;
+    machine_.process.after(1ms, [this, page] {
+      demand(std::ranges::count(guest_.blocked_on(), page) == 0, "promise 4: resume",
+             "a vCPU of {} still waits for page {}, which has arrived", guest_.name(), page);
+    });
+  }
+}
+
 void Inbound::set_bandwidth(uint32_t mbit) {
   step([&](Time now) { core_.set_bandwidth(mbit, now); });
 }
@@ -34,8 +46,7 @@ void Inbound::on_attached() {
   const bool needs_memory = block_.inbound.phase == migration::DestinationPhase::kPrepared;
   step();
   guest_.on_fault = [this](PageIndex page) {
-    machine_.process.after(20us,
-                           [this, page] { step([&](Time now) { core_.on_fault(page, now); }); });
+    machine_.process.after(20us, [this, page] { step([&](Time) { core_.on_fault(page); }); });
   };
   guest_.repeat_faults();
   if (!needs_memory) return;
@@ -63,9 +74,9 @@ void Inbound::carry_out(migration::Effect& effect) {
 Machine& Inbound::source() { return world_.machine(core_.spec().source()); }
 
 // Like the agent's dialer: a fresh SYN now and then, for as long as the epoch lasts.
-void Inbound::dial(LaneId lane, const migration::Endpoint& to) {
+void Inbound::dial(LaneId lane, const transport::Endpoint& to) {
   if (!core_.wants(lane)) return;
-  const migration::Path path{to.address == source().fallback_address(), to.small_segments};
+  const transport::Path path{to.address == source().fallback_address(), to.small_segments};
   const auto fail = [this, lane] {
     step([&](Time now) { core_.on_lane_failed(lane, "can't connect", now); });
   };
@@ -152,7 +163,8 @@ void Inbound::write(const Install& install, const std::vector<Contents>& payload
 
 void Inbound::commit(const Install& install) {
   if (!machine_.is_due_to_crash_at(CrashPoint::kHeldBits)) {
-    return step([&](Time now) { core_.on_installed(install, now); });
+    step([&](Time now) { core_.on_installed(install, now); });
+    return demand_wakes();
   }
   // Only some of the bits are set by the time that it dies.
   Bitmap& bits = install.provisional ? block_.provisional : block_.held;

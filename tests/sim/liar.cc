@@ -69,11 +69,12 @@ wire::Report Liar::claims(const Machine& host, const fleet::Cell& leader,
   for (const Machine& machine : world_.machines) {
     for (const auto& [key, guest] : machine.guests) {
       const auto moves = leader.migrations({.host = host.name, .vm = key.first});
-      const bool sent_there = std::ranges::any_of(
-          moves, [](const api::Migration& move) { return move.state() != move.completed; });
+      const bool sent_there = std::ranges::any_of(moves, [](const api::Migration& move) {
+        return move.state() != move.completed && move.state() != move.aborted;
+      });
       if (sent_there || !world_.checker.is_stranger_to(key.first, host.node)) continue;
       wire::VmSpec vm = guest->spec;
-      if (!known_ids.contains(vm.vm())) {
+      if (!known_ids.contains(vm.vm()) && !world_.mix.insider) {
         vm.set_name(wire::name_of(guest->spec));
         vm.set_vm("made-up-" + vm.name());
       }

@@ -27,8 +27,24 @@ void Machine::power_off() {
   world_.trace("{} loses power", name);
   world_.network.set_power(node, false);
   kill_agent();
-  for (const auto& [key, guest] : guests) kill_guest(*guest);
+  for (const auto& [key, guest] : guests) {
+    if (guest->has_image()) world_.checker.on_killed(*guest);
+    guest->is_in_folder = false;
+    guest->process.kill();
+  }
   guests.clear();
+}
+
+std::string Machine::hardware() const {
+  if (!world_.mix.bad_firmware) return "";
+  return node < 2 ? "gen1" : "gen2";
+}
+
+void Machine::flash() {
+  world_.checker.on_fault();
+  power_off();
+  patch_level = "new";
+  world_.fault_injector.on_flashed(*this);
 }
 
 void Machine::start_agent() {
@@ -36,6 +52,9 @@ void Machine::start_agent() {
   process.start();
   agent = std::make_unique<Agent>(world_, *this);
   world_.trace("{} starts an agent, in boot {}", name, state.incarnation());
+  const auto armed_crash = std::exchange(armed_crash_, std::nullopt);  // it is still starting
+  agent->notice_deaths();
+  armed_crash_ = armed_crash;
 }
 
 void Machine::kill_agent() {
@@ -43,17 +62,15 @@ void Machine::kill_agent() {
   world_.trace("{}'s agent dies", name);
   process.kill();
   world_.network.close_all(node);
-  for (Guest& guest : every_guest_) {
-    guest.on_fault = nullptr;
-    guest.mapped_by_agent = false;
-    if (std::exchange(guest.served_by_agent, false)) world_.checker.on_killed(guest);
-  }
+  for (Guest& guest : every_guest_) guest.on_fault = nullptr;
   agent.reset();
 }
 
 void Machine::swap_disk(Disk disk) {
   if (disk == Disk::kKept) return;
+  world_.trials.on_disk_lost(*this);
   outcomes.clear();
+  closed = false;
   if (disk == Disk::kEmpty || every_outcome_.empty()) return;
   world_.reach("old disk repeated outcomes");
   const size_t first = world_.random.below(every_outcome_.size());
@@ -68,14 +85,16 @@ Guest& Machine::make_guest(const wire::VmSpec& spec, uint64_t generation) {
 void Machine::kill_guest(Guest& guest) {
   if (!guest.process.alive()) return;
   world_.trace("{} is killed", guest.name());
-  guest.mapped_by_agent = agent && agent->serves(guest) &&
-                          guest.block.outbound.phase == migration::SourcePhase::kCommitted;
-  guest.served_by_agent =
-      agent && agent->serves(guest) && world_.checker.has_started_elsewhere(guest);
-  guest.served_by_agent ? world_.reach("image outlived its process")
-                        : world_.checker.on_killed(guest);
   guest.process.kill();
+  guest.has_image() ? world_.reach("image outlived its process") : world_.checker.on_killed(guest);
   if (agent) process.after(world_.random.up_to(2ms), [this, &guest] { agent->on_exit(guest); });
+}
+
+void Machine::remove_image(Guest& guest) {
+  if (!std::exchange(guest.is_in_folder, false)) return;
+  pages_being_freed += guest.spec.pages();
+  world_.scheduler.after(world_.random.scale(1ms, 2s),
+                         [this, &guest] { pages_being_freed -= guest.spec.pages(); });
 }
 
 void Machine::ask(Guest& guest, uint64_t connection, const wire::GuestCommand& command,

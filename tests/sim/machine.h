@@ -4,7 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "core/migration/budget.h"
+#include "core/transport/budget.h"
+#include "core/transport/turns.h"
 #include "tests/sim/guest.h"
 
 namespace ferry::sim {
@@ -32,6 +33,8 @@ class Machine {
 
   void power_on();
   void power_off();
+  // Powers it off, and gives it the new firmware.
+  void flash();
   // Does nothing if an agent runs already, or there is no power.
   void start_agent();
   void kill_agent();
@@ -40,6 +43,8 @@ class Machine {
   // Makes a guest that is not yet on the machine: the caller puts it into `guests`.
   Guest& make_guest(const wire::VmSpec& spec, uint64_t generation);
   void kill_guest(Guest& guest);
+  // Its memory takes a while to become free.
+  void remove_image(Guest& guest);
   // The answer goes to the agent that asked, if that is still alive.
   void ask(Guest& guest, uint64_t connection, const wire::GuestCommand& command,
            Guest::OnStatus then);
@@ -58,11 +63,14 @@ class Machine {
 
   const Node node;
   std::string address() const { return fmt::format("{}:{}", name, renumberings); }
+  // Empty in a run whose firmware is good.
+  std::string hardware() const;
   std::string fallback_address() const { return name + ":fallback"; }
 
   const std::string name;
   uint32_t renumberings = 0;  // how often its address on the main network has changed
   const uint64_t memory_pages;
+  uint64_t pages_being_freed = 0;
   bool powered = false;
   uint64_t boots = 0;
   std::string patch_level = "old";
@@ -70,7 +78,8 @@ class Machine {
   uint32_t disk_fillers = 0;
   uint32_t liars = 0;  // attackers who add false claims to its reports
   Process process;     // the agent's
-  migration::Budget budget;
+  transport::Budget budget;
+  transport::Turns turns;
   std::unique_ptr<Agent> agent;
 
   // The run folder, which a power loss wipes.
@@ -78,6 +87,7 @@ class Machine {
   std::map<GuestKey, Guest*> guests;
   // The data folder.
   std::map<std::string, wire::Outcome> outcomes;
+  bool closed = false;
 
  private:
   World& world_;

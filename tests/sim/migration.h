@@ -60,6 +60,7 @@ class Outbound final : public Migration {
   migration::Source& side() override { return core_; }
   void begin() override;
   void allow_handover() override;
+  void hold_handover(bool held) override;
   void greet(Socket& socket, const wire::Frame& hello);
 
  private:
@@ -92,9 +93,10 @@ class Inbound final : public Migration {
   void fill(Parcel& parcel, const migration::Send& send) override;
 
   Machine& source();
-  void dial(migration::LaneId lane, const migration::Endpoint& to);
+  void dial(migration::LaneId lane, const transport::Endpoint& to);
   void write(const migration::Install& install, const std::vector<Contents>& payload, Epoch epoch);
   void commit(const migration::Install& install);
+  void demand_wakes();
 
   Guest& guest_;
   ControlBlock& block_;

@@ -2,7 +2,7 @@
 
 namespace ferry::sim {
 
-Socket::Socket(Network& network, Use use, Node node, Process& owner, migration::Path path)
+Socket::Socket(Network& network, Use use, Node node, Process& owner, transport::Path path)
     : network_(network),
       stage_(network.stage_),
       use_(use),
@@ -56,7 +56,7 @@ void Socket::set_busy(bool busy) {
 
 bool Socket::blocked() const {
   if (hangs_ > 0 || !network_.passes(peer_->node_, node_, path_.fallback)) return true;
-  if (network_.black_holes_[node_] == 0 || path_ != migration::Path{} || inbox_.empty())
+  if (network_.black_holes_[node_] == 0 || path_ != transport::Path{} || inbox_.empty())
     return false;
   const auto* next = std::get_if<Parcel>(&inbox_.front().packet);
   return next && (!next->pages.empty() || next->frame.message.ByteSizeLong() > kKiB);
@@ -105,7 +105,7 @@ void Socket::pump() {
 }
 
 Socket& Network::connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener,
-                         migration::Path path) {
+                         transport::Path path) {
   Socket& near = sockets_.emplace_back(*this, use, from, caller, path);
   Socket& far = sockets_.emplace_back(*this, use, to, listener, path);
   near.peer_ = &far;

@@ -4,7 +4,7 @@
 #include <list>
 #include <variant>
 
-#include "core/migration/path.h"
+#include "core/transport/path.h"
 #include "tests/sim/stage.h"
 #include "wire/control.pb.h"
 #include "wire/frame.h"
@@ -31,7 +31,7 @@ class Socket {
  public:
   enum class Use { kLane, kControl };
 
-  Socket(Network& network, Use use, Node node, Process& owner, migration::Path path);
+  Socket(Network& network, Use use, Node node, Process& owner, transport::Path path);
 
   void send(Packet packet, Duration wire_time = 0ns);
   // Ends the stream; what has not left yet may be dropped. Reading goes on.
@@ -41,7 +41,7 @@ class Socket {
   void set_busy(bool busy);
 
   Socket& peer() const { return *peer_; }
-  migration::Path path() const { return path_; }
+  transport::Path path() const { return path_; }
   Node node() const { return node_; }
   // Whether the peer's heartbeats would get through now.
   bool hears_peer() const;
@@ -70,7 +70,7 @@ class Socket {
   const Use use_;
   const Node node_;
   Process& owner_;
-  const migration::Path path_;
+  const transport::Path path_;
   Socket* peer_ = nullptr;
   std::list<Queued> inbox_;
   bool open_ = true;
@@ -97,7 +97,7 @@ class Network {
   }
   // Gives the caller's end. Sockets last as long as the network.
   Socket& connect(Socket::Use use, Node from, Process& caller, Node to, Process& listener,
-                  migration::Path path);
+                  transport::Path path);
 
   // `change` is 1 to cut and -1 to heal; after healing, wake the streams.
   void cut(Node from, Node to, bool fallback, int change) { cuts_[fallback][from][to] += change; }

@@ -64,8 +64,10 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
     }
     if (!view.reachable() && view.state() != api::dead) declare_dead(view);
   }
+  if (!world_.storming() || world_.random.percent(20)) settle_conflicts(cell);
   if (world_.storming()) return;
   if (world_.fault_injector.is_spent()) settle_presumptions(cell);
+  if (world_.fault_injector.is_spent()) confirm_guests_with_orphans(cell);
   if (last_job_ && !cell.job(JobId(last_job_->submit_job().id()))) send(*last_job_);
   for (const api::Job& job : cell.jobs(kActive)) {
     if (job.state() != api::Job::paused) continue;
@@ -80,10 +82,41 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
   }
 }
 
+// The operator looks at each host that claims the guest, and finds out where it last ran.
+void Operator::settle_conflicts(const fleet::Cell& cell) {
+  for (const api::Vm& vm : cell.vms({.states = {"conflict"}})) {
+    std::string host = vm.host();
+    for (const api::Vm::Claim& claim : vm.claims()) {
+      if (world_.checker.is_owner(vm.uid(), world_.machine(claim.host()).node)) host = claim.host();
+    }
+    world_.reach("conflict settled");
+    send(command_to([&](auto& command) {
+      command.mutable_settle_vm()->set_vm(vm.uid());
+      command.mutable_settle_vm()->set_host(host);
+    }));
+  }
+}
+
+// An orphan whose source is heard again, or is seen to have no power, must go without this help.
+void Operator::confirm_guests_with_orphans(const fleet::Cell& cell) {
+  const auto is_only_declared_dead = [&](const std::string& name) {
+    const std::optional<api::Host> host = cell.host(HostId(name));
+    return host && host->reason() == "an operator declared it dead";
+  };
+  for (const api::Vm& vm : cell.vms({.states = {"running"}})) {
+    const auto sources = world_.checker.sources_of_forgotten_orphans(vm.uid());
+    if (std::ranges::none_of(sources, is_only_declared_dead)) continue;
+    if (!world_.checker.is_owner(vm.uid(), world_.machine(vm.host()).node)) continue;
+    send(command_to([&](auto& command) {
+      command.mutable_settle_vm()->set_vm(vm.uid());
+      command.mutable_settle_vm()->set_host(vm.host());
+    }));
+  }
+}
+
 // Every host that will ever answer is back, or soon will be.
 void Operator::settle_presumptions(const fleet::Cell& cell) {
-  const std::vector<api::Vm> vms = cell.vms({.states = {"presumed_lost"}});
-  if (vms.empty()) return;
+  if (cell.vms({.states = {"presumed_lost"}}).empty()) return;
   for (const Machine& machine : world_.machines) {
     const std::optional<api::Host> host = cell.host(HostId(machine.name));
     if (!world_.fault_injector.is_gone(machine)) {
@@ -92,19 +125,11 @@ void Operator::settle_presumptions(const fleet::Cell& cell) {
       declare_dead(*host);  // again, since this leader may have it only from the store
     }
   }
-  for (const api::Vm& vm : vms) {
-    if (vm.reason().find("without a hosts file") == std::string::npos) continue;
-    world_.reach("vanished guest given up");
-    world_.checker.on_given_up(vm.uid());
-    send(command_to([&](auto& command) { command.set_delete_vm(vm.uid()); }));
-  }
 }
 
 void Operator::reboot(Machine& host) {
   world_.reach("host rebooted when safe");
-  world_.checker.on_fault();
-  host.power_off();
-  host.patch_level = "new";
+  host.flash();
   world_.scheduler.after(world_.random.scale(100ms, 4s), [&host] { host.power_on(); });
 }
 
@@ -139,12 +164,15 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
   api::JobRequest request;
   request.set_kind(
       random.one_of({request.migrate, request.migrate, request.evacuate, request.rolling}));
+  const bool rolls_all = world_.mix.bad_firmware && random.percent(70);
+  if (rolls_all) request.set_kind(request.rolling);
   if (request.kind() == request.migrate) {
     request.set_vm(random.percent(50) ? vm.id() : vm.uid());
     if (random.percent(30)) request.set_destination(random.pick(world_.machines).name);
   } else {
     request.add_hosts(random.percent(70) ? vm.host() : world_.machine(vm.host()).state.rack());
-    if (request.kind() == request.rolling && random.percent(30)) request.set_hosts(0, "all");
+    if (request.kind() == request.rolling && (rolls_all || random.percent(30)))
+      request.set_hosts(0, "all");
     request.set_max_in_flight(random.below(3));
     request.set_fill(random.percent(50));
     request.set_over_fallback(random.percent(20));
@@ -155,9 +183,10 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
     if (random.percent(50)) {
       request.set_canary_hosts(1);
       request.set_soak_s(random.below(3));
-      request.set_max_lost_guests(0);
-      request.set_max_failed_moves(random.between(1, 20));
+      request.set_max_failed_hosts(random.below(2));
       request.set_patch_deadline_s(random.between(3, 60));
+    } else {
+      request.set_max_failed_hosts(-1);
     }
   }
   if (random.percent(world_.mix.hybrid_percent)) request.set_mode(api::hybrid);

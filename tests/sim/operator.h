@@ -20,6 +20,8 @@ class Operator {
  private:
   void tick();
   void follow_runbook(const fleet::Cell& cell);
+  void settle_conflicts(const fleet::Cell& cell);
+  void confirm_guests_with_orphans(const fleet::Cell& cell);
   void settle_presumptions(const fleet::Cell& cell);
   void meddle(const fleet::Cell& cell);
   void meddle_with_guests(const fleet::Cell& cell);

@@ -23,9 +23,7 @@ void PatchCommand::reboot(Machine& host, uint64_t times, const Done& done) {
     }
     world_.conduct.on_reboot_for_patch(host);
     world_.reach("rebooted by the patch command");
-    world_.checker.on_fault();
-    host.power_off();
-    host.patch_level = "new";
+    host.flash();
     world_.scheduler.after(world_.random.scale(100ms, 2s), [=, this, &host] {
       host.power_on();
       reboot(host, times - 1, done);

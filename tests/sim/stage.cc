@@ -8,7 +8,6 @@ Mix::Mix(Random& random, uint64_t intruder_percent)
       controllers(random.between(1, 3)),
       roomy(random.percent(80)),
       power_probe(random.percent(70)),
-      hosts_file(random.percent(70)),
       fallback(random.percent(40)),
       bulk_lanes(random.one_of({1, 1, 1, 2, 2, 8})),
       hybrid_percent(random.one_of({0, 50, 100})),
@@ -20,8 +19,14 @@ Mix::Mix(Random& random, uint64_t intruder_percent)
       write_percent(random.one_of({0, 10, 50, 100})),
       zeroing_percent(random.one_of({0, 15, 15, 80})),
       storm(random.scale(2s, 16s)),
-      intruder(random.percent(intruder_percent)) {
+      intruder(random.percent(intruder_percent)),
+      bad_firmware(random.percent(10)) {
+  if (bad_firmware) {
+    hosts = std::max<size_t>(hosts, 4);
+    storm += 20s;  // time for a roll to get past its canary
+  }
   if (!intruder) return;
+  insider = random.percent(30);
   hosts = std::max<size_t>(hosts, 3);
   storm += 10s;  // time for a silence, a declaration and a return
 }

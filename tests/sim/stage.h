@@ -19,7 +19,6 @@ struct Mix {
   size_t controllers;
   bool roomy;  // any host can take every guest
   bool power_probe;
-  bool hosts_file;
   bool fallback;  // there is a second network
   uint32_t bulk_lanes;
   uint64_t hybrid_percent;  // of jobs
@@ -33,6 +32,10 @@ struct Mix {
   Duration storm;            // for how long new faults and jobs come
   // One host lies throughout the storm, and the other faults are those that give a liar its chance.
   bool intruder;
+  // The storm is long, most jobs are rolls of the whole fleet, and what they flash is bad.
+  bool bad_firmware;
+  bool insider =
+      false;  // the intruder knows every guest's id, so it can speak before the true host
 };
 
 // What the command line asks of every run.

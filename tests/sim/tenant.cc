@@ -15,10 +15,23 @@ Tenant::Tenant(World& world, Machine& machine, sim::Guest& guest, bool found)
       guest_(guest),
       found_(found) {}
 
-Result<> Tenant::launch(const std::string& workload) {
+bool Tenant::open_image() {
+  guest_.lose_dirty_bits();
+  note_what_was_found();
+  link_ =
+      std::make_shared<GuestLink>(world_, machine_, guest_, guest_.connect(), wire::GuestStatus());
+  return true;
+}
+
+Result<> Tenant::launch() {
+  world_.trials.on_guest_sent(machine_);
+  uint64_t pages = machine_.pages_being_freed + spec().pages();
+  for (const auto& [key, guest] : machine_.guests) pages += guest->spec.pages();
+  demand(pages <= machine_.memory_pages, "room", "{} overfills its host", guest_.name());
   const bool written = machine_.write([&] {
+    guest_.is_in_folder = true;
     machine_.guests[{spec().vm(), guest_.generation}] = &guest_;
-    if (workload.empty()) return world_.checker.on_incoming(guest_);
+    if (workload().empty()) return world_.checker.on_incoming(guest_);
     world_.trace("{} is created, with {} pages", guest_.name(), spec().pages());
     guest_.boot();
   });
@@ -58,8 +71,7 @@ void Tenant::note_what_was_found() {
 void Tenant::kill() {
   machine_.record([&] {
     world_.trace("{} is destroyed", guest_.name());
-    if (guest_.has_image()) world_.checker.on_destroyed(guest_);
-    guest_.served_by_agent = guest_.mapped_by_agent = false;
+    if (guest_.is_in_folder && guest_.has_image()) world_.checker.on_destroyed(guest_);
     guest_.process.kill();
   });
 }
@@ -71,7 +83,11 @@ bool Tenant::save_tombstone(const wire::Outcome& tombstone) {
 void Tenant::erase_tombstone() { guest_.tombstone.Clear(); }
 
 void Tenant::erase() {
-  machine_.record([&] { machine_.guests.erase({spec().vm(), guest_.generation}); });
+  machine_.record([&] {
+    if (guest_.is_in_folder && guest_.has_image()) world_.checker.on_destroyed(guest_);
+    machine_.guests.erase({spec().vm(), guest_.generation});
+    machine_.remove_image(guest_);
+  });
 }
 
 void Tenant::clear_copied() {

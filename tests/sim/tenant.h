@@ -16,7 +16,8 @@ class Tenant final : public host::Guest, public std::enable_shared_from_this<Ten
   migration::DestinationRecord& inbound_record() const override { return guest_.block.inbound; }
   migration::SourceRecord& outbound_record() const override { return guest_.block.outbound; }
   void clear_copied() override;
-  Result<> launch(const std::string& workload) override;
+  bool open_image() override;
+  Result<> launch() override;
   void attach() override;
   void supervise() override;
   wire::GuestCondition supervised_condition() const override;

@@ -5,7 +5,6 @@
 namespace ferry::sim {
 namespace {
 
-constexpr uint64_t kMostPages = 330;
 constexpr uint64_t kMostSteps = 5'000'000;
 constexpr Duration kResumeLimit = 10s;
 // Longer than any of the controller's waits. The longest is for a host that was never heard.

@@ -6,6 +6,7 @@
 #include "tests/sim/liar.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/patch_command.h"
+#include "tests/sim/trials.h"
 
 namespace ferry::sim {
 
@@ -13,6 +14,7 @@ namespace ferry::sim {
 // (the calm), in which everything must settle.
 struct World : Stage {
   static constexpr size_t kMostGuests = 6;
+  static constexpr uint64_t kMostPages = 330;
 
   World(uint64_t seed, Setup setup);
 
@@ -32,6 +34,7 @@ struct World : Stage {
   std::deque<Machine> machines;
   std::deque<Controller> controllers;
   Conduct conduct{*this};
+  Trials trials{*this};
   FaultInjector fault_injector{*this};
   Liar liar{*this};
   Operator person{*this};

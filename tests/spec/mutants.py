@@ -205,6 +205,18 @@ BUGS += [
             "no_false_loss",
         ),
         (
+            "a destination is called before its source has listed the move",
+            " listed[m] = offered[m];",
+            "",
+            "no_false_conflict",
+        ),
+        (
+            "any image brings a deleted guest back",
+            "gone && runs(h)",
+            "gone && seen[h] != NONE",
+            "deleted_stays_deleted",
+        ),
+        (
             "a loss is never retracted",
             "  moving = 0; expected = 0;",
             "  lives = lives && was != LOST; moving = 0; expected = 0;",

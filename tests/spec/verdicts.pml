@@ -4,7 +4,8 @@
 /* A named assertion, as in ferry.pml. */
 #define check(name, condition) assert(name || (condition))
 hidden byte no_false_loss, no_false_completion, no_false_abort, lost_is_final,
-            deletes_only_what_was_asked, tells_the_truth_in_the_end;
+            deletes_only_what_was_asked, no_false_conflict, deleted_stays_deleted,
+            tells_the_truth_in_the_end;
 
 #define FIRST_ID 1
 #define SECOND_ID 2
@@ -37,6 +38,8 @@ byte faults;
 #define ALIVE 0
 #define LOST 1
 #define DELETING 2
+#define DELETED 3
+#define gone (store.life == DELETED)
 #define IN_FLIGHT 1
 #define COMPLETED 2
 #define ABORTED 3
@@ -52,15 +55,17 @@ Records store, backup; /* the leader's status is its records, so `store` is both
 byte liveness[HOSTS];
 byte seen[HOSTS];   /* each host's image, by its last report */
 bit fresh[HOSTS];   /* that report answers all that we have asked since */
-bit tracked, deleting_here, gone;
+bit tracked, vouched_for, deleting_here;
 byte whole;         /* 1 + the latest generation known to have held every page */
 bit listed[HOSTS];  /* that host's last report had a move out */
 bit committed[LAST];
 
 hidden byte i, m, was;
-hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted;
+hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted, beyond_hope;
 
 #define heard_lately(h) (liveness[h] == HEARD && fresh[h])
+#define runs(h) (seen[h] == RUNNING || seen[h] == SPLIT)
+#define is_live(h) (runs(h) && !listed[h])
 #define destination_gone(m) (liveness[m + 1] == DEAD || heard_lately(m + 1) && seen[m + 1] == NONE)
 
 inline copy(from, to) {
@@ -78,7 +83,8 @@ inline note_started(g) {
 
 inline judge_move() {
   if
-  :: store.place > m + 1 || store.place == m + 1 && whole > m + 1 ->
+  :: store.place > m + 1 -> store.move[m] = NONE /* dropped */
+  :: store.place == m + 1 && whole > m + 1 ->
      check(no_false_completion, finished[m]); store.move[m] = COMPLETED
   :: store.place <= m && seen[m] == RUNNING && fresh[m] && !listed[m] ->
      check(no_false_abort, !started[m]); store.move[m] = ABORTED
@@ -86,11 +92,11 @@ inline judge_move() {
   fi
 }
 
-/* The kLife rules of decisions.cc, in their order. */
+/* The rules of decisions.cc, in their order. */
 inline judge() {
   was = store.life;
   lives = seen[store.place] == RUNNING ||
-          was == LOST && seen[store.place] == SPLIT && store.place > 0 && seen[store.place - 1] == FROZEN;
+          seen[store.place] == SPLIT && store.place > 0 && seen[store.place - 1] == FROZEN;
   moving = 0; expected = 0; held = 0; frozen = 0; has_image = 0; resynced = 1;
   for (m : 0 .. LAST - 1) {
     if
@@ -105,27 +111,19 @@ inline judge() {
     held = held || i >= store.place && seen[i] != NONE && seen[i] != FROZEN;
     /* A source whose destination is gone is told so, and from then on only keeps its image. */
     frozen = frozen || i >= store.place && seen[i] == FROZEN && !destination_gone(i);
+    check(no_false_conflict, i == store.place || !is_live(i) || gone);
     resynced = resynced && (liveness[i] == HEARD || liveness[i] == DEAD)
   }
   answered = liveness[store.place] == DEAD || heard_lately(store.place);
-  accounted = tracked || deleting_here || was == LOST || resynced;
-  if
-  :: (deleting_here || was == DELETING) && answered && !has_image && !moving -> gone = 1
-  :: else ->
-     if
-     :: deleting_here || was == DELETING && !has_image -> store.life = DELETING
-     :: else ->
-        if
-        :: lives -> store.life = ALIVE
-        :: !lives && (was == LOST || answered && !held && !expected && !frozen && accounted) ->
-           store.life = LOST;
-           for (m : 0 .. LAST - 1) {
-             store.move[m] = (store.move[m] == IN_FLIGHT -> MOVE_LOST : store.move[m])
-           }
-        :: else -> store.life = ALIVE
-        fi
-     fi
-  fi;
+  accounted = tracked && vouched_for || deleting_here || was == DELETING || was == LOST || resynced;
+  beyond_hope = answered && !held && !expected && !frozen && accounted;
+  for (m : 0 .. LAST - 1) {
+    store.move[m] = (store.move[m] == IN_FLIGHT && beyond_hope -> MOVE_LOST : store.move[m])
+  }
+  store.life = (gone || (was == DELETING || deleting_here) && answered && !has_image && !moving -> DELETED :
+               (deleting_here -> DELETING :
+               (lives -> ALIVE :
+               (was != DELETING && beyond_hope -> LOST : was))));
   check(no_false_loss, store.life != LOST || misled || !survives);
   check(lost_is_final, was != LOST || store.life != ALIVE || misled)
 }
@@ -139,8 +137,14 @@ inline report(h) {
   seen[h] = (takes_namesake_for_it(h) -> RUNNING : image[h]);
   listed[h] = offered[h];
   if
-  :: listed[h] || seen[h] == INCOMING || seen[h] == SPLIT ->
-     m = (listed[h] -> h : h - 1);
+  :: gone && runs(h) -> /* it was deleted as lost, or the store is old */
+     check(deleted_stays_deleted, image[h] == RUNNING || image[h] == SPLIT);
+     deleting_here = 0; store.life = ALIVE; store.place = h; tracked = 0; vouched_for = 0
+  :: else
+  fi;
+  m = (listed[h] -> h : h - 1);
+  if
+  :: !gone && (listed[h] || seen[h] == INCOMING || seen[h] == SPLIT) && m + 1 >= store.place ->
      store.move[m] = (store.move[m] == NONE -> IN_FLIGHT : store.move[m]);
      note_started(m);
      whole = (whole > m -> whole : m + 1);
@@ -151,14 +155,11 @@ inline report(h) {
   :: else
   fi;
   if
-  :: seen[h] == RUNNING || seen[h] == SPLIT ->
+  :: runs(h) ->
+     vouched_for = vouched_for && (store.place == h || h > 0 && store.move[h - 1] != NONE);
      note_started(h);
      tracked = tracked || store.place == h;
      whole = (seen[h] == RUNNING && whole <= h -> h + 1 : whole)
-  :: else
-  fi;
-  if
-  :: gone && seen[h] != NONE -> gone = 0; deleting_here = 0; store.life = ALIVE /* found again */
   :: else
   fi;
   judge()
@@ -171,17 +172,18 @@ inline elect() {
     liveness[i] = (store.declared[i] -> REMEMBERED_DEAD : UNHEARD); seen[i] = NONE; fresh[i] = 0;
     listed[i] = 0
   }
-  tracked = 0; deleting_here = 0; whole = 0; committed[0] = 0; committed[1] = 0
+  tracked = 0; vouched_for = 1; deleting_here = 0; whole = 0; committed[0] = 0; committed[1] = 0
 }
 
 #define at_rest(h) (store.life == ALIVE && store.place == h && seen[h] == RUNNING && !gone)
 #define fault(guard) d_step { faults < FAULTS && (guard) -> faults++;
 
-/* A move, from the leader's order to the freeing of the source's image. */
+/* A move, from the leader's order to the freeing of the source's image. The destination is called
+ * only once the source has listed the move. */
 #define move(m) \
   :: d_step { at_rest(m) && liveness[m + 1] == HEARD && !ordered[m] -> \
        ordered[m] = 1; store.move[m] = IN_FLIGHT; fresh[m] = 0; fresh[m + 1] = 0; \
-       offered[m] = image[m] == RUNNING; \
+       offered[m] = image[m] == RUNNING; listed[m] = offered[m]; \
        image[m + 1] = (offered[m] && !off[m + 1] -> INCOMING : NONE) } \
   :: d_step { image[m] == RUNNING && image[m + 1] == INCOMING -> image[m] = FROZEN } \
   :: d_step { image[m] == FROZEN && image[m + 1] == INCOMING -> \
@@ -196,7 +198,8 @@ inline elect() {
   :: d_step { !off[h] -> report(h) } \
   :: d_step { off[h] && liveness[h] != DEAD -> note_death(h) } /* the power probe */ \
   :: d_step { off[h] -> off[h] = 0 } \
-  :: d_step { deleting_here && seen[h] != NONE && !off[h] && \
+  :: d_step { (deleting_here && seen[h] != NONE || store.life >= DELETING && image[h] == FROZEN) && \
+              !off[h] && \
               (image[h] != FROZEN || image[(h + 1) % HOSTS] == NONE) -> \
        check(deletes_only_what_was_asked, !takes_namesake_for_it(h)); \
        image[h] = NONE; offered[h] = 0 } \
@@ -208,7 +211,7 @@ inline elect() {
 #define is_calm (knows(0) && knows(1) && knows(2) && !gone && store.life != DELETING)
 
 active proctype world() {
-  image[0] = RUNNING;
+  image[0] = RUNNING; vouched_for = 1;
   do
   move(0)
   move(1)
@@ -217,7 +220,7 @@ active proctype world() {
   host(2)
   :: d_step { copy(store, backup) }
   :: fault(true) elect() }
-  :: fault(true) copy(backup, store); gone = 0; elect() }
+  :: fault(true) copy(backup, store); elect() }
   /* The operator deletes the guest, and then uses its name again. */
   :: d_step { !gone && !deleting_here && store.move[0] != IN_FLIGHT && store.move[1] != IN_FLIGHT ->
        deleting_here = 1; judge() }

@@ -3,7 +3,6 @@ import { get } from "./api/client";
 import { useAge, usePoll } from "./api/poll";
 import { setToken, takeTokenFromAddress, token } from "./api/token";
 import type { Status } from "./api/types";
-import { blindSpot } from "./model/answers";
 import { duration } from "./model/format";
 import { EventList, GuestList, HostList, JobList, MigrationList } from "./pages/lists";
 import { MigrationPage } from "./pages/MigrationPage";
@@ -11,9 +10,9 @@ import { NewJob } from "./pages/NewJob";
 import { Overview } from "./pages/Overview";
 import { GuestPage, HostPage, RackPage } from "./pages/places";
 import { SignIn } from "./pages/SignIn";
-import { Icon, Problem } from "./parts/basics";
+import { Icon, Problem, toneOfState } from "./parts/basics";
 import { Header } from "./parts/Header";
-import { type Route, useRoute } from "./route";
+import { link, type Route, useRoute } from "./route";
 
 // A request to a frozen or cut-off controller takes long to fail, so silence counts as failure.
 const SILENCE_LIMIT_S = 5;
@@ -42,21 +41,13 @@ function Page({ route, status, offline }: { route: Route; status: Status; offlin
   }
 }
 
-function Banner({ tone, title, text }: { tone: "grave" | "warning"; title: string; text: string }) {
-  return (
-    <p class={`banner ${tone}`}>
-      <Icon tone={tone} /> <b role="alert">{title}</b> {text} Migrations under way need no
-      controller, and carry on.
-    </p>
-  );
-}
-
 function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
   const route = useRoute();
   const { value: status, at, error } = usePoll("", () => get<Status>("/status"));
   const age = useAge(at);
   const offline = !!error || age > SILENCE_LIMIT_S;
-  const blind = status && blindSpot(status);
+  const isOverview = route.page === "" || (route.page === "jobs" && !!route.id);
+  const worst = offline || isOverview ? undefined : status?.concerns[0];
   const main = useRef<HTMLElement>(null);
 
   useEffect(() => {
@@ -77,14 +68,16 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
         onSignOut={() => onSignOut(false)}
       />
       {offline && (
-        <Banner
-          tone="grave"
-          title="Lost the controller."
-          text={`${shown}Still trying; any other controller serves this page too.`}
-        />
+        <p class="banner grave">
+          <Icon tone="grave" /> <b role="alert">Lost the controller.</b> {shown}Still trying; any
+          other controller serves this page too. Migrations under way need no controller, and carry
+          on.
+        </p>
       )}
-      {!offline && blind && (
-        <Banner tone="warning" title={blind} text="Part of the fleet is not shown." />
+      {worst && (
+        <p class={`banner ${toneOfState(worst.severity)}`}>
+          <Icon tone={toneOfState(worst.severity)} /> <a href={link("")}>{worst.title}</a>
+        </p>
       )}
       <main ref={main} tabIndex={-1} class={offline ? "stack stale" : "stack"}>
         {status && <Page route={route} status={status} offline={offline} />}

@@ -34,8 +34,10 @@ async function openTab(address: string) {
 const picture = (name: string, tab = page) =>
   tab.screenshot({ path: `${ROOT}/build/screenshots/${name}.png`, fullPage: true });
 
-const says = (question: string, answer: RegExp) =>
-  page.getByRole("region", { name: question }).getByText(answer).waitFor();
+const says = (words: RegExp) =>
+  page.getByRole("region", { name: "Headline" }).getByText(words).waitFor();
+
+const jobIs = (state: string) => page.locator("h2 .state", { hasText: state }).waitFor();
 
 const press = (name: string) => page.getByRole("button", { name, exact: true }).press("Enter");
 
@@ -71,7 +73,8 @@ afterAll(async () => {
 
 describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
   test("signs in by the printed address, and takes the token out of it", async () => {
-    await says("Is anything lost?", /6 guests accounted for/);
+    await says(/Nothing needs attention/);
+    await fact("Guests running", /^6 of 6$/);
     expect(page.url()).toBe(`${origin}/#/`);
   });
 
@@ -85,20 +88,16 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     await page.getByText("Everything fits: 6 moves").waitFor();
     await picture("dry-run");
     await press("Start");
-    await says("Will it finish?", /Yes, in about/);
+    await fact("Time left", /\d/);
     await fact("Progress", /^[1-9]\d%/);
   });
 
-  test("shows the pauses behind a cut as one incident", async () => {
+  test("shows the pauses behind a cut as one concern", async () => {
     await lab("fault", "cut", "r0");
-    await says("What is paused?", /Rack r0 is silent/);
-    await says("Will it finish?", /Held up/);
-    await says("Is anything lost?", /None known lost/);
-    await page
-      .locator(".incidents")
-      .getByText(/3 migrations paused for up to [5-9]/)
-      .waitFor();
-    expect(await page.locator(".incidents li").count()).toBe(1);
+    await says(/3 moves paused at rack r0/);
+    await says(/Rack r0 is silent, with \d guests?; the longest pause is [5-9]/);
+    await fact("Time left", /–/);
+    expect(await page.locator(".told").count()).toBe(1);
     await page.getByRole("img", { name: /Throughput.*3 hosts silent/ }).waitFor();
     await picture("cut");
   });
@@ -136,20 +135,22 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
   test("pauses the job, and claims nothing while its controllers are frozen", async () => {
     await page.keyboard.press("1");
     await press("Pause");
-    await says("Will it finish?", /Not until it is resumed/);
+    await says(/A job is paused/);
     await lab("fault", "pause", "all_controllers");
     await page.getByRole("alert").getByText("Lost the controller").waitFor();
-    await says("Is anything lost?", /Not known/);
+    await says(/Not known/);
     await picture("offline");
     await lab("fault", "heal");
-    await says("Will it finish?", /Not until it is resumed/);
+    await says(/A job is paused/);
+    await fact("Cells led", /^1 of 1$/);
   });
 
   test("marks a change of leader, and sees the job to its end", async () => {
     await press("Resume");
-    await says("Will it finish?", /Yes, in about|Under way/);
+    await jobIs("running");
     await lab("fault", "crash", "leader", "--for-s", "5");
-    await says("Will it finish?", /6 of 6 guests moved/);
+    await jobIs("completed");
+    await page.getByText("6 moved").waitFor();
     await page.getByRole("img", { name: /Throughput.*(leads|leaders)/ }).waitFor();
     await page.getByRole("link", { name: "3 safe to reboot" }).waitFor();
     await picture("finished");
@@ -165,12 +166,12 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
       .waitFor();
     await press("Cancel…");
     await press("Cancel the job");
-    await says("Will it finish?", /Being cancelled/);
+    await jobIs("cancelling");
     await lab("fault", "power_off", "source");
-    await says("Is anything lost?", /guests? lost/);
+    await says(/Guests are lost/);
     await picture("lost");
-    await page.locator(".incidents").getByRole("link").first().press("Enter");
-    await page.locator('td a[href^="#/migrations/"]').first().press("Enter");
+    await page.locator(".headline").getByRole("link").first().press("Enter");
+    await page.locator('main a[href^="#/migrations/"]').first().press("Enter");
     await page.getByText("Pages that never arrived").waitFor();
     await picture("lost-migration");
   });

@@ -1,8 +1,8 @@
 ferry_protos(ferry_fleet_messages api.proto records.proto)
 target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)
 
-ferry_library(ferry_concerns concerns.cc LINKS ferry_fleet_messages)
-ferry_test(concerns_test concerns_test.cc LINKS ferry_concerns)
+ferry_library(ferry_concerns status/concerns.cc LINKS ferry_fleet_messages)
+ferry_test(concerns_test status/concerns_test.cc LINKS ferry_concerns)
 
 ferry_library(ferry_planner
   planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
@@ -11,15 +11,23 @@ ferry_library(ferry_planner
 
 # Lowest layer first.
 ferry_library(ferry_fleet
-  compatibility.cc decisions.cc roll_policy.cc rules.cc budget_claims.cc model.cc routes.cc
-  observer.cc observer_claims.cc observer_moves.cc judge_guests.cc judge_hosts.cc reconciler.cc invariants.cc job_views.cc views.cc
-  jobs.cc guard.cc dispatch.cc steering.cc commands.cc orders.cc cell.cc
+  model/compatibility.cc model/decisions.cc model/rules.cc model/budget_claims.cc model/model.cc
+  observe/observer.cc observe/observer_claims.cc observe/observer_moves.cc
+  status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
+  status/job_views.cc status/views.cc status/cell_status.cc
+  jobs/jobs.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
+  orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 
-ferry_library(ferry_fleet_testing testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
+ferry_library(ferry_fleet_testing
+  testing/invariants.cc testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
 
 ferry_test(fleet_test
-  cell_test.cc resync_test.cc dead_ends_test.cc decisions_test.cc jobs_test.cc lies_test.cc verdicts_test.cc
-  planner/planner_test.cc real_vms_test.cc roll_policy_test.cc rolls_test.cc routes_test.cc
+  model/decisions_test.cc
+  observe/resync_test.cc observe/lies_test.cc
+  status/verdicts_test.cc status/routes_test.cc status/outages_test.cc
+  jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
+  planner/planner_test.cc
+  cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

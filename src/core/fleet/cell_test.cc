@@ -11,9 +11,9 @@ class Storm {
  public:
   explicit Storm(uint64_t seed)
       : rig_(3, 3, 4096, {.power_probe = seed % 2 == 0}, seed),
-        request_(seed % 3 == 0
-                     ? "hosts: 'r0'"
-                     : "kind: rolling hosts: 'all' max_hosts_down: 2 patch_level: 'new'") {
+        request_(seed % 3 == 0 ? "hosts: 'r0'"
+                               : "kind: rolling hosts: 'all' max_hosts_down: 2 max_failed_hosts: "
+                                 "-1 patch_level: 'new'") {
     for (const auto& [name, host] : rig_.hosts.hosts) {
       names_.push_back(name);
       for (uint32_t mib : {256, 512}) rig_.create(fmt::format("{}-{}", name, mib), name, mib);
@@ -31,7 +31,9 @@ class Storm {
     rig_.run(10s);
     resubmit();
     const api::Job job = rig_.finish();
-    EXPECT_EQ(job.state(), api::Job::completed) << job.DebugString();
+    EXPECT_EQ(job.state(), job.vms().lost() > 0 ? api::Job::failed : api::Job::completed)
+        << job.DebugString();
+    EXPECT_EQ(job.vms().waiting() + job.vms().sick() + job.failures_size(), 0) << job.DebugString();
     rig_.run(70s);
 
     for (const api::Vm& vm : rig_.cell->vms()) {

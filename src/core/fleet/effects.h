@@ -30,15 +30,13 @@ struct Probe {
 enum class Power { kUnknown, kOn, kOff };
 
 // The host is safe to reboot: run the operator's patch command, if there is one. A new leader asks
-// again for a host that is still up and unpatched.
+// again for every host whose result it has not seen, so the caller must keep runs from overlapping.
 struct Patch {
   HostId host;
   Incarnation incarnation;
   JobId job;
   enum class Step {
     kPatch,
-    // The host has rebooted. Run nothing, but answer only once an earlier leader's run has ended.
-    kAwaitEarlierRun,
     kCheckHealth,  // the host is back from its patch: run the health command instead
   };
   Step step = Step::kPatch;

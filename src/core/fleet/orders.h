@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/fleet/model.h"
+#include "core/fleet/model/model.h"
 
 namespace ferry::fleet {
 

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <vector>
 
 namespace ferry::fleet {
@@ -10,9 +9,7 @@ namespace ferry::fleet {
 // Which part of a list to show, in order of name. An empty filter matches everything.
 struct Query {
   std::string after;
-  std::string through;  // the last name wanted
   size_t limit = SIZE_MAX;
-  bool names_only = false;
   std::vector<std::string> states;
   bool active = false;  // migrations and jobs: only those that have not ended
   std::string host;
@@ -20,10 +17,6 @@ struct Query {
   std::string job;
   std::string vm;        // a name or an id
   std::string selector;  // of hosts or guests
-
-  bool spans(std::string_view name) const {
-    return name > after && (through.empty() || name <= through);
-  }
 };
 
 }  // namespace ferry::fleet

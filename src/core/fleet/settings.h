@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -7,8 +8,11 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "wire/control.pb.h"
 
 namespace ferry::fleet {
+
+class Model;
 
 struct Leadership {
   CellId cell;
@@ -16,6 +20,7 @@ struct Leadership {
   Time start;
   double start_unix_s = 0;           // only for showing times
   std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
+  uint64_t store = 0;                // the store's id, which a restore from a backup changes
 };
 
 // A line of the hosts file.
@@ -24,13 +29,19 @@ struct ListedHost {
   std::string rack;
 };
 
+// What a roll gets if its request doesn't say. The controller and `ferry plan` both use these.
+constexpr uint32_t kDefaultCanaryHosts = 1;
+constexpr uint32_t kDefaultSoakS = 600;
+constexpr uint32_t default_hosts_down(uint32_t hosts) { return std::max(1U, hosts * 5 / 100); }
+
 struct Settings {
-  bool power_probe = false;          // whether anything answers Effects::probes
-  bool patch_command = false;        // likewise, for Patch::Step::kPatch and kAwaitEarlierRun
-  bool health_command = false;       // for Patch::Step::kCheckHealth
-  bool before_move_command = false;  // and for Effects::approvals
-  bool budgets_span_cells = false;   // whether anything calls Cell::claim_budgets()
-  uint32_t max_in_flight = 0;        // this cell's share of the fleet's ceiling; 0 = none
+  bool power_probe = false;                  // whether anything answers Effects::probes
+  bool patch_command = false;                // likewise, for Patch::Step::kPatch
+  bool health_command = false;               // for Patch::Step::kCheckHealth
+  bool before_move_command = false;          // and for Effects::approvals
+  bool budgets_span_cells = false;           // whether anything calls Cell::claim_budgets()
+  wire::Mode default_mode = wire::POSTCOPY;  // a controller's own default is hybrid
+  uint32_t max_in_flight = 0;                // this cell's share of the fleet's ceiling; 0 = none
 
   Duration quiet_limit = 1800ms;  // without a report, a host is given no new work
   Duration silence_limit = 3s;    // and then is unreachable
@@ -40,17 +51,17 @@ struct Settings {
   Duration own_stall = 1s;    // a longer gap between inputs means that we were frozen ourselves
 
   Duration settle_time = 2s;  // how long a new leader waits for its hosts before it plans
-  Duration resync_time = 5s;  // and for hosts that it doesn't know of, unless they are listed
 
   Duration stuck_prepare = 10s;   // plus 3 s a GiB: then the guest is tried elsewhere
   Duration stuck_precopy = 120s;  // the same limit for a pre-copy, which has pages to lose
-  Duration stuck_job = 300s;      // without progress, a job needs attention
-  Duration plan_interval = 5ms;   // and as much again for each 200 hosts and guests
+  Duration stuck_job = 300s;  // without progress, a job needs attention, and a hold becomes a halt
+  Duration plan_interval = 5ms;  // and as much again for each 200 hosts and guests
 
   size_t ended_migrations_kept = 5000;
+  size_t deletions_kept = 5000;
   size_t ended_jobs_kept = 200;
 
-  bool check_invariants = false;  // all of them, after every input: for tests and the simulator
+  std::function<void(const Model&)> check;  // runs after every input: for tests and the simulator
 };
 
 }  // namespace ferry::fleet

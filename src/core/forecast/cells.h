@@ -2,21 +2,32 @@
 
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
-#include "core/fleet/planner/layout.h"
 #include "core/forecast/forecast.pb.h"
+#include "wire/control.pb.h"
 
 namespace ferry::forecast {
 
-// A cell with one job that has yet to begin.
-struct CellLayout : fleet::Layout {
-  std::map<fleet::Index, api::Rules::Policy> policies;  // of the guests that have one
+// One cell of an inventory as its hosts would report it, with a job that has yet to begin.
+struct CellLayout {
+  struct Guest {
+    wire::VmSpec spec;
+    std::string host;
+    bool is_in_job = false;
+  };
+
+  std::map<std::string, wire::Report> hosts;
+  std::set<std::string> racks;
+  std::vector<Guest> guests;
+  api::Command::SubmitJob job;
   // This cell runs the job's canary, which the other cells wait for.
   bool has_canary = false;
 };
 
-Result<std::vector<CellLayout>> lay_out_cells(const Inventory& inventory, std::mt19937_64& random);
+// `random` places the guests of a sketch.
+Result<std::vector<CellLayout>> lay_out_cells(Inventory inventory, std::mt19937_64& random);
 
 }  // namespace ferry::forecast

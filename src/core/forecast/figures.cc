@@ -44,6 +44,10 @@ Duration Figures::prepare_time(double bytes) const {
   return kLeastPrepareTime + from_seconds(bytes / kGiB * prepare_s_per_gib);
 }
 
+double Figures::blackout_s(double bytes, api::Mode mode) {
+  return kBlackoutS + (mode == api::hybrid ? kDirtySyncSPerGib * bytes / kGiB : 0);
+}
+
 // At the handover a vCPU waits `load` seconds for each second that it runs. That ratio x falls
 // evenly to 0 as the pages arrive, so the blocked share is the mean of x / (1 + x) from 0 to
 // `load`. Post-copy fetches the working set first, so only accesses outside it fault. After
@@ -81,7 +85,7 @@ api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode) con
     const double pass_s = bytes / bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
     const LaterPasses later = later_passes(bytes, from_seconds(pass_s));
     const double passes = hybrid ? 1 + later.recopied + later.left : 1;
-    const double blackout_s = kBlackoutS + (hybrid ? kDirtySyncSPerGib * bytes / kGiB : 0);
+    const double blackout_s = Figures::blackout_s(bytes, mode);
     const double postcopy_s = pass_s * (hybrid ? later.left : 1);
     sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
     sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);

@@ -6,7 +6,7 @@
 
 namespace ferry::forecast {
 
-// How the links and the guests behave, which the protocol's code can't tell us. The defaults are
+// How the links and the guests behave. The defaults are
 // measured, and docs/guides/planning.md says where.
 struct Figures {
   double link_efficiency = 0.94;
@@ -21,6 +21,7 @@ struct Figures {
 
   double bytes_per_s(double link_mbit) const { return link_mbit * 1e6 / 8 * link_efficiency; }
   Duration prepare_time(double bytes) const;
+  static double blackout_s(double bytes, api::Mode mode);
   // The share of its time that a split guest's vCPU waits for pages, if nothing breaks.
   double blocked_share(api::Mode mode) const;
   // The share of an image that the guest has rewritten by the end of the first pre-copy pass.

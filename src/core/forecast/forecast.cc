@@ -1,9 +1,12 @@
 #include "core/forecast/forecast.h"
 
 #include <atomic>
+#include <mutex>
 #include <numeric>
 #include <thread>
 
+#include "core/fleet/model/rules.h"
+#include "core/fleet/settings.h"
 #include "core/forecast/cells.h"
 #include "core/forecast/roll.h"
 
@@ -24,6 +27,7 @@ Forecast::Spread spread_of(std::vector<double> values) {
 
 Result<> check(const Inventory& inventory) {
   if (inventory.host_link_mbit() == 0) return fail("host_link_mbit is needed");
+  if (auto valid = fleet::check_rules(inventory.rules()); !valid) return valid;
   std::vector values{inventory.patch_s(), inventory.window_hours(), inventory.flap_s(),
                      inventory.flap_percent_per_hour()};
   for (const auto& reboots : inventory.switch_reboots()) {
@@ -39,15 +43,25 @@ Result<> check(const Inventory& inventory) {
 // Cells try the canary in turn until it has passed in one. The rest are independent of each other,
 // so they are rolled in parallel.
 std::vector<Tally> roll_all(const std::vector<CellLayout>& cells, const Inventory& inventory,
-                            const Figures& figures, uint64_t seed) {
-  double racks = 0;
-  for (const fleet::Layout& cell : cells) racks += cell.racks.size();
+                            const Figures& figures, uint64_t seed,
+                            const std::function<void(double)>& on_share_done) {
+  double racks = 0, guests = 0, moved = 0;
+  for (const CellLayout& cell : cells) {
+    racks += cell.racks.size();
+    guests += std::ranges::count_if(cell.guests, &CellLayout::Guest::is_in_job);
+  }
+  std::mutex mutex;
+  const auto on_moved = [&] {
+    const std::lock_guard lock(mutex);
+    on_share_done(std::min(++moved / guests, 1.0));
+  };
   std::vector<Tally> tallies(cells.size());
   double start_s = 0;
   const auto roll_one = [&](size_t i, bool has_canary) {
     CellLayout cell = cells[i];
     cell.has_canary = has_canary;
-    tallies[i] = roll(std::move(cell), inventory, figures, cells[i].racks.size() / racks, seed + i);
+    tallies[i] = roll(std::move(cell), inventory, figures, cells[i].racks.size() / racks, seed + i,
+                      on_moved);
     tallies[i].seconds += start_s;
   };
   std::atomic<size_t> next = 0;
@@ -96,12 +110,10 @@ void describe(const std::vector<Tally>& tallies, uint32_t runs, Forecast& foreca
   forecast.set_frozen_by_reboots(sum(frozen) / runs);
   forecast.set_most_frozen_by_one(spread_of(frozen).max());
   forecast.set_flaps(for_each_run(&Tally::flaps));
-  forecast.set_pauses(static_cast<double>(all(&Tally::resume_s).size()) / runs);
-  *forecast.mutable_resume_s() = spread_of(all(&Tally::resume_s));
-  *forecast.mutable_reconcile_bytes() = spread_of(all(&Tally::reconcile_bytes));
+  forecast.set_pauses(for_each_run(&Tally::pauses));
 }
 
-Result<Forecast> simulate(const Inventory& inventory) {
+Result<Forecast> simulate(const Inventory& inventory, const OnProgress& on_progress) {
   const Result<Figures> figures = Figures::of(inventory);
   if (!figures) return fail(figures.error());
   const uint32_t runs = std::max(inventory.runs(), 1u);
@@ -113,8 +125,11 @@ Result<Forecast> simulate(const Inventory& inventory) {
     const Result<std::vector<CellLayout>> cells = lay_out_cells(inventory, random);
     if (!cells) return fail(cells.error());
     uint32_t hosts = 0, guests = 0, in_flight = 0, hosts_down = 0;
-    for (const fleet::Layout& cell : *cells) hosts += cell.hosts.size();
-    for (Tally& tally : roll_all(*cells, inventory, *figures, random())) {
+    for (const CellLayout& cell : *cells) hosts += cell.hosts.size();
+    const auto on_share_done = [&](double share) {
+      on_progress({inventory.spare_hosts(), (run + share) / runs});
+    };
+    for (Tally& tally : roll_all(*cells, inventory, *figures, random(), on_share_done)) {
       guests += tally.moves.size();
       in_flight += tally.peak_in_flight;
       hosts_down += tally.peak_hosts_down;
@@ -135,10 +150,10 @@ Result<Forecast> simulate(const Inventory& inventory) {
 }
 
 // Finds the fewest spare hosts with which the job fits, by doubling and then by bisection.
-uint32_t spares_needed(Inventory inventory, uint32_t most) {
+uint32_t spares_needed(Inventory inventory, uint32_t most, const OnProgress& on_progress) {
   const auto fits_with = [&](uint32_t spares) {
     inventory.set_spare_hosts(spares);
-    return simulate(inventory)->fits();
+    return simulate(inventory, on_progress)->fits();
   };
   uint32_t too_few = inventory.spare_hosts();
   if (too_few >= most || !fits_with(most)) return 0;
@@ -152,18 +167,21 @@ uint32_t spares_needed(Inventory inventory, uint32_t most) {
 
 }  // namespace
 
-Result<Forecast> predict(const Inventory& inventory) {
+Result<Forecast> predict(Inventory inventory, const OnProgress& on_progress) {
+  if (!inventory.has_canary_hosts()) inventory.set_canary_hosts(fleet::kDefaultCanaryHosts);
+  if (!inventory.has_soak_s() && inventory.canary_hosts() > 0)
+    inventory.set_soak_s(fleet::kDefaultSoakS);
   if (const Result<> checked = check(inventory); !checked) return fail(checked.error());
-  Result<Forecast> forecast = simulate(inventory);
+  Result<Forecast> forecast = simulate(inventory, on_progress);
   if (!forecast || forecast->fits()) return forecast;
 
   // More spares than a cell has hosts can't help.
   std::mt19937_64 random(inventory.seed());
   size_t largest = 0;
-  for (const auto cells = lay_out_cells(inventory, random); const fleet::Layout& cell : *cells) {
+  for (const auto cells = lay_out_cells(inventory, random); const CellLayout& cell : *cells) {
     largest = std::max(largest, cell.hosts.size() - inventory.spare_hosts());
   }
-  forecast->set_spare_hosts_needed(spares_needed(inventory, largest));
+  forecast->set_spare_hosts_needed(spares_needed(inventory, largest, on_progress));
   return forecast;
 }
 

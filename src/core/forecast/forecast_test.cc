@@ -17,7 +17,7 @@ TEST(Forecast, AgreesWithArithmeticOnTwoHosts) {
   const Forecast forecast = predict_text(R"(
       hosts { id: "a" memory_mib: 10000 } hosts { id: "b" memory_mib: 10000 }
       vms { id: "vm" host: "a" memory_mib: 9537 }
-      host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 patch_s: 1000)")
+      host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 patch_s: 1000 canary_hosts: 0)")
                                 .value();
   EXPECT_TRUE(forecast.fits());
   EXPECT_NEAR(forecast.hours().mean() * 3600, 2100, 1);
@@ -29,7 +29,7 @@ TEST(Forecast, SaysHowManySparesAFullFleetNeeds) {
   const std::string fleet = R"(
       sketch { racks_per_cell: 2 hosts_per_rack: 4 host_memory_mib: 2048
                guests { count: 16 memory_mib: 1024 } }
-      host_link_mbit: 10000 patch_s: 3600 )";
+      host_link_mbit: 10000 patch_s: 3600 canary_hosts: 0 max_hosts_down: 8 )";
   EXPECT_EQ(predict_text(fleet)->hosts_unpatched(), 8);
   EXPECT_EQ(predict_text(fleet)->spare_hosts_needed(), 1u);
   EXPECT_EQ(predict_text(fleet + "window_hours: 2.5")->spare_hosts_needed(), 4u);
@@ -59,14 +59,31 @@ TEST(Forecast, APolicySetsAGuestsModeAndBandwidth) {
 }
 
 TEST(Forecast, EveryCellWaitsForTheCanarysSoak) {
-  // The second cell needs three patches in a row. A canary adds the first cell's patch, and a soak.
+  // The second cell needs three patches in a row. The first cell's canary adds a patch and a soak,
+  // and has no guest. So the second cell soaks a canary too, and then its last host.
   const std::string fleet = R"(
       hosts { id: "a" cell: "first" memory_mib: 1 }
       hosts { id: "b" cell: "second" memory_mib: 1 } hosts { id: "c" cell: "second" memory_mib: 1 }
       hosts { id: "d" cell: "second" memory_mib: 1 }
       host_link_mbit: 800 patch_s: 1000 max_hosts_down: 2 )";
-  EXPECT_NEAR(predict_text(fleet)->hours().mean() * 3600, 3000, 1);
-  EXPECT_NEAR(predict_text(fleet + "canary_hosts: 1 soak_s: 600")->hours().mean() * 3600, 4600, 35);
+  EXPECT_NEAR(predict_text(fleet + "canary_hosts: 0")->hours().mean() * 3600, 3000, 1);
+  EXPECT_NEAR(predict_text(fleet + "canary_hosts: 1 soak_s: 600")->hours().mean() * 3600, 5800, 35);
+}
+
+TEST(Forecast, ARollHasItsUsualCanaryAndIsNoWiderThanItsWindowNeeds) {
+  const std::string fleet = R"(
+      sketch { racks_per_cell: 10 hosts_per_rack: 20 host_memory_mib: 4096
+               guests { count: 200 memory_mib: 1024 } }
+      host_link_mbit: 10000 patch_s: 3600 )";
+  const Forecast unhurried = predict_text(fleet + "window_hours: 100").value();
+  EXPECT_TRUE(unhurried.fits());
+  EXPECT_EQ(unhurried.peak_hosts_down(), 3u);
+  // It is never wider than 5%, and the forecast goes on past a window that is too short.
+  const Forecast hurried = predict_text(fleet + "window_hours: 10").value();
+  EXPECT_FALSE(hurried.fits());
+  EXPECT_EQ(hurried.hosts_unpatched(), 0);
+  EXPECT_EQ(hurried.peak_hosts_down(), 10u);
+  EXPECT_GT(hurried.hours().mean(), predict_text(fleet + "canary_hosts: 0")->hours().mean() + 1);
 }
 
 TEST(Forecast, StreamsShareAnUplink) {
@@ -96,6 +113,14 @@ TEST(Forecast, GivesTheSameAnswerHoweverItsThreadsRun) {
   EXPECT_TRUE(forecast.fits());
   EXPECT_GT(forecast.pauses(), 10);
   EXPECT_EQ(forecast.DebugString(), predict_text(fleet)->DebugString());
+}
+
+TEST(Forecast, ReportsItsProgress) {
+  Inventory inventory;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(kTwoRacks + "runs: 2", &inventory));
+  std::vector<double> shares;
+  ASSERT_TRUE(predict(inventory, [&](Progress now) { shares.push_back(now.share_done); }));
+  EXPECT_EQ(shares, (std::vector{0.25, 0.5, 0.75, 1.0}));
 }
 
 TEST(Forecast, RefusesAnInventoryThatCannotBe) {

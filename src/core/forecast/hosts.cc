@@ -1,15 +1,13 @@
 #include "core/forecast/hosts.h"
 
-#include <fmt/format.h>
-
 #include <random>
 
 #include "base/check.h"
+#include "core/fleet/model/rules.h"
 
 namespace ferry::forecast {
 namespace {
 
-using fleet::Index;
 using Image = wire::GuestReport;
 
 const std::string kJob = "plan";
@@ -28,138 +26,113 @@ fleet::Settings settings() {
           .ended_migrations_kept = 0};
 }
 
-// The leader handles hosts and guests in order of name, so names must sort as their numbers do.
-std::string name_of(char kind, Index index) { return fmt::format("{}{:08}", kind, index); }
-Index index_of(const std::string& name) { return std::stoul(name.substr(1)); }
-
 }  // namespace
 
-Hosts::Hosts(const CellLayout& cell, const Inventory& inventory, Listener listener, uint64_t seed,
+Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener, uint64_t seed,
              Time now)
     : listener_(std::move(listener)),
       leader_({CellId("plan"), Term(1), now, 0, std::mt19937_64(seed)}, settings(), {}) {
   std::vector<fleet::ListedHost> listed;
-  for (Index index = 0; const fleet::Layout::Host& host : cell.hosts) {
-    wire::Report& self = hosts_.emplace_back().self;
-    self.set_host(name_of('h', index));
-    self.set_rack(name_of('r', host.rack));
-    self.set_incarnation(1);
-    self.set_memory_pages(host.free_pages);
-    self.set_link_mbit(host.link_mbit);
-    self.set_rack_uplink_mbit(cell.racks[host.rack].uplink_mbit);
-    for (Index selection = 0; selection < cell.selections.size(); ++selection) {
-      if (cell.selections[selection][index]) self.add_labels(name_of('s', selection) + "=yes");
-    }
-    listed.push_back({self.host(), self.rack()});
-    with_news_.insert(index++);
+  for (const auto& [name, report] : cell.hosts) {
+    hosts_[name].self = report;
+    listed.push_back({name, report.rack()});
+    with_news_.insert(name);
   }
-  for (Index index = 0; const fleet::Layout::Guest& guest : cell.guests) {
-    wire::VmSpec& spec = guests_.emplace_back(Guest{.host = guest.host}).spec;
-    spec.set_vm(name_of('g', index));
-    spec.set_pages(guest.pages);
-    spec.set_priority(guest.priority);
-    if (guest.label) spec.set_anti_affinity(std::to_string(guest.label));
-    if (guest.selection != fleet::kNone) spec.set_host_selector(name_of('s', guest.selection));
-    for (const Index budget : guest.budgets) spec.add_labels(name_of('b', budget) + "=yes");
-    Host& host = hosts_[guest.host];
-    host.self.set_memory_pages(host.self.memory_pages() + guest.pages);
-    host.guests.insert(index++);
+  for (const CellLayout::Guest& guest : cell.guests) {
+    Host& host = hosts_.at(guest.host);
+    host.guests.insert(guests_.size());
+    guests_.push_back({guest.spec, &host});
   }
-  api::Rules rules;
-  for (Index index = 0; index < cell.budgets.size(); ++index) {
-    api::Rules::Budget& budget = *rules.add_budgets();
-    budget.set_name(name_of('b', index));
-    budget.set_selector(budget.name());
-    budget.set_max_moving(cell.budgets[index]);
-  }
-  leader_.set_rules(std::move(rules));
+  leader_.set_rules(rules);
   leader_.set_hosts(listed);
   exchange(now);
-  submit(cell, inventory, now);
+  submit(cell, now);
 }
 
-void Hosts::submit(const CellLayout& cell, const Inventory& inventory, Time now) {
-  const fleet::Layout::Job& rules = cell.jobs[0];
+void Hosts::submit(const CellLayout& cell, Time now) {
   api::Command command;
+  *command.mutable_submit_job() = cell.job;
   command.mutable_submit_job()->set_id(kJob);
-  api::JobRequest& request = *command.mutable_submit_job()->mutable_request();
-  request.set_kind(rules.rolling ? api::JobRequest::rolling : api::JobRequest::evacuate);
-  request.set_mode(inventory.mode());
-  request.set_max_in_flight(rules.max_in_flight);
-  request.set_max_per_host(rules.max_per_host);
-  request.set_max_hosts_down(rules.max_hosts_down);
-  request.set_fill(rules.fill);
-  for (Index index = 0; index < cell.hosts.size(); ++index) {
-    if (cell.hosts[index].job == 0) request.add_hosts(name_of('h', index));
-  }
-  if (rules.rolling) {
-    request.set_canary_hosts(inventory.canary_hosts());
-    request.set_soak_s(inventory.soak_s());
-  }
-  const bool follows_canary = request.canary_hosts() > 0 && !cell.has_canary;
-  command.mutable_submit_job()->set_wait_for_canary(follows_canary);
   leader_.handle_command(fleet::CommandId(), command, now);
-  if (follows_canary) {
+  if (!cell.has_canary) {
     // This cell's time begins when the canary has passed. The caller adds the wait.
-    command.mutable_canary_ended()->set_job(kJob);
-    command.mutable_canary_ended()->set_passed(true);
+    command.mutable_job_news()->set_job(kJob);
+    api::Job& first = (*command.mutable_job_news()->mutable_parts())["first"];
+    first.set_part_is_through(true);
+    std::set<std::string> kinds;
+    for (const auto& [name, report] : cell.hosts) {
+      kinds.emplace(fleet::labelled(report).value_of("hardware").value_or(""));
+    }
+    first.mutable_canary()->mutable_proven()->Add(kinds.begin(), kinds.end());
     leader_.handle_command(fleet::CommandId(), command, now);
   }
   // True if the job has no part in this cell.
   job_has_ended_ = !leader_.job(JobId(kJob), {.limit = 0});
 }
 
+void Hosts::lift_window(Time now) {
+  api::Command command;
+  command.mutable_change_job()->set_job(kJob);
+  command.mutable_change_job()->mutable_change()->set_not_after(0);
+  leader_.handle_command(fleet::CommandId(), command, now);
+}
+
 api::Job Hosts::job() const { return leader_.job(JobId(kJob), {.limit = 0}).value_or(api::Job()); }
+
+void Hosts::note_news(const Host* host) {
+  if (host != nullptr) with_news_.insert(host->self.host());
+}
 
 void Hosts::note_progress(Index index, const Progress& progress) {
   Guest& guest = guests_[index];
   guest.progress = progress;
-  with_news_.insert(guest.host);
-  if (guest.destination != fleet::kNone) with_news_.insert(guest.destination);
+  note_news(guest.host);
+  note_news(guest.destination);
 }
 
 void Hosts::end_move(Index index, wire::Outcome::Result result) {
   Guest& guest = guests_[index];
-  for (const Index side : {guest.host, guest.destination}) {
-    if (side == fleet::kNone) continue;
-    wire::Outcome& outcome = *hosts_[side].self.add_outcomes();
+  for (Host* side : {guest.host, guest.destination}) {
+    if (side == nullptr) continue;
+    wire::Outcome& outcome = *side->self.add_outcomes();
     outcome.set_id(guest.move.id());
     outcome.set_result(result);
     outcome.set_role(side == guest.host ? wire::SOURCE : wire::DESTINATION);
     *outcome.mutable_migration() = guest.move;
-    hosts_[side].guests.erase(index);
-    with_news_.insert(side);
+    side->guests.erase(index);
+    note_news(side);
   }
   const bool moved = result == wire::Outcome::COMPLETED;
   guest = {guest.spec, moved ? guest.destination : guest.host, guest.generation + moved};
-  hosts_[guest.host].guests.insert(index);
+  guest.host->guests.insert(index);
 }
 
-void Hosts::set_connected(Index index, bool connected, Time now) {
-  if (std::exchange(hosts_[index].connected, connected) == connected) return;
-  const HostId id(hosts_[index].self.host());
-  connected ? leader_.handle_connected(id, now) : leader_.handle_disconnected(id, now);
-  with_news_.insert(index);
+void Hosts::set_connected(const std::string& rack, bool connected, Time now) {
+  for (auto& [name, host] : hosts_) {
+    if (host.self.rack() != rack || std::exchange(host.connected, connected) == connected) continue;
+    const HostId id(name);
+    connected ? leader_.handle_connected(id, now) : leader_.handle_disconnected(id, now);
+    note_news(&host);
+  }
 }
 
-void Hosts::reboot(Index index) {
-  Host& host = hosts_[index];
+void Hosts::reboot(const std::string& name) {
+  Host& host = hosts_.at(name);
   FERRY_CHECK(host.guests.empty());
   host.draining = false;
   host.self.set_incarnation(host.self.incarnation() + 1);
   host.self.clear_cordoned();
   host.self.clear_safe_to_reboot();
-  with_news_.insert(index);
+  note_news(&host);
 }
 
-wire::Report Hosts::report(Index index) {
-  Host& host = hosts_[index];
+wire::Report Hosts::report(Host& host) {
   if (host.draining && host.guests.empty()) host.self.set_safe_to_reboot(true);
   wire::Report report = host.self;
   for (const Index one : host.guests) {
     const Guest& guest = guests_[one];
     const auto& [is_split, pages_arrived, paused_for] = guest.progress;
-    const bool is_source = guest.host == index;
+    const bool is_source = guest.host == &host;
     Image& image = *report.add_guests();
     *image.mutable_spec() = guest.spec;
     image.set_generation(guest.generation + (is_source ? 0 : 1));
@@ -181,10 +154,9 @@ wire::Report Hosts::report(Index index) {
   return report;
 }
 
-void Hosts::obey(Index index, const wire::Orders& orders) {
-  Host& host = hosts_[index];
+void Hosts::obey(Host& host, const wire::Orders& orders) {
   if (!host.connected || orders.incarnation() != host.self.incarnation()) return;
-  with_news_.insert(index);
+  note_news(&host);
   host.self.set_highest_term(orders.term());
   host.self.set_orders_sequence(orders.sequence());
   if (orders.service() != wire::Orders::UNCHANGED) {
@@ -197,7 +169,7 @@ void Hosts::obey(Index index, const wire::Orders& orders) {
     const auto outcome = std::ranges::find(outcomes, id, &wire::Outcome::id);
     if (outcome != outcomes.end()) outcomes.erase(outcome);
   }
-  for (const wire::Orders::Migrate& order : orders.migrate()) migrate(index, order);
+  for (const wire::Orders::Migrate& order : orders.migrate()) migrate(host, order);
   for (const wire::Orders::Verdict& verdict : orders.verdicts()) {
     for (const Index one : std::set(host.guests)) {
       if (guests_[one].move.id() == verdict.migration()) listener_.abort(one);
@@ -205,39 +177,40 @@ void Hosts::obey(Index index, const wire::Orders& orders) {
   }
 }
 
-void Hosts::migrate(Index index, const wire::Orders::Migrate& order) {
+void Hosts::migrate(Host& host, const wire::Orders::Migrate& order) {
   const wire::MigrationSpec& spec = order.spec();
-  const Index one = index_of(spec.vm().vm());
+  const Index one = std::stoul(spec.vm().vm());
   Guest& guest = guests_[one];
-  if (guest.move.id().empty() && !order.ticket().empty() && guest.host == index &&
+  if (guest.move.id().empty() && !order.ticket().empty() && guest.host == &host &&
       guest.generation == spec.generation()) {
     guest.move = spec;
   }
   if (guest.move.id() != spec.id()) return;
-  const bool was_under_way = guest.released && guest.destination != fleet::kNone;
-  if (guest.host == index) {
+  const bool was_under_way = guest.released && guest.destination != nullptr;
+  if (guest.host == &host) {
     guest.released |= !order.wait();
-  } else if (hosts_[index].guests.insert(one).second) {
-    guest.destination = index;
-    listener_.prepare(one, guest.host, index);
+  } else if (host.guests.insert(one).second) {
+    guest.destination = &host;
+    listener_.prepare(one, guest.move);
   }
-  if (!was_under_way && guest.released && guest.destination != fleet::kNone) listener_.release(one);
+  if (!was_under_way && guest.released && guest.destination != nullptr) listener_.release(one);
 }
 
 Time Hosts::exchange(Time now) {
   for (bool busy = true; busy;) {
-    for (const Index index : std::exchange(with_news_, {})) {
-      if (hosts_[index].connected) leader_.handle_report(report(index), now);
+    for (const std::string& name : std::exchange(with_news_, {})) {
+      if (Host& host = hosts_.at(name); host.connected) leader_.handle_report(report(host), now);
     }
     const fleet::Effects effects = leader_.poll(now);
     if (!effects.writes.empty()) leader_.handle_written();
-    for (const auto& [host, orders] : effects.orders) obey(index_of(host.value), orders);
-    for (const fleet::Patch& patch : effects.patches) listener_.patch(index_of(patch.host.value));
+    for (const auto& [host, orders] : effects.orders) obey(hosts_.at(host.value), orders);
+    for (const fleet::Patch& patch : effects.patches) listener_.patch(patch.host.value);
     for (const api::Event& event : effects.events) {
       if (event.kind() != "job") continue;
       canary_has_passed_ |= event.state() == "canary_passed";
       // A forecast has no operator to resume a job that has paused itself, so that job has ended.
-      job_has_ended_ |= event.state() != "running" && !event.state().starts_with("canary_");
+      job_has_ended_ |=
+          event.state() == "completed" || event.state() == "failed" || event.state() == "halted";
     }
     busy = !effects.writes.empty() || !with_news_.empty();
   }

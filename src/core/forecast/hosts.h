@@ -16,14 +16,14 @@ namespace ferry::forecast {
 // time.
 class Hosts {
  public:
-  using Index = fleet::Index;
+  using Index = size_t;  // of a guest, in the cell's list
 
   // Callbacks for the leader's orders. Each move is identified by its guest.
   struct Listener {
-    std::function<void(Index guest, Index source, Index destination)> prepare;
+    std::function<void(Index guest, const wire::MigrationSpec& move)> prepare;
     std::function<void(Index guest)> release;
     std::function<void(Index guest)> abort;
-    std::function<void(Index host)> patch;
+    std::function<void(const std::string& host)> patch;
   };
   struct Progress {
     bool is_split = false;
@@ -32,13 +32,15 @@ class Hosts {
   };
 
   // Submits the job.
-  Hosts(const CellLayout& cell, const Inventory& inventory, Listener listener, uint64_t seed,
+  Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener, uint64_t seed,
         Time now);
 
   void note_progress(Index guest, const Progress& progress);
   void end_move(Index guest, wire::Outcome::Result result);
-  void set_connected(Index host, bool connected, Time now);
-  void reboot(Index host);
+  void set_connected(const std::string& rack, bool connected, Time now);
+  void reboot(const std::string& host);
+  // A roll halts when its window closes. This lets it go on, to show how long it would need.
+  void lift_window(Time now);
 
   // Passes reports and orders until there are none. Returns when the leader next has work to do.
   Time exchange(Time now);
@@ -56,23 +58,24 @@ class Hosts {
   };
   struct Guest {
     wire::VmSpec spec;
-    Index host = 0;
+    Host* host = nullptr;
     uint64_t generation = 1;
     wire::MigrationSpec move;  // empty while the guest is not moving
-    Index destination = fleet::kNone;
+    Host* destination = nullptr;
     bool released = false;
     Progress progress;
   };
 
-  void submit(const CellLayout& cell, const Inventory& inventory, Time now);
-  wire::Report report(Index index);
-  void obey(Index index, const wire::Orders& orders);
-  void migrate(Index index, const wire::Orders::Migrate& order);
+  void submit(const CellLayout& cell, Time now);
+  void note_news(const Host* host);
+  wire::Report report(Host& host);
+  void obey(Host& host, const wire::Orders& orders);
+  void migrate(Host& host, const wire::Orders::Migrate& order);
 
   const Listener listener_;
-  std::vector<Host> hosts_;
+  std::map<std::string, Host> hosts_;
   std::vector<Guest> guests_;
-  std::set<Index> with_news_;
+  std::set<std::string> with_news_;
   fleet::Cell leader_;
   bool job_has_ended_ = false;
   bool canary_has_passed_ = false;

@@ -1,15 +1,15 @@
 #include "core/forecast/roll.h"
 
+#include <cmath>
+
 #include "base/scheduler.h"
 #include "core/forecast/hosts.h"
 #include "core/forecast/move.h"
-#include "core/forecast/traffic.h"
 
 namespace ferry::forecast {
 namespace {
 
-using fleet::Index;
-using fleet::Layout;
+using Index = size_t;
 
 // The leader is polled this often even if nothing happens, so that its timers fire.
 constexpr Duration kIdleInterval = 30s;
@@ -18,13 +18,21 @@ constexpr Duration kLongPause = 2s;
 constexpr Duration kAimInterval = 50ms;
 constexpr Duration kLongestRoll = 366 * 24h;
 
+// One direction of a host's link or a rack's uplink. Its streams get equal shares.
+struct Link {
+  double mbit = 0;
+  int streams = 0;
+};
+
 struct Flight {
   Index guest;
-  Index source;
-  Index destination;
-  std::unique_ptr<Move> move;
+  std::string source_rack;
+  std::string destination_rack;
+  std::vector<Link*> links;
+  double most_mbit;
+  Move move;
   bool released = false;
-  bool flowing = false;  // whether traffic_ counts it
+  bool flowing = false;  // whether its links count it
   double mbit = 0;
   std::optional<Time> paused_at;
   Time alarm_at = Time::max();
@@ -33,23 +41,25 @@ struct Flight {
 class Roll {
  public:
   Roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
-       uint64_t seed)
+       uint64_t seed, std::function<void()> on_moved)
       : cell_(std::move(cell)),
         inventory_(inventory),
         figures_(figures),
+        on_moved_(std::move(on_moved)),
         reboot_draws_(seed),
         random_(reboot_draws_()),
-        traffic_(cell_),
-        hosts_(cell_, inventory,
+        hosts_(cell_, inventory.rules(),
                {std::bind_front(&Roll::start, this), std::bind_front(&Roll::release, this),
                 std::bind_front(&Roll::abort, this), std::bind_front(&Roll::patch, this)},
-               seed, now()),
-        rack_back_at_(cell_.racks.size()) {
-    for (const Layout::Guest& guest : cell_.guests) {
-      if (is_in_job(guest)) guests_bytes_ += guest.pages * kPageBytes;
+               seed, now()) {
+    for (const CellLayout::Guest& guest : cell_.guests) {
+      if (guest.is_in_job) guests_bytes_ += guest.spec.pages() * kPageBytes;
     }
     for (const auto& reboots : inventory.switch_reboots()) expect_reboot(reboots, share);
     for (const auto& fault : inventory.aimed_faults()) aim(fault);
+    if (const Duration window = from_seconds(inventory.window_hours() * 3600); window > 0s) {
+      scheduler_.after(std::max<Duration>(window - 1s, 0s), [this] { hosts_.lift_window(now()); });
+    }
   }
 
   Tally run() && {
@@ -64,7 +74,7 @@ class Roll {
     const api::Job::Hosts hosts = hosts_.job().hosts();
     tally_.hosts_unpatched = hosts.total() - hosts.done();
     for (Index index = 0; index < cell_.guests.size(); ++index) {
-      if (!is_in_job(cell_.guests[index])) continue;
+      if (!cell_.guests[index].is_in_job) continue;
       tally_.moves.push_back(accounts_[index].moves);
       tally_.stall_s.push_back(accounts_[index].stall_s);
       tally_.calm_stall_s.push_back(accounts_[index].calm_stall_s);
@@ -80,13 +90,6 @@ class Roll {
   };
 
   Time now() const { return scheduler_.now(); }
-  Index rack_of(Index host) const { return cell_.hosts[host].rack; }
-  bool is_in_job(const Layout::Guest& guest) const { return cell_.hosts[guest.host].job == 0; }
-
-  const api::Rules::Policy& policy_of(Index guest) const {
-    const auto found = cell_.policies.find(guest);
-    return found == cell_.policies.end() ? api::Rules::Policy::default_instance() : found->second;
-  }
 
   // Faults.
 
@@ -98,7 +101,8 @@ class Roll {
 
   void expect_reboot(const Inventory::SwitchReboots& reboots, double share) {
     at_random(reboots.per_hour() * share, reboot_draws_, [this, &reboots, share] {
-      reboot_switch(reboot_draws_() % cell_.racks.size(), from_seconds(reboots.for_s()));
+      const auto rack = std::next(cell_.racks.begin(), reboot_draws_() % cell_.racks.size());
+      reboot_switch(*rack, from_seconds(reboots.for_s()));
       expect_reboot(reboots, share);
     });
   }
@@ -117,7 +121,7 @@ class Roll {
     double arrived = landed_bytes_;
     std::vector<Index> targets;
     for (const auto& [id, flight] : flights_) {
-      arrived += flight.move->bytes_arrived(now());
+      arrived += flight.move.bytes_arrived(now());
       if (flight.flowing) targets.push_back(id);
     }
     if (targets.empty() || arrived < guests_bytes_ * fault.progress_percent() / 100) {
@@ -125,34 +129,39 @@ class Roll {
     }
     const Index id = targets[random_() % targets.size()];
     const Duration length = from_seconds(fault.for_s());
-    fault.whole_rack() ? reboot_switch(rack_of(flights_.at(id).source), length) : cut(id, length);
+    fault.whole_rack() ? reboot_switch(flights_.at(id).source_rack, length) : cut(id, length);
   }
 
-  void reboot_switch(Index rack, Duration length) {
+  void reboot_switch(const std::string& rack, Duration length) {
     rack_back_at_[rack] = std::max(rack_back_at_[rack], now() + length);
     uint32_t& frozen = tally_.frozen.emplace_back();
     for (auto& [id, flight] : flights_) {
-      if (rack_of(flight.source) != rack && rack_of(flight.destination) != rack) continue;
-      frozen += flight.move->is_split();
+      if (flight.source_rack != rack && flight.destination_rack != rack) continue;
+      frozen += flight.move.is_split();
       cut(id, length);
     }
     follow_switch(rack);
     scheduler_.after(length, [this, rack] { follow_switch(rack); });
   }
 
-  void follow_switch(Index rack) {
-    for (Index host = 0; host < cell_.hosts.size(); ++host) {
-      if (rack_of(host) == rack) hosts_.set_connected(host, now() >= rack_back_at_[rack], now());
-    }
+  void follow_switch(const std::string& rack) {
+    hosts_.set_connected(rack, now() >= rack_back_at_[rack], now());
     call_leader(now());
   }
 
   void cut(Index id, Duration length) {
-    flights_.at(id).move->cut(now(), length);
+    flights_.at(id).move.cut(now(), length);
     wake(id, now());
   }
 
   // The leader.
+
+  // Planning takes most of a forecast's time, and the leader plans again after each of its own
+  // orders, usually in vain. While moves are under way that can wait, since the next to end brings
+  // a plan anyway. A hundredth of a patch's time lengthens a roll by at most a few percent.
+  Duration replanning_delay() const {
+    return flights_.empty() ? 0s : from_seconds(inventory_.patch_s() / 100);
+  }
 
   void call_leader(Time at) {
     if (at >= leader_due_at_) return;
@@ -160,11 +169,12 @@ class Roll {
     scheduler_.after(at - now(), [this] {
       if (leader_due_at_ > now()) return;
       leader_due_at_ = Time::max();
-      call_leader(std::clamp(hosts_.exchange(now()), now(), now() + kIdleInterval));
+      const Time wanted = std::max(hosts_.exchange(now()), now() + replanning_delay());
+      call_leader(std::min(wanted, now() + kIdleInterval));
     });
   }
 
-  void patch(Index host) {
+  void patch(const std::string& host) {
     tally_.peak_hosts_down = std::max(tally_.peak_hosts_down, ++down_);
     scheduler_.after(from_seconds(inventory_.patch_s()), [this, host] {
       --down_;
@@ -175,20 +185,32 @@ class Roll {
 
   // The migrations.
 
-  void start(Index guest, Index source, Index destination) {
-    const api::Rules::Policy& policy = policy_of(guest);
-    const Move::Order order{cell_.guests[guest].pages,
-                            policy.has_mode() ? policy.mode() : inventory_.mode(),
-                            inventory_.exact(), random_()};
+  void start(Index guest, const wire::MigrationSpec& spec) {
+    const wire::Report& source = cell_.hosts.at(spec.source());
+    const wire::Report& destination = cell_.hosts.at(spec.destination());
+    const auto link = [this](const std::string& name, double mbit) {
+      return &links_.try_emplace(name, Link{mbit}).first->second;
+    };
+    std::vector links{link("from host " + source.host(), source.link_mbit()),
+                      link("to host " + destination.host(), destination.link_mbit())};
+    if (source.rack() != destination.rack()) {
+      links.push_back(link("from rack " + source.rack(), source.rack_uplink_mbit()));
+      links.push_back(link("to rack " + destination.rack(), destination.rack_uplink_mbit()));
+    }
+    // A cap counts page bytes.
+    const double most_mbit =
+        spec.bandwidth_mbit() > 0 ? spec.bandwidth_mbit() / figures_.link_efficiency : HUGE_VAL;
+    const Move move(spec.vm().pages() * kPageBytes,
+                    spec.mode() == wire::HYBRID ? api::hybrid : api::postcopy, figures_, now());
     const Index id = flight_of_[guest] = next_flight_++;
-    flights_[id] = {guest, source, destination, std::make_unique<Move>(order, figures_, now())};
+    flights_.emplace(id, Flight{guest, source.rack(), destination.rack(), links, most_mbit, move});
     wake(id, now());
   }
 
   void release(Index guest) {
     const Index id = flight_of_.at(guest);
     flights_.at(id).released = true;
-    flights_.at(id).move->release();
+    flights_.at(id).move.release();
     expect_flap(id);
     wake(id, now());
   }
@@ -208,8 +230,8 @@ class Roll {
     if (found == flights_.end()) return;
     const Flight& flight = found->second;
     hosts_.note_progress(flight.guest,
-                         {flight.move->is_split(),
-                          static_cast<uint64_t>(flight.move->bytes_arrived(now()) / kPageBytes),
+                         {flight.move.is_split(),
+                          static_cast<uint64_t>(flight.move.bytes_arrived(now()) / kPageBytes),
                           flight.paused_at ? now() - *flight.paused_at : 0s});
     call_leader(now());
   }
@@ -226,17 +248,18 @@ class Roll {
     if (found == flights_.end() || found->second.alarm_at > now()) return;
     Flight& flight = found->second;
     flight.alarm_at = Time::max();
-    wake(id, flight.move->advance(now()));
+    wake(id, flight.move.advance(now()));
 
-    if (flight.flowing != flight.move->is_flowing(now())) {
+    if (flight.flowing != flight.move.is_flowing(now())) {
       flight.flowing = !flight.flowing;
-      traffic_.add(flight.source, flight.destination, flight.flowing ? 1 : -1);
+      for (Link* link : flight.links) link->streams += flight.flowing ? 1 : -1;
       share_links();
     }
-    if (std::exchange(flight.paused_at, flight.move->paused_at()) != flight.move->paused_at()) {
+    if (std::exchange(flight.paused_at, flight.move.paused_at(now())) !=
+        flight.move.paused_at(now())) {
       scheduler_.after(flight.paused_at ? kLongPause : 0s, [this, id] { report_progress(id); });
     }
-    if (!flight.move->ended()) return;
+    if (!flight.move.ended()) return;
     land(flight);
     flights_.erase(found);
     call_leader(now());
@@ -245,31 +268,28 @@ class Roll {
   void share_links() {
     uint32_t in_flight = 0;
     for (auto& [id, flight] : flights_) {
-      in_flight += flight.move->has_begun();
+      in_flight += flight.move.has_begun();
       if (!flight.flowing) continue;
-      double mbit = traffic_.mbit(flight.source, flight.destination);
-      if (const uint32_t cap = policy_of(flight.guest).bandwidth_mbit()) {
-        mbit = std::min(mbit, cap / figures_.link_efficiency);  // a cap counts page bytes
-      }
+      double mbit = flight.most_mbit;
+      for (const Link* link : flight.links) mbit = std::min(mbit, link->mbit / link->streams);
       if (std::exchange(flight.mbit, mbit) == mbit) continue;
-      flight.move->set_speed(figures_.bytes_per_s(mbit), now());
+      flight.move.set_speed(figures_.bytes_per_s(mbit), now());
       wake(id, now());
     }
     tally_.peak_in_flight = std::max(tally_.peak_in_flight, in_flight);
   }
 
   void land(const Flight& flight) {
-    const Move::Account& account = flight.move->account();
+    const Move::Account& account = flight.move.account();
     GuestAccount& guest = accounts_[flight.guest];
-    ++guest.moves;
+    if (++guest.moves == 1) on_moved_();
     guest.stall_s += account.stall_s;
     guest.calm_stall_s += account.calm_stall_s;
     tally_.split_s.push_back(account.split_s);
-    std::ranges::copy(account.resume_s, std::back_inserter(tally_.resume_s));
-    std::ranges::copy(account.reconcile_bytes, std::back_inserter(tally_.reconcile_bytes));
+    tally_.pauses += account.pauses;
     tally_.bytes += account.bytes;
-    tally_.cross_rack_moves += rack_of(flight.source) != rack_of(flight.destination);
-    landed_bytes_ += cell_.guests[flight.guest].pages * kPageBytes;
+    tally_.cross_rack_moves += flight.source_rack != flight.destination_rack;
+    landed_bytes_ += cell_.guests[flight.guest].spec.pages() * kPageBytes;
     flight_of_.erase(flight.guest);
     hosts_.end_move(flight.guest, wire::Outcome::COMPLETED);
   }
@@ -277,11 +297,12 @@ class Roll {
   const CellLayout cell_;  // as it was at the start
   const Inventory& inventory_;
   const Figures& figures_;
+  const std::function<void()> on_moved_;
   // Draws only switch reboots, so that every variant of a job meets the same ones.
   std::mt19937_64 reboot_draws_;
   std::mt19937_64 random_;
   Scheduler scheduler_;
-  Traffic traffic_;
+  std::map<std::string, Link> links_;
   Hosts hosts_;
 
   Time leader_due_at_ = Time::max();
@@ -289,7 +310,7 @@ class Roll {
   std::map<Index, Index> flight_of_;  // for each guest that has one
   Index next_flight_ = 0;
   std::map<Index, GuestAccount> accounts_;
-  std::vector<Time> rack_back_at_;
+  std::map<std::string, Time> rack_back_at_;
   double guests_bytes_ = 0;
   double landed_bytes_ = 0;
   uint32_t down_ = 0;
@@ -299,8 +320,8 @@ class Roll {
 }  // namespace
 
 Tally roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
-           uint64_t seed) {
-  return Roll(std::move(cell), inventory, figures, share, seed).run();
+           uint64_t seed, std::function<void()> on_moved) {
+  return Roll(std::move(cell), inventory, figures, share, seed, std::move(on_moved)).run();
 }
 
 }  // namespace ferry::forecast

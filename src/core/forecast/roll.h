@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -15,9 +16,7 @@ struct Tally {
   std::vector<double> moves;              // for each guest
   std::vector<double> stall_s;
   std::vector<double> calm_stall_s;
-  std::vector<double> split_s;   // for each move
-  std::vector<double> resume_s;  // for each resume
-  std::vector<double> reconcile_bytes;
+  std::vector<double> split_s;  // for each move
   uint32_t hosts_unpatched = 0;
   double bytes = 0;
   uint32_t cross_rack_moves = 0;
@@ -25,11 +24,12 @@ struct Tally {
   uint32_t peak_hosts_down = 0;
   std::vector<uint32_t> frozen;  // how many guests each switch reboot froze
   uint32_t flaps = 0;
+  uint32_t pauses = 0;
 };
 
-// Runs a cell's job to its end under fake time, with the real leader, and the real protocol for
-// each move. `share` is the cell's part of the fleet's racks.
+// Runs a cell's job to its end under fake time, with the real leader. `share` is the cell's part of
+// the fleet's racks. `on_moved` is called at the end of each guest's first move.
 Tally roll(CellLayout cell, const Inventory& inventory, const Figures& figures, double share,
-           uint64_t seed);
+           uint64_t seed, std::function<void()> on_moved);
 
 }  // namespace ferry::forecast

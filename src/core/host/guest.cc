@@ -12,10 +12,13 @@ bool may_follow(Stage next, Stage now) {
     case Stage::kNew:
       return false;
     case Stage::kFound:
-    case Stage::kLaunched:
+    case Stage::kAdmitted:
       return now == Stage::kNew;
+    case Stage::kLaunched:
+      return now == Stage::kAdmitted;
     case Stage::kAttached:
-      return now != Stage::kNew && now != Stage::kAttached && now != Stage::kGone;
+      return now == Stage::kFound || now == Stage::kLaunched || now == Stage::kVerifying ||
+             now == Stage::kKept;
     case Stage::kVerifying:
     case Stage::kKept:
       return now == Stage::kAttached;
@@ -44,8 +47,9 @@ bool Guest::is_at_rest() const {
 }
 
 bool Guest::is_handed_over() const {
-  const wire::GuestReport::State now = state();
-  return now == wire::GuestReport::FROZEN || now == wire::GuestReport::KEPT;
+  using enum migration::SourcePhase;
+  const migration::SourcePhase phase = outbound_record().phase;
+  return phase == kCommitted || phase == kCompleted || phase == kKept;
 }
 
 wire::GuestReport::State Guest::state() const {
@@ -66,20 +70,20 @@ wire::GuestReport::State Guest::state() const {
     return wire::GuestReport::FROZEN;
   }
   if (out == SourcePhase::kKept) return wire::GuestReport::KEPT;
-  return stage_ == Stage::kLaunched ? wire::GuestReport::BOOTING : wire::GuestReport::RUNNING;
+  return stage_ < Stage::kAttached ? wire::GuestReport::BOOTING : wire::GuestReport::RUNNING;
 }
 
 void Guest::tick() {
   if (stage_ == Stage::kFound) {
     ++ticks_unheard_;
-  } else if (stage_ != Stage::kLaunched && has_process()) {
+  } else if (stage_ >= Stage::kAttached && has_process()) {
     supervise();
   }
 }
 
 wire::GuestCondition Guest::condition() const {
   if (!has_process()) return {};
-  if (stage_ != Stage::kFound && stage_ != Stage::kLaunched) return supervised_condition();
+  if (stage_ >= Stage::kAttached) return supervised_condition();
   wire::GuestCondition condition;
   if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {
     condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);

@@ -10,15 +10,16 @@
 
 namespace ferry::host {
 
-// One copy of a VM on this host: its memory, its control block and its process, which all survive
-// an agent's restart. The Host decides what happens to it; a subclass carries that out.
+// One copy of a VM on this host: its image, its control block and its process. All three survive an
+// agent's restart, and the first two survive the process. The Host decides what happens to it; a
+// subclass carries that out.
 //
 // The control block records who owns the VM. The stage records how far this agent has got in taking
 // charge of the guest:
 //
-//     kNew ──▶ kFound ────┬──▶ kAttached ◀──▶ kVerifying
-//       └────▶ kLaunched ─┘        ▲
-//                                  └───────▶ kKept           and from any of them, kGone
+//     kNew ──▶ kFound ──────────────────┬──▶ kAttached ◀──▶ kVerifying
+//       └────▶ kAdmitted ──▶ kLaunched ─┘        ▲
+//                                                └───────▶ kKept     and from any of them, kGone
 class Guest {
  public:
   using Key = std::pair<VmId, Generation>;
@@ -27,6 +28,7 @@ class Guest {
   enum class Stage {
     kNew,       // not yet registered with the Host
     kFound,     // left by an earlier agent; has not handed back its control block yet
+    kAdmitted,  // promised room, which may not be free yet; has no process
     kLaunched,  // started by this agent; has not answered yet
     kAttached,
     kVerifying,
@@ -46,12 +48,18 @@ class Guest {
   wire::GuestReport::State state() const;
   wire::GuestReport report() const;
 
-  // True if its source has committed, so that all that matters of it is its image.
+  // True if its source has committed, so that all that matters of it is its image. It reads
+  // the control block.
   bool is_handed_over() const;
-  // The agent maps the image too, so a guest that was handed over can outlive its process.
+  // Only a guest that was handed over is kept once its process has ended.
   bool has_process() const { return !cause_of_exit_; }
   const std::string& cause_of_exit() const { return *cause_of_exit_; }
   void outlive_process(std::string cause) { cause_of_exit_ = std::move(cause); }
+
+  // What it will run once it is launched. A real VM's XML; or a model's JSON, unless it arrives by
+  // migration.
+  const std::string& workload() const { return workload_; }
+  void set_workload(std::string workload) { workload_ = std::move(workload); }
 
   // Moves to the next stage. The move must follow an arrow in the diagram above.
   void enter(Stage next);
@@ -91,16 +99,19 @@ class Guest {
   // False if the guest has destroyed its own memory.
   virtual bool image_is_intact() const { return true; }
 
-  // Starts the guest's process; its exit leads to Host::on_exit(). With an empty workload, the
-  // process waits for an incoming migration.
-  virtual Result<> launch(const std::string& workload) = 0;
+  // In kFound, once the process has ended: opens the image and the control block without it, so
+  // that the records can be read. False if they are gone. The dirty bits always are.
+  virtual bool open_image() { return false; }
+
+  // Starts the guest's process; its exit leads to Host::on_exit().
+  virtual Result<> launch() = 0;
   // Connects to the process, which leads to Host::on_attached() or Host::on_unreachable(). Once
   // attached, a Supervisor keeps the process doing what the control block says.
   virtual void attach() = 0;
   // Starts a check of the guest's memory. `on_verified` is called later with the result.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
-  // Removes the guest's files, so that no later agent adopts it.
+  // Removes the guest's files, so that no later agent adopts it, and begins to free its memory.
   virtual void erase() = 0;
   // Tells the inbound migration that the guest has attached, and can now be sent requests.
   virtual void introduce_to(Migration& inbound) = 0;
@@ -123,6 +134,7 @@ class Guest {
   Stage stage_ = Stage::kNew;
   uint32_t ticks_unheard_ = 0;  // ticks spent in kFound
   std::string arrived_by_;      // the migration that made this copy, if one did
+  std::string workload_;
   std::optional<std::string> cause_of_exit_;
   wire::Outcome tombstone_;
   std::optional<wire::GuestCondition> last_condition_;

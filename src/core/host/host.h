@@ -17,8 +17,9 @@ class Host {
  public:
   Host(Machine& machine, State state, const std::vector<wire::Outcome>& saved_outcomes);
 
-  // Takes over what an earlier agent left: adopt() for a live guest, bury() for a dead one. Call
-  // these before the first tick, order or lane.
+  // Takes over what an earlier agent left: adopt() for a guest that has a process or an image, and
+  // then on_exit() if it has only the image; bury() for one that has neither. Call these before the
+  // first tick, order or lane.
   void adopt(const GuestPtr& guest, wire::Outcome tombstone);
   void bury(const wire::Outcome& tombstone);
   // Adds a saved outcome that was read late, because the disk was slow when the agent started.
@@ -61,6 +62,7 @@ class Host {
   GuestPtr find_guest(const std::string& vm, uint64_t generation) const;
   Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation);
   void create(const wire::Orders::Create& order);
+  void launch(const GuestPtr& guest);
   void remove(const wire::Orders::Delete& order);
   void verify(const wire::Orders::Verify& order);
   void supervise(const GuestPtr& guest);

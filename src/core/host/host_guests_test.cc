@@ -22,6 +22,33 @@ TEST_F(HostGuests, OneThatDoesNotFitIsReportedDeadAndIsNotTriedAgain) {
   EXPECT_EQ(report.outcomes(0).reason(), "no room: 1 MiB needed, 0 free");
 }
 
+TEST_F(HostGuests, OneIsLaunchedOnlyOnceItsRoomIsReallyFree) {
+  held = 3 * kGuestPages;
+  host->obey(move("m", wire::DESTINATION));
+  host->tick();
+  EXPECT_THAT(actions, testing::IsEmpty());
+  EXPECT_EQ(host->report().guests(0).state(), wire::GuestReport::INCOMING);
+  held = 2 * kGuestPages;
+  host->tick();
+  EXPECT_THAT(actions, testing::ElementsAre("tombstone", "attach"));
+}
+
+TEST_F(HostGuests, AnImageThatIsFoundWithoutItsProcessIsServedOnlyIfItWasHandedOver) {
+  const auto left = create("vm");
+  host->obey(move("m", wire::SOURCE));
+  for (const auto phase : {migration::SourcePhase::kOffered, migration::SourcePhase::kCommitted}) {
+    left->outbound_block.phase = phase;
+    start_agent();
+    const auto found = find(*left);
+    found->has_image = true;
+    host->on_exit(found, "it was killed");
+    const bool handed_over = phase == migration::SourcePhase::kCommitted;
+    EXPECT_EQ(host->has_migrations(), handed_over);
+    EXPECT_EQ(found->is_ours(), handed_over);
+    EXPECT_NE(found->has_copies, handed_over);
+  }
+}
+
 TEST_F(HostGuests, ADeathIsSavedBeforeTheGuestIsErased) {
   host->on_exit(create("vm"), "it fell over");
   EXPECT_THAT(actions, testing::ElementsAre("tombstone", "outcome", "erase"));

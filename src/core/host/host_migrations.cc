@@ -33,9 +33,9 @@ void Host::migrate(const wire::Orders::Migrate& order) {
   }
 
   const GuestPtr guest = is_source ? find_guest(spec.vm().vm(), spec.generation()) : nullptr;
-  if (guest && guest->outbound() && guest->outbound()->spec().id() == spec.id() && !order.wait()) {
-    guest->outbound()->allow_handover();
-  }
+  if (!guest || !guest->outbound() || guest->outbound()->spec().id() != spec.id()) return;
+  guest->outbound()->hold_handover(order.wait());
+  if (!order.wait()) guest->outbound()->allow_handover();
 }
 
 Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& spec) {
@@ -47,7 +47,9 @@ Result<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& s
   // Never run a migration id twice. The destination may still hold provisional copies from the
   // first run, and a fresh record would not know to invalidate them.
   if (guest->outbound_record().spec().id() == spec.id()) return fail("it has ended here before");
-  if (guest->spec().SerializeAsString() != spec.vm().SerializeAsString()) {
+  wire::VmSpec ours = guest->spec();
+  *ours.mutable_labels() = spec.vm().labels();  // the leader may have changed them
+  if (ours.SerializeAsString() != spec.vm().SerializeAsString()) {
     return fail("the order describes another guest");
   }
   return {};
@@ -83,6 +85,12 @@ void Host::begin_outbound(Guest& guest) {
   set_tombstone(guest, outbound);
   switchboard_.add(outbound);
   outbound->begin();
+  // Promise 4: a pre-copy that an earlier agent began needs no order to go on. Its handover does.
+  const migration::SourceRecord& record = guest.outbound_record();
+  if (record.phase == migration::SourcePhase::kOffered && record.data_pages > 0) {
+    outbound->hold_handover(true);
+    outbound->allow_handover();
+  }
   report_soon();
 }
 
@@ -133,10 +141,10 @@ void Host::prepare(const wire::Orders::Migrate& order) {
   migration::Destination::prepare(guest->inbound_record(), order, machine_.random_name(),
                                   draw_secret(machine_));
   begin_inbound(*guest);
-  const Result<> launched = reserved ? guest->launch("") : fail(reserved.error());
-  if (!launched) return guest->inbound()->refuse(launched.error());
-  set_tombstone(*guest, guest->inbound());
-  add_guest(guest, Stage::kLaunched);
+  if (!reserved) return guest->inbound()->refuse(reserved.error());
+  if (spec.has_machine()) guest->set_workload(order.domain());
+  add_guest(guest, Stage::kAdmitted);
+  launch(guest);
 }
 
 void Host::begin_inbound(Guest& guest) {

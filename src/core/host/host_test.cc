@@ -60,6 +60,14 @@ TEST_F(HostService, SafeToRebootIsLatchedUntilTheHostIsBackInService) {
   EXPECT_FALSE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostService, AnOldDiskDoesNotCloseAnOpenHostAtItsNextBoot) {
+  saved_closed = true;
+  start_agent();
+  saved_state.reset();
+  start_agent();
+  EXPECT_FALSE(host->report().cordoned());
+}
+
 TEST_F(HostService, ARefusalThatItsSourceHasYetToHearKeepsTheHostUnsafe) {
   set_service(wire::Orders::DRAINING);
   host->obey(move("m", wire::DESTINATION));

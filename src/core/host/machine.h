@@ -27,11 +27,17 @@ class Machine {
 
   // The saved state survives an agent's restart, but not a reboot. Returns false on failure.
   virtual bool save_state(const wire::Report& state) = 0;
+  // Report::stays_closed, for the next boot. A host whose disk has died must still be able to say
+  // that it is safe, so this may fail silently: the store remembers it too.
+  virtual void save_closed(bool closed) = 0;
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;
 
-  // Allocates a guest's memory and a blank control block, without starting a process.
+  // The size of every image on the host, from reserve() or its adoption until the kernel has freed
+  // it, which can be minutes after its guest is gone. Zero if freeing takes no time.
+  virtual uint64_t pages_held() const { return 0; }
+  // Makes an empty image and a blank control block, without starting a process.
   virtual Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) = 0;
   // Allocates only a control block. A host that can't take a guest needs one to record its refusal
   // until the source has heard it.

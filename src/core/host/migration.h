@@ -33,6 +33,8 @@ class Migration {
   // Only a source implements these.
   virtual void begin() {}
   virtual void allow_handover() {}
+  // Makes a source wait again, though it was allowed to hand over.
+  virtual void hold_handover(bool /*held*/) {}
 
   // Only a destination implements these. refuse() has no effect once the guest has started.
   virtual void refuse(const std::string& /*reason*/) {}

@@ -11,7 +11,8 @@ namespace ferry::host {
 class State {
  public:
   // `saved` is the state that an earlier agent left during this boot, if any. `description` gives
-  // the host's name, place, size, links and patch level, which override the saved ones.
+  // the host's name, place, size, links and patch level, which override the saved ones, and what
+  // the last boot gave to Machine::save_closed().
   static Result<State> open(Machine& machine, const wire::Report& description,
                             std::optional<wire::Report> saved);
 

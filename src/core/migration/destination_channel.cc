@@ -29,8 +29,7 @@ void Destination::on_channel_closed(Time now) {
 void Destination::keep_channel(Time now) {
   if (const auto* dialing = std::get_if<Dialing>(&channel_);
       dialing && now >= dialing->give_up_at) {
-    // The source's machine was there, so the path is more likely overloaded than cut.
-    if (dialing->connected) expect_congestion(now);
+    if (dialing->connected) patience().expect_congestion(now);
     close_channel("no answer", now);
     channel_ = Down{now};
   }
@@ -55,7 +54,7 @@ void Destination::keep_channel(Time now) {
     puller_.abandon_fetches();
     open_channel(Epoch(epoch().value + 1));
     channel_ = Dialing{.give_up_at = now + settings().silence_limit};
-    if (const std::optional<PathFinder::Choice> choice = finder_.choice(now)) {
+    if (const std::optional<transport::PathFinder::Choice> choice = finder_.choice(now)) {
       take_probe(*choice, now);
     } else {
       finder_.on_asked(now);
@@ -76,11 +75,11 @@ void Destination::on_lane_connected(LaneId lane, Time now) {
   if (lane.is_probe()) return finder_.on_probe_connected(lane, now);
   if (!is_current(lane) || lane.index != kUrgentLane || has_lane(kUrgentLane)) return;
   finder_.on_dial_connected(now);
-  channel_ = Dialing{.give_up_at = now + silence_limit(now), .connected = true};
+  channel_ = Dialing{.give_up_at = now + patience().silence_limit(now), .connected = true};
 }
 
 void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
-  const size_t padding = std::min(segment_bytes, kMostPaddingBytes);
+  const size_t padding = std::min(segment_bytes, transport::kMostPaddingBytes);
   if (lane.is_probe()) return finder_.on_probe_up(lane, now, padding);
   if (!is_current(lane)) return;
   if (lane.index == kUrgentLane) {
@@ -100,6 +99,7 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_ticket(std::string(record_.ticket.view()));
   hello.set_receiver(record_.receiver);
   hello.set_lock(wire::lock_for(record_.secret.view()));
+  hello.set_source_mac_address(spec().source_mac_address());
   hello.set_pages(image_pages());
   hello.set_lane(lane);
   hello.set_lanes(lanes_);
@@ -116,8 +116,9 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
     // The link may have come back thin, so this asks for no more than it must.
     if (auto blocked = puller_.next_urgent(false)) *hello.mutable_blocked() = std::move(*blocked);
   }
-  channel_ = Dialing{
-      .give_up_at = now + silence_limit(now), .connected = true, .bytes = wire_bytes(message)};
+  channel_ = Dialing{.give_up_at = now + patience().silence_limit(now),
+                     .connected = true,
+                     .bytes = wire_bytes(message)};
 }
 
 Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
@@ -129,8 +130,13 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   const uint64_t bytes = dialing->bytes + wire_bytes(message);
   mark_established();
   take_ration(message.welcome().ration_bytes_per_s(), now);
-  // The first answer will have to wait its turn, and the outage says nothing against this channel.
-  if (puller_.window().is_rationed()) finder_.on_progress(now);
+  if (puller_.window().is_rationed()) {
+    // The source becomes as patient as we are once it hears from us. Our next frame may be too
+    // large for the path, so a small one goes first.
+    send(kUrgentLane, now).message.mutable_heartbeat();
+    // The first answer must wait its turn, and the outage says nothing against this channel.
+    finder_.on_progress(now);
+  }
   puller_.on_ledger_heard(message.welcome().agreed());
   if (message.welcome().agreed()) {
     agree(bytes, false);

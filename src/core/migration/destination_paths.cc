@@ -4,8 +4,19 @@
 namespace ferry::migration {
 namespace {
 
+using transport::PathFinder;
+using transport::Pinger;
+
 // What a move on the fallback network may use until the leader has given it a share of the caps.
 constexpr uint32_t kUngrantedFallbackMbit = 1;
+
+Effect to_effect(const auto& effect) { return effect; }
+
+Effect to_effect(const PathFinder::PingProbe& wanted) {
+  Send send{.lane = wanted.probe};
+  *send.message.mutable_ping() = wanted.ping;
+  return send;
+}
 
 }  // namespace
 
@@ -59,9 +70,10 @@ bool Destination::has_all_lanes() const {
 void Destination::give_way(Time now) {
   const PathFinder::Channel channel{
       has_lane(kUrgentLane), is_congested(now),
-      phase() != DestinationPhase::kPrepared || record_.may_be_committed, pinger_.round_trip()};
-  for (Effect& effect : finder_.poll(channel, now)) {
-    emit(std::move(effect));
+      phase() != DestinationPhase::kPrepared || record_.may_be_committed, pinger_.round_trip(),
+      is_barred()};
+  for (const PathFinder::Effect& effect : finder_.poll(channel, now)) {
+    emit(std::visit([](const auto& wanted) { return to_effect(wanted); }, effect));
   }
   const std::optional<PathFinder::Choice> choice = finder_.choice(now);
   if (!choice || (choice->planned && !gate_.idle())) return;
@@ -80,6 +92,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
       puller_.window().limit(choice.path.fallback ? kUngrantedFallbackMbit : 0, now);
     }
     set_path(choice.path);
+    path_taken_at_ = now;
   }
   emit(PromoteProbe{choice.probe, {epoch(), kUrgentLane}});
   say_hello(kUrgentLane, std::move(origin), now);

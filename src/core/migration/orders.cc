@@ -2,7 +2,6 @@
 
 #include "base/ids.h"
 #include "core/migration/record.h"
-#include "wire/machine.h"
 #include "wire/vm.h"
 
 namespace ferry::migration {
@@ -13,7 +12,7 @@ Result<> check_spec(const wire::VmSpec& spec) {
   if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
-  return wire::check_machine(spec);
+  return {};
 }
 
 Result<> check_order(const wire::Orders::Migrate& order) {

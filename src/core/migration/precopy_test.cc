@@ -47,6 +47,34 @@ TEST_F(Passes, SendAtMostHalfOfTheDataAgain) {
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }
 
+TEST_F(Passes, OneThatWasHinderedIsMadeAgainButNotForEver) {
+  for (int pass = 0; pass < 3; ++pass) {
+    EXPECT_FALSE(has_stopped());
+    ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
+    lose_the_channel();
+    end_pass_with(200);
+  }
+  EXPECT_TRUE(has_stopped());
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
+TEST_F(Passes, GoOnThroughAPauseWhileTheHandoverIsHeld) {
+  ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
+  pair.source->hold_handover(true);
+  for (int pause = 0; pause < 4; ++pause) {
+    lose_the_channel();
+    pair.run(5s);
+    pair.touch(7, 220 + pause);
+    pair.take_transcript();
+    pair.run(5s);
+    EXPECT_THAT(pair.take_transcript(), HasSubstr(" again"));
+    EXPECT_FALSE(has_stopped());
+  }
+  pair.source->hold_handover(false);
+  pair.run(5s);
+  EXPECT_TRUE(pair.destination_has_it_all());
+}
+
 // The source has cleared the dirty bits for copies that never arrive.
 TEST_F(Passes, ACopyThatIsLostLeavesNoOlderOneInItsPlace) {
   end_pass_with(80);
@@ -78,31 +106,59 @@ TEST(Precopy, BeginsWhileMemoryIsReservedButHandsOverOnlyAfterwards) {
   EXPECT_TRUE(pair.destination_has_it_all());
 }
 
-// What the source advises after a few syncs, if the guest undoes this share of each pass.
-Precopy::Step advice_for(uint64_t undone_of_ten, Precopy::Pass pass) {
-  testing::ModelMemory memory(kPages);
-  PageServer server(memory, PageSet(kPages));
-  Precopy precopy(server, memory);
-  Time now(1000s);
-  Precopy::Step step = precopy.next(pass, now);
-  for (uint64_t page = 0; page < 80 && step != Precopy::Step::kHandOver; page += 10) {
-    precopy.on_synced();
-    precopy.next(pass, now);
+// A source's Precopy, in front of a destination that fetches ten pages at a time.
+struct FirstPass {
+  explicit FirstPass(Precopy::Pass pass) : pass(pass) { sync(); }
+
+  Precopy::Step sync() {
+    const Precopy::Step step = precopy.next(pass);
+    if (step == Precopy::Step::kSync) precopy.on_synced();
+    return step;
+  }
+
+  Precopy::Step copy_ten(uint64_t undone) {
     wire::Fetch fetch;
     wire::Pages answer;
     fetch.set_kind(wire::Fetch::PROVISIONAL);
     encode_ranges(PageRanges{{page, page + 5}, {page + 5, page + 10}}, *fetch.mutable_ranges());
     EXPECT_TRUE(server.answer(fetch, answer));
-    memory.dirty.insert({page, page + undone_of_ten});
-    step = precopy.next(pass, now += 60ms);
+    memory.dirty.insert({page, page + undone});
+    precopy.on_pages_wanted(page += 10);
+    return sync();
   }
-  return step;
+
+  Precopy::Pass pass;
+  uint64_t page = 0;
+  testing::ModelMemory memory{kPages};
+  PageServer server{memory, PageSet(kPages)};
+  Precopy precopy{server, memory, /*least_step_pages=*/5};
+};
+
+// Whether it hands over within 80 pages, if the guest undoes this share of the copies.
+bool ends_early(uint64_t undone_of_ten, Precopy::Pass pass, bool hindered = false) {
+  FirstPass first(pass);
+  while (first.page < 80) {
+    if (hindered) first.precopy.on_hindered();
+    if (first.copy_ten(undone_of_ten) == Precopy::Step::kHandOver) return true;
+  }
+  return false;
 }
 
 TEST(Precopy, AGuestThatOutwritesTheLinkIsHandedOverEarlyIfThereIsRoom) {
-  EXPECT_EQ(advice_for(8, Precopy::Pass::kMayEndEarly), Precopy::Step::kHandOver);
-  EXPECT_EQ(advice_for(8, Precopy::Pass::kUnderWay), Precopy::Step::kSync);
-  EXPECT_EQ(advice_for(2, Precopy::Pass::kMayEndEarly), Precopy::Step::kSync);
+  EXPECT_TRUE(ends_early(8, Precopy::Pass::kMayEndEarly));
+  EXPECT_FALSE(ends_early(8, Precopy::Pass::kUnderWay));
+  EXPECT_FALSE(ends_early(2, Precopy::Pass::kMayEndEarly));
+  EXPECT_FALSE(ends_early(8, Precopy::Pass::kMayEndEarly, /*hindered=*/true));
+}
+
+TEST(Precopy, ProtectsOnlyWhatIsAboutToBeCopied) {
+  FirstPass first(Precopy::Pass::kMayEndEarly);
+  while (first.page < kPages / 2) {
+    EXPECT_GT(first.precopy.protected_to(), first.page);
+    EXPECT_LE(first.precopy.protected_to(), first.page + kPages / 8);
+    first.copy_ten(0);
+    EXPECT_EQ(first.sync(), Precopy::Step::kWait);
+  }
 }
 
 }  // namespace

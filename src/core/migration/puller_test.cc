@@ -13,14 +13,14 @@ TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
   constexpr uint64_t kPages = 100;
   const PageIndex page(7);
   const PageRanges just_it = {PageRange::of(page)};
-  const Time start{1000s};
   Gate gate{PageSet(kPages), PageSet(kPages)};
   Puller puller(testing::Pair::order_for(kPages).spec(), gate);
 
-  puller.on_fault(page, start);
+  puller.on_fault(page, 1);
   const std::optional<wire::Fetch> fetch = puller.next_urgent();
   ASSERT_TRUE(fetch);
-  puller.on_fault(page, start);
+  puller.on_fault(page, 2);
+  puller.on_fault(page, 2);  // a signal makes a waiting thread fault again
   EXPECT_FALSE(puller.next_urgent());
   EXPECT_EQ(puller.blocked_vcpus(), 2U);
 
@@ -28,9 +28,7 @@ TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
   answer.set_fetch(fetch->id());
   ASSERT_TRUE(puller.accept_answer(answer, just_it));
   gate.commit(gate.claim(false, just_it, {}, {}));
-  const Puller::Unblocked unblocked = puller.settle(fetch->id(), start + 1ms);
-  EXPECT_EQ(unblocked.pages, just_it);
-  EXPECT_EQ(unblocked.waited, 2ms);
+  EXPECT_EQ(puller.settle(fetch->id()), just_it);
   EXPECT_EQ(puller.blocked_vcpus(), 0U);
 }
 
@@ -52,7 +50,7 @@ TEST(Ledger, AgreesAfterADirtySyncOfCopiesThatNeverCame) {
   ASSERT_EQ(good, (PageRanges{{10, 20}}));
   puller.on_dirty_sync(good);
   gate.commit(gate.claim(false, {}, {}, good));
-  puller.settle(sync.id(), Time());
+  puller.settle(sync.id());
 
   EXPECT_EQ(gate.held().missing(), kPages);
   EXPECT_TRUE(server.reconcile(puller.ledger()));
@@ -78,14 +76,14 @@ TEST(Ledger, AgreesAfterAFaultsAnswerMetAProvisionalCopyAtTheGate) {
   const wire::Fetch hybrid = puller.next_precopy(1, Time(1000s)).value();
   const Install slow = claim(hybrid);
   const PageIndex page(decode_ranges(hybrid.ranges(), kPages)->front().begin);
-  puller.on_fault(page, Time());
+  puller.on_fault(page, 1);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const wire::Fetch urgent = puller.next_urgent().value();
     gate.commit(claim(urgent));
-    puller.settle(urgent.id(), Time());
+    puller.settle(urgent.id());
   }
   gate.commit(slow);
-  puller.settle(hybrid.id(), Time());
+  puller.settle(hybrid.id());
 
   EXPECT_FALSE(gate.held().pages().contains(page));
   EXPECT_TRUE(server.reconcile(puller.ledger()));

@@ -23,7 +23,7 @@ namespace ferry::migration {
 constexpr size_t kMinTicketBytes = 16;
 constexpr size_t kMaxTicketBytes = 64;
 constexpr size_t kMaxSpecBytes = 5 * kKiB;
-constexpr size_t kMaxReasonBytes = 256;
+constexpr size_t kMaxReasonBytes = kKiB;
 // An image whose proof is dropped past this limit stays until its guest is deleted.
 constexpr size_t kMaxEarlierProofBytes = 16 * wire::kProofBytes;
 
@@ -99,7 +99,6 @@ enum class DestinationPhase : uint32_t {
 
 struct DestinationRecord : Record {
   std::atomic<DestinationPhase> phase;
-  uint64_t stall_ns;
   StoredBytes<kMaxReasonBytes> reason;  // why it was refused or lost
   // Shown to nobody before kFinished, and erased once the source has said that its image is gone.
   StoredBytes<wire::kProofBytes> secret;

@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace ferry::migration {
-namespace {
-
-constexpr Duration kCongestionRemembered = 5s;
-// This leaves 4 s of promise 4's 10 s for the redial.
-constexpr Duration kCongestedSilenceLimit = 6s;
-
-}  // namespace
 
 std::string printable(std::string_view text) {
   std::string kept(text.substr(0, kMaxReasonBytes));
@@ -22,6 +15,7 @@ Side::Side(Record& record, wire::Role role, const Settings& settings, Time now)
       spec_(record.spec()),
       role_(role),
       settings_(settings),
+      patience_(settings.silence_limit),
       paused_since_(now),
       polled_at_(now) {
   // If the last agent had a channel, its crash was a pause.
@@ -64,45 +58,24 @@ Effects Side::poll(Time now) {
   return std::exchange(effects_, {});
 }
 
-void Side::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
-
-void Side::expect_silence(Time now) { patient_until_ = now + kCongestionRemembered; }
-
-void Side::set_overloaded(bool overloaded, Time now) {
-  if (std::exchange(overloaded_, overloaded)) congested_until_ = now;
-  if (overloaded) expect_congestion(now);
-}
-
-// Heartbeats are rarer under congestion, since those of hundreds of migrations can fill a thin
-// link.
-Duration Side::heartbeat_interval() const {
-  return settings_.silence_limit / (is_congested(polled_at_) ? 2 : 6);
-}
-
-// Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
-// redial would only add to the load.
-Duration Side::silence_limit(Time since) const {
-  const bool is_patient = is_congested(since) || since < patient_until_;
-  return std::max(settings_.silence_limit, is_patient ? kCongestedSilenceLimit : 0ns);
-}
-
 // A bulk lane gets twice as long. It loses more packets on a full link, and no vCPU waits for it
 // while the urgent lane works.
 Time Side::give_up_at(uint32_t lane) const {
   const Time heard_at = lanes_[lane]->heard_at;
   const Duration least = settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
-  return heard_at + std::max(least, silence_limit(heard_at));
+  return heard_at + std::max(least, patience_.silence_limit(heard_at));
 }
 
 void Side::watch_lanes(Time now) {
+  const Duration heartbeat_interval = patience_.heartbeat_interval(polled_at_);
   // If we were not running ourselves, the peer's frames may be waiting unread.
-  const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval();
+  const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval;
   for (uint32_t index = 0; index < kMaxLanes; ++index) {
     std::optional<Lane>& lane = lanes_[index];
     if (!lane) continue;
     if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
     if (now >= give_up_at(index)) return close_channel("silence", now);
-    if (now - lane->sent_at >= heartbeat_interval()) {
+    if (now - lane->sent_at >= heartbeat_interval) {
       send(index, now).message.mutable_heartbeat()->set_ration_bytes_per_s(ration(now));
     }
   }
@@ -113,7 +86,8 @@ Time Side::deadline() const {
   if (!open_) return first;
   for (uint32_t index = 0; index < kMaxLanes; ++index) {
     if (!lanes_[index]) continue;
-    first = std::min({first, give_up_at(index), lanes_[index]->sent_at + heartbeat_interval()});
+    first = std::min({first, give_up_at(index),
+                      lanes_[index]->sent_at + patience_.heartbeat_interval(polled_at_)});
   }
   return first;
 }
@@ -168,9 +142,9 @@ void Side::retire_channel(Time now) {
   on_channel_closed(now);
 }
 
-void Side::set_path(Path path) {
+void Side::set_path(transport::Path path) {
   if (std::exchange(path_, path) == path) return;
-  congested_until_ = {};
+  patience_.on_new_path();
   note("switched",
        {{"network", path.fallback ? "fallback" : "main"}, {"small_segments", path.small_segments}});
 }

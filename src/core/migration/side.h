@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "core/migration/effects.h"
 #include "core/migration/record.h"
+#include "core/transport/patience.h"
 #include "wire/frame.h"
 
 namespace ferry::migration {
@@ -18,6 +19,7 @@ struct Settings {
   Duration silence_limit = 1500ms;
   HoldPoints hold_points;
   size_t state_part_bytes = 64 * kKiB;
+  uint64_t least_protected_step_pages = 4 * kMiB / kPageBytes;  // see Precopy
 };
 
 // A reason that came from outside, made short and safe to pass on.
@@ -52,9 +54,8 @@ class Side {
   const wire::MigrationSpec& spec() const { return spec_; }
   Epoch epoch() const { return Epoch(record_.epoch); }
   bool is_current(LaneId lane) const { return open_ && lane.epoch == epoch(); }
-  // The path has lately been overloaded, so a late answer is no sign that it is broken.
-  bool is_congested(Time now) const { return now < congested_until_; }
-  Path path() const { return path_; }
+  bool is_congested(Time now) const { return patience_.is_congested(now); }
+  transport::Path path() const { return path_; }
   bool ended() const { return ended_; }
 
  protected:
@@ -74,14 +75,7 @@ class Side {
   // Records the epoch, which must be higher than any before, and starts a channel with no lanes.
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
-  void expect_congestion(Time now);
-  // Bears silence as long as under congestion, and changes nothing else.
-  void expect_silence(Time now);
-  // An overloaded path is congested until the overload ends, or nothing has been heard of it for a
-  // while.
-  void set_overloaded(bool overloaded, Time now);
-  // How long a wait that began at `since` may last. It is longer on a congested path.
-  Duration silence_limit(Time since) const;
+  transport::Patience& patience() { return patience_; }
   // From here on, losing the channel counts as a pause.
   void mark_established();
   void close_channel(std::string_view reason, Time now);
@@ -91,7 +85,7 @@ class Side {
   // Why the last channel closed, unless pages have arrived since.
   const std::string& last_failure() const { return last_failure_; }
   void forget_failure() { last_failure_.clear(); }
-  void set_path(Path path);
+  void set_path(transport::Path path);
   // A guest is handed over only on the best path, because it is safe on the source meanwhile.
   bool may_hand_over() const;
   bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
@@ -120,7 +114,6 @@ class Side {
     Time sent_at;
   };
 
-  Duration heartbeat_interval() const;
   Time give_up_at(uint32_t lane) const;
   void watch_lanes(Time now);
   void count_pause();
@@ -129,16 +122,14 @@ class Side {
   const wire::MigrationSpec spec_;
   const wire::Role role_;
   const Settings settings_;
+  transport::Patience patience_;
   bool open_ = false;
   bool ended_ = false;
-  Path path_;
+  transport::Path path_;
   std::string last_failure_;
   std::array<std::optional<Lane>, kMaxLanes> lanes_;
   std::optional<Time> paused_since_;
   Time polled_at_;
-  Time congested_until_;
-  Time patient_until_;
-  bool overloaded_ = false;
   HoldPoints reached_;
   HoldPoints released_;
   Effects effects_;

@@ -20,8 +20,9 @@ class SourceMemory {
   // A write that a later read of these pages might miss sets its bit again.
   virtual void clear_dirty(PageRange range) = 0;
 
-  // The state of the guest's vCPUs and devices at the commit. It outlives the agent.
-  virtual void save_state(std::string_view state) = 0;
+  // The state of the guest's vCPUs and devices at the commit. It outlives the agent. Saving fails
+  // if there is no room for it.
+  [[nodiscard]] virtual bool save_state(std::string_view state) = 0;
   virtual std::string_view saved_state() const = 0;
 
   // Hints, which may be wrong.

@@ -7,7 +7,7 @@
 namespace ferry::memory {
 
 // Keeps SIGBUS on a guest's image from killing the agent, which would pause every other migration
-// on the host. The signal comes if a guest truncates its image, which a tmpfs with huge pages can't
+// on the host. The signal comes if a guest truncates its image, which a tmpfs can't
 // forbid, or if a hole is touched while the tmpfs is full. The guard then trips, and replaces the
 // mapping with anonymous memory that reads as zeros. So after each read or write, check tripped()
 // before using the result.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kFormat = ('0' + ControlBlock::kFormatVersion) << 40 | 0x7972726566;  // "ferryN"
 constexpr uint64_t kPageSets = 3;
+constexpr uint64_t kUsualStateBytes = 512 * kKiB;
 constexpr uint64_t kLastEpoch = UINT64_MAX / 2;
 
 // A guest may hand over a file of its own making, so a record is trusted no more than an order.
@@ -30,17 +31,34 @@ uint64_t ControlBlock::offset_of_set(uint64_t index, uint64_t pages) {
   return sizeof(Header) + index * migration::words_for(pages) * sizeof(uint64_t);
 }
 
-Result<ControlBlock> ControlBlock::create(uint64_t pages) {
-  Result<SharedFile> file =
-      SharedFile::create("ferry-control", offset_of_set(kPageSets, pages) + wire::kMaxStateBytes);
+ControlBlock::ControlBlock(SharedFile file, uint64_t pages)
+    : file_(std::move(file)), pages_(pages) {
+  // Safe: the advice changes no byte. A huge page would be mostly waste.
+  ::madvise(file_.data(), offset_of_set(kPageSets, pages) + wire::kMaxStateBytes, MADV_NOHUGEPAGE);
+}
+
+Result<ControlBlock> ControlBlock::create(uint64_t pages, const std::filesystem::path& folder) {
+  const uint64_t state_at = offset_of_set(kPageSets, pages);
+  Result<SharedFile> file = SharedFile::create(kFileName, state_at + wire::kMaxStateBytes, folder);
   if (!file) return fail(file.error());
   ControlBlock block(std::move(*file), pages);
+  // Allocating room for the state later would lengthen the blackout. And a folder may fill up,
+  // after which a write to any hole would raise SIGBUS.
+  if (!block.allocate(folder.empty() ? state_at : 0, state_at + kUsualStateBytes)) {
+    return fail("no room for a control block");
+  }
   block.header().format = kFormat;
   return block;
 }
 
+bool ControlBlock::allocate(uint64_t begin, uint64_t end) const {
+  begin -= begin % kPageBytes;
+  // Safe: the callers stay inside the mapping, and the advice changes none of its bytes.
+  return ::madvise(file_.data() + begin, end - begin, MADV_POPULATE_WRITE) == 0;
+}
+
 Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
-  if (!describe(read_only_fd).starts_with("/memfd:ferry-control")) {
+  if (describe(read_only_fd).find(kFileName) == std::string::npos) {
     return fail("the guest handed over another file as its control block");
   }
   Result<Fd> fd = reopen(read_only_fd, O_RDWR);
@@ -71,16 +89,12 @@ char* ControlBlock::state() const {
   return reinterpret_cast<char*>(file_.data() + offset_of_set(kPageSets, pages_));
 }
 
-void ControlBlock::save_state(std::string_view bytes) const {
+bool ControlBlock::save_state(std::string_view bytes) const {
   FERRY_CHECK(bytes.size() <= wire::kMaxStateBytes);
+  const uint64_t state_at = offset_of_set(kPageSets, pages_);
+  if (!allocate(state_at, state_at + bytes.size())) return false;
   header().state_bytes = bytes.copy(state(), bytes.size());
-}
-
-void ControlBlock::prepare_to_save_state() const {
-  constexpr uint64_t kUsualStateBytes = 512 * kKiB;
-  const uint64_t first_page = offset_of_set(kPageSets, pages_) / kPageBytes;
-  // Safe: these pages lie inside the mapping, and the advice changes none of their bytes.
-  ::madvise(file_.data() + first_page * kPageBytes, kUsualStateBytes, MADV_POPULATE_WRITE);
+  return true;
 }
 
 std::string_view ControlBlock::saved_state() const {

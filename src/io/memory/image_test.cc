@@ -1,6 +1,7 @@
 #include "io/memory/image.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -65,9 +66,22 @@ TEST_P(DenseOrSparseImage, LookingForZerosFillsNoHole) {
 
 INSTANTIATE_TEST_SUITE_P(, DenseOrSparseImage, ::testing::Bool());
 
+Image unsealed_image() {
+  Fd file(::memfd_create("image", MFD_CLOEXEC));
+  EXPECT_EQ(::ftruncate(file.get(), kPages * kPageBytes), 0);
+  return Image::adopt(std::move(file), spec_of(true)).value();
+}
+
+TEST(Image, ADenseOneIsReservedOnlyOnceItHasAllOfItsMemory) {
+  const Image image = Image::create(spec_of(true), {}).value();
+  EXPECT_FALSE(image.is_reserved());
+  ASSERT_TRUE(image.reserve(0, 1, [] { return true; }));
+  EXPECT_TRUE(image.is_reserved());
+}
+
 TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
-  const Image image = Image::create(spec_of(true), "/dev/shm").value();
-  ASSERT_TRUE(image.reserve(0, 1, [] {}));
+  const Image image = unsealed_image();
+  ASSERT_TRUE(image.reserve(0, 1, [] { return true; }));
   ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
   EXPECT_FALSE(image.write({.copies = {{{6, 7}, 0}}}, payload_of({1})));
   image.repair();
@@ -79,7 +93,7 @@ TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
 }
 
 TEST(Image, OneThatIsTruncatedIsNeitherZerosNorWritten) {
-  const Image image = Image::create(spec_of(true), "/dev/shm").value();
+  const Image image = unsealed_image();
   ASSERT_EQ(::ftruncate(image.fd(), 0), 0);
   EXPECT_TRUE(image.truncated());
   EXPECT_EQ(image.zeros_end(PageIndex(5)), 5);

@@ -18,14 +18,16 @@ PageLog::PageLog(SharedFile file, uint64_t pages)
       accessed_(file_.words(0, words_for(pages))),
       dirty_(file_.words(bitmap_bytes(pages), words_for(pages))) {}
 
+uint64_t PageLog::size_bytes(uint64_t pages) { return 2 * bitmap_bytes(pages) + sizeof(StallLog); }
+
 Result<PageLog> PageLog::create(uint64_t pages) {
-  Result<SharedFile> file = SharedFile::create("ferry-page-log", 2 * bitmap_bytes(pages));
+  Result<SharedFile> file = SharedFile::create("ferry-page-log", size_bytes(pages));
   if (!file) return fail(file.error());
   return PageLog(std::move(*file), pages);
 }
 
 Result<PageLog> PageLog::adopt(Fd fd, uint64_t pages) {
-  Result<SharedFile> file = SharedFile::map(std::move(fd), 2 * bitmap_bytes(pages));
+  Result<SharedFile> file = SharedFile::map(std::move(fd), size_bytes(pages));
   if (!file) return fail(file.error());
   return PageLog(std::move(*file), pages);
 }

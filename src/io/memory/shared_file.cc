@@ -13,19 +13,15 @@ std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
 
 }  // namespace
 
-Result<SharedFile> SharedFile::create(const char* name, uint64_t bytes) {
-  Fd fd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+Result<SharedFile> SharedFile::create(const char* name, uint64_t bytes,
+                                      const std::filesystem::path& folder) {
+  constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+  const std::filesystem::path path = folder / name;
+  Fd fd(folder.empty() ? ::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)
+                       : ::open(path.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0 ||
-      ::fcntl(fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
-    return fail_with_errno(std::string("can't make ") + name);
-  }
-  return map(std::move(fd), bytes);
-}
-
-Result<SharedFile> SharedFile::create_in(const std::filesystem::path& folder, uint64_t bytes) {
-  Fd fd(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0) {
-    return fail_with_errno("can't make a file in " + folder.string());
+      (folder.empty() && ::fcntl(fd.get(), F_ADD_SEALS, kSeals) != 0)) {
+    return fail_with_errno("can't make " + path.string());
   }
   return map(std::move(fd), bytes);
 }

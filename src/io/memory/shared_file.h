@@ -10,13 +10,14 @@
 
 namespace ferry::memory {
 
-// A nameless file in memory, mapped whole. It lives as long as any process has it open.
+// A file in memory, mapped whole.
 class SharedFile {
  public:
-  // Makes a memfd of this size with no memory allocated yet, and seals it against resizing.
-  static Result<SharedFile> create(const char* name, uint64_t bytes);
-  // The same on a given tmpfs, where files can't be sealed.
-  static Result<SharedFile> create_in(const std::filesystem::path& folder, uint64_t bytes);
+  // Makes a file of this size with no memory allocated yet. In a folder, which must be on a tmpfs,
+  // it lasts until it is removed. Without one it is a memfd, which is sealed against resizing, and
+  // lasts only while a process has it open.
+  static Result<SharedFile> create(const char* name, uint64_t bytes,
+                                   const std::filesystem::path& folder = {});
   // Fails unless it has exactly this size.
   static Result<SharedFile> map(Fd fd, uint64_t bytes);
 

@@ -20,8 +20,12 @@ class Userfault {
 
   int fd() const { return fd_.get(); }
 
+  struct Fault {
+    PageIndex page;
+    uint32_t thread;
+  };
   // Some of the faults that wait to be read.
-  std::vector<PageIndex> read_faults() const;
+  std::vector<Fault> read_faults() const;
   // Maps pages that the install gate holds, and wakes the vCPUs that wait for them.
   void map(migration::PageRange range) const;
   // Wakes every blocked vCPU so that it faults again. A restarted agent needs this, because the

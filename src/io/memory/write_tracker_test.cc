@@ -28,8 +28,13 @@ class WriteTrackerTest : public testing::Test {
 
   std::byte* page(uint64_t index) const { return file_.data() + index * kPageBytes; }
 
-  void start() {
-    ASSERT_TRUE(tracker_->start(dirty_));
+  void start(uint64_t below = kPages) {
+    const auto map_again = [&](uint64_t address, uint64_t bytes) {
+      if (!maps_again_) return;
+      const uint64_t first = (address - reinterpret_cast<uint64_t>(page(0))) / kPageBytes;
+      EXPECT_EQ(::madvise(page(first), bytes, MADV_POPULATE_READ), 0);
+    };
+    ASSERT_TRUE(tracker_->track(dirty_, below, map_again));
     std::ranges::fill(dirty_, 0);
   }
 
@@ -43,6 +48,7 @@ class WriteTrackerTest : public testing::Test {
     return pages;
   }
 
+  bool maps_again_ = false;
   SharedFile file_ = SharedFile::create("image", kBytes).value();
   std::array<uint64_t, migration::words_for(kPages)> dirty_{};
   Result<WriteTracker> tracker_ = WriteTracker::for_this_process({file_.data(), kBytes});
@@ -64,6 +70,21 @@ TEST_F(WriteTrackerTest, SeesAWriteWhosePageWasUnmappedSince) {
   *page(9) = std::byte{1};
   ASSERT_EQ(::madvise(page(0), 1024 * kPageBytes, MADV_DONTNEED), 0);
   EXPECT_THAT(take_dirty(), ElementsAre(9));
+}
+
+TEST_F(WriteTrackerTest, PagesThatAreNotProtectedYetAreDirty) {
+  maps_again_ = true;
+  start(kPages - 2);
+  *page(5) = std::atomic_ref(*page(6)).load();
+  EXPECT_THAT(take_dirty(), ElementsAre(5, kPages - 2, kPages - 1));
+}
+
+TEST_F(WriteTrackerTest, AStepHidesNoEarlierWriteFromTheLastScan) {
+  start(100);
+  *page(5) = *page(9) = std::byte{1};
+  ASSERT_EQ(::madvise(page(9), kPageBytes, MADV_DONTNEED), 0);
+  start(kPages - 1);
+  EXPECT_THAT(take_dirty(), ElementsAre(5, 9, kPages - 1));
 }
 
 TEST_F(WriteTrackerTest, EveryPageIsDirtyWhileNothingIsTracked) {

@@ -12,11 +12,14 @@
 
 #include "base/check.h"
 #include "base/files.h"
+#include "wire/link.pb.h"
 
 namespace ferry::net {
 namespace {
 
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
+using Request = std::unique_ptr<X509_REQ, decltype(&X509_REQ_free)>;
 
 // Valid from a day ago, so that a machine with a slow clock accepts a new certificate.
 constexpr std::chrono::days kBackdated(1);
@@ -43,11 +46,11 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-void set_common_name(X509* certificate, const std::string& name) {
+void set_common_name(X509_NAME* subject, const std::string& name) {
   // A plain UTF-8 string, because OpenSSL's own conversion stops at 64 bytes.
-  FERRY_CHECK(X509_NAME_add_entry_by_NID(
-                  X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
-                  reinterpret_cast<const unsigned char*>(name.data()), name.size(), -1, 0) == 1);
+  FERRY_CHECK(X509_NAME_add_entry_by_NID(subject, NID_commonName, V_ASN1_UTF8STRING,
+                                         reinterpret_cast<const unsigned char*>(name.data()),
+                                         name.size(), -1, 0) == 1);
 }
 
 void set_random_serial(X509* certificate) {
@@ -69,6 +72,12 @@ Bio from_text(const std::string& text) {
   return Bio(BIO_new_mem_buf(text.data(), text.size()), BIO_free);
 }
 
+std::string pem_of(const EVP_PKEY* key) {
+  return to_text([&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
 // A Duration ends in the year 2262, and a certificate may last until 9999.
 Duration date_of(const ASN1_TIME* time) {
   constexpr time_t kLatest = Duration::max() / 1s;
@@ -87,15 +96,33 @@ Certificate Certificate::self_signed(const Subject& subject) { return make(subje
 
 Certificate Certificate::issue(const Subject& subject) const { return make(subject, this); }
 
-Certificate Certificate::make(const Subject& subject, const Certificate* issuer) {
+Result<Certificate> Certificate::issue(const Subject& subject,
+                                       const std::string& request_pem) const {
+  const Request request(
+      PEM_read_bio_X509_REQ(from_text(request_pem).get(), nullptr, nullptr, nullptr),
+      X509_REQ_free);
+  EVP_PKEY* key = request ? X509_REQ_get0_pubkey(request.get()) : nullptr;
+  if (key == nullptr || X509_REQ_verify(request.get(), key) != 1) {
+    return fail("it is not a valid signing request");
+  }
+  std::array<char, 128> name{};
+  X509_NAME_get_text_by_NID(X509_REQ_get_subject_name(request.get()), NID_commonName, name.data(),
+                            name.size());
+  if (name.data() != subject.common_name) return fail("it does not ask for " + subject.common_name);
+  return make(subject, this, key);
+}
+
+Certificate Certificate::make(const Subject& subject, const Certificate* issuer,
+                              EVP_PKEY* public_key) {
   Certificate made;
-  made.key_.reset(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  if (public_key == nullptr) made.key_.reset(EVP_EC_gen("P-256"), EVP_PKEY_free);
   made.certificate_.reset(X509_new(), X509_free);
   if (issuer == nullptr) issuer = &made;
   X509* raw = made.certificate_.get();
   X509* signer = issuer->certificate_.get();
-  set_common_name(raw, subject.common_name);
-  made.begin(signer, made.key_.get(), subject.is_authority, subject.lifetime);
+  set_common_name(X509_get_subject_name(raw), subject.common_name);
+  made.begin(signer, made.key_ ? made.key_.get() : public_key, subject.is_authority,
+             subject.lifetime);
   if (!subject.addresses.empty()) {
     add_extension(raw, signer, NID_subject_alt_name, alternative_names(subject.addresses));
   }
@@ -173,15 +200,15 @@ std::vector<Certificate> Certificate::parse_all(const std::string& pem) {
   return all;
 }
 
+std::vector<Certificate> Certificate::read_all(const std::filesystem::path& file) {
+  return parse_all(read_file(file).value_or(""));
+}
+
 std::string Certificate::certificate_pem() const {
   return to_text([&](BIO* out) { return PEM_write_bio_X509(out, certificate_.get()); });
 }
 
-std::string Certificate::key_pem() const {
-  return to_text([&](BIO* out) {
-    return PEM_write_bio_PrivateKey(out, key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-}
+std::string Certificate::key_pem() const { return pem_of(key_.get()); }
 
 std::string Certificate::key_id() const {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -198,13 +225,6 @@ std::chrono::days Certificate::lifetime() const {
   const auto [from, until] = validity();
   return std::max(std::chrono::round<std::chrono::days>(until - from) - kBackdated,
                   std::chrono::days(1));
-}
-
-std::chrono::days Certificate::days_left() const {
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate_.get()));
-  return std::chrono::days(seconds < 0 ? days - 1 : days);
 }
 
 bool Certificate::serves(const std::string& address) const {
@@ -239,10 +259,41 @@ std::vector<std::string> key_ids(const std::vector<Certificate>& certificates) {
   return ids;
 }
 
+Result<std::string> request_certificate(const std::filesystem::path& folder,
+                                        const std::string& common_name) {
+  const std::filesystem::path file = folder / "key.pem";
+  if (!std::filesystem::exists(file)) {
+    const Key made(EVP_EC_gen("P-256"), EVP_PKEY_free);
+    const auto saved = write_file(file, pem_of(made.get()), Readers::kOwner);
+    if (!saved) return fail(saved.error());
+  }
+  const auto pem = read_file(file);
+  if (!pem) return fail(pem.error());
+  const Key key(PEM_read_bio_PrivateKey(from_text(*pem).get(), nullptr, nullptr, nullptr),
+                EVP_PKEY_free);
+  const Request request(X509_REQ_new(), X509_REQ_free);
+  set_common_name(X509_REQ_get_subject_name(request.get()), common_name);
+  if (!key || X509_REQ_set_pubkey(request.get(), key.get()) != 1 ||
+      X509_REQ_sign(request.get(), key.get(), EVP_sha256()) <= 0) {
+    return fail("can't sign with " + file.string());
+  }
+  return to_text([&](BIO* out) { return PEM_write_bio_X509_REQ(out, request.get()); });
+}
+
+wire::HeldKeys held_keys(const std::filesystem::path& folder) {
+  const auto authorities = Certificate::read_all(folder / "ca.pem");
+  const auto chain = Certificate::read_all(folder / "cert.pem");
+  wire::HeldKeys keys;
+  for (const Certificate& authority : authorities) keys.add_authorities(authority.key_id());
+  if (const auto root = Certificate::verify(chain, authorities)) keys.set_signed_by(root->key_id());
+  if (!chain.empty()) keys.set_expires_at(chain[0].validity().until / 1s);
+  return keys;
+}
+
 Result<> verify_chain(const std::filesystem::path& folder) {
-  const auto authorities = Certificate::parse_all(read_file(folder / "ca.pem").value_or(""));
+  const auto authorities = Certificate::read_all(folder / "ca.pem");
   if (authorities.empty()) return fail("can't read ca.pem");
-  const auto chain = Certificate::parse_all(read_file(folder / "cert.pem").value_or(""));
+  const auto chain = Certificate::read_all(folder / "cert.pem");
   if (const auto root = Certificate::verify(chain, authorities); !root) return fail(root.error());
   return {};
 }

@@ -11,6 +11,10 @@
 #include "base/result.h"
 #include "base/validity.h"
 
+namespace ferry::wire {
+class HeldKeys;
+}
+
 namespace ferry::net {
 
 struct Subject {
@@ -31,9 +35,12 @@ class Certificate {
   static Result<Certificate> load(const std::filesystem::path& folder,
                                   const std::string& prefix = "");
   static std::vector<Certificate> parse_all(const std::string& pem);
+  static std::vector<Certificate> read_all(const std::filesystem::path& file);  // none if missing
 
   // For an authority with its key. A renewal keeps the name, addresses, key and lifetime.
-  Certificate issue(const Subject& subject) const;
+  Certificate issue(const Subject& subject) const;  // with a new key
+  // For the key of a request from request_certificate(), which must ask for the subject's name.
+  Result<Certificate> issue(const Subject& subject, const std::string& request_pem) const;
   Certificate renew(const Certificate& old) const;
 
   X509* get() const { return certificate_.get(); }
@@ -43,7 +50,6 @@ class Certificate {
   std::string key_id() const;
   Validity validity() const;
   std::chrono::days lifetime() const;
-  std::chrono::days days_left() const;
   bool serves(const std::string& address) const;
 
   // Checks that a chain, leaf first, is valid now. Gives the authority that it leads to.
@@ -53,7 +59,8 @@ class Certificate {
  private:
   Certificate() = default;
 
-  static Certificate make(const Subject& subject, const Certificate* issuer);
+  static Certificate make(const Subject& subject, const Certificate* issuer,
+                          EVP_PKEY* public_key = nullptr);
   void begin(X509* issuer, EVP_PKEY* key, bool is_authority, std::chrono::days lifetime);
 
   std::shared_ptr<EVP_PKEY> key_;
@@ -61,6 +68,13 @@ class Certificate {
 };
 
 std::vector<std::string> key_ids(const std::vector<Certificate>& certificates);
+
+// A signing request (PKCS #10) for a folder's key.pem, which is made if there is none.
+Result<std::string> request_certificate(const std::filesystem::path& folder,
+                                        const std::string& common_name);
+
+// What a folder's ca.pem and cert.pem say.
+wire::HeldKeys held_keys(const std::filesystem::path& folder);
 
 // Whether a folder's cert.pem is valid now, under its ca.pem.
 Result<> verify_chain(const std::filesystem::path& folder);

@@ -72,7 +72,6 @@ class ControllerLink::State {
   }
 
   std::atomic<bool> has_leader = false;
-  OnConsole on_console;
 
  private:
   static void drop(ChannelPtr& channel) {
@@ -153,12 +152,6 @@ class ControllerLink::State {
       follow(channel, message.leader());
     } else if (message.has_orders() && channel == guide_ && has_leader) {
       on_orders_(std::move(*message.mutable_orders()));
-    } else if (message.has_console() && on_console) {
-      on_console(message.console(), [channel](wire::ConsoleReply reply) {
-        wire::ToController answer;
-        *answer.mutable_console() = std::move(reply);
-        channel->send(answer.SerializeAsString());
-      });
     } else if (message.has_keys() && channel == guide_ && on_key_offer_) {
       on_key_offer_(std::move(*message.mutable_keys()));
     }
@@ -241,10 +234,6 @@ void ControllerLink::report(wire::Report report) { state_->report(std::move(repo
 
 void ControllerLink::report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer) {
   state_->report_keys(keys, std::move(on_offer));
-}
-
-void ControllerLink::serve_consoles(OnConsole on_console) {
-  state_->on_console = std::move(on_console);
 }
 
 bool ControllerLink::has_leader() const { return state_->has_leader; }

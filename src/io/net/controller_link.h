@@ -11,7 +11,7 @@
 
 namespace ferry::net {
 
-constexpr uint32_t kLinkVersion = 2;
+constexpr uint32_t kLinkVersion = 3;
 
 // An agent's connection to the leader of its cell, whichever controller that is and however often
 // it changes. It starts dialling at the first report, which names the cell. Thread-safe; any number
@@ -38,11 +38,6 @@ class ControllerLink {
   // Tells each leader which keys the host holds. `on_offer` runs as OnOrders does.
   using OnKeyOffer = std::function<void(wire::KeyOffer)>;
   void report_keys(const wire::HeldKeys& keys, OnKeyOffer on_offer);
-
-  // Before the first report. The handler runs on the loop's thread, and its reply on any.
-  using OnConsole =
-      std::function<void(wire::ConsoleRequest, std::function<void(wire::ConsoleReply)>)>;
-  void serve_consoles(OnConsole on_console);
 
   bool has_leader() const;
 

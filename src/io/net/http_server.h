@@ -17,13 +17,15 @@ class HttpServer {
  public:
   struct Options {
     std::string address;
-    // If set, HTTPS; clients need no certificate. It outlives the server.
+    // If set, HTTPS. It outlives the server.
     const Credentials* credentials = nullptr;
     // One more displaces the connection that has waited longest for a request.
     size_t max_connections = 32;
     size_t max_body_bytes = 4 * kKiB;
     // For a whole request to arrive, or a whole response to leave.
     Duration patience = 30s;
+    // Whether clients need a certificate. Its authority may be an intermediate, as the store's is.
+    bool mutual = false;
   };
 
   // Runs on the loop's thread, and never after the destructor has returned.

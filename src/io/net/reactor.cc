@@ -36,6 +36,7 @@ void Reactor::post(Task task) {
   MutexLock lock(mutex_);
   const bool first = tasks_.empty();
   tasks_.push_back(std::move(task));
+  ++unbegun_;
   lock.unlock();
   if (first) ::eventfd_write(wake_.get(), 1);
 }
@@ -58,13 +59,12 @@ void Reactor::set_alarm(const void* owner, const std::atomic<Time>& at, Task tas
   }
 }
 
-void Reactor::dispatch(Task task) { is_current() ? task() : post(std::move(task)); }
-
 void Reactor::run_tasks() {
+  std::vector<Task> posted;
   std::vector<Task> due;
   {
     const MutexLock lock(mutex_);
-    due.swap(tasks_);
+    posted.swap(tasks_);
     const auto end = timed_tasks_.upper_bound(now());
     if (end != timed_tasks_.begin()) {
       for (auto timed = timed_tasks_.begin(); timed != end; ++timed) {
@@ -74,6 +74,10 @@ void Reactor::run_tasks() {
       timed_tasks_.erase(timed_tasks_.begin(), end);
       if (!timed_tasks_.empty()) set_timer(timer_.get(), timed_tasks_.begin()->first);
     }
+  }
+  for (const Task& task : posted) {
+    --unbegun_;
+    task();
   }
   for (const Task& task : due) task();
 }

@@ -35,9 +35,10 @@ class Reactor {
   // Runs the task at `at`, in place of the owner's earlier alarm; never, if that is Time::max().
   // The time is read under the reactor's lock, so of racing calls the last sets the latest value.
   void set_alarm(const void* owner, const std::atomic<Time>& at, Task task);
-  // Runs the task at once if this is the reactor's thread.
-  void dispatch(Task task);
   bool is_current() const { return std::this_thread::get_id() == thread_id_; }
+  // This is the reactor's thread, and every task that was posted has begun. So the caller may do
+  // at once what it would otherwise post, and overtake nothing.
+  bool is_callers_turn() const { return is_current() && unbegun_ == 0; }
 
   // These two are for the reactor's thread only, and say how it waits once nothing is ready.
   // Polls, which costs a whole core.
@@ -67,6 +68,7 @@ class Reactor {
   Fd wake_;
   Fd timer_;
   std::atomic<std::thread::id> thread_id_;
+  std::atomic<size_t> unbegun_ = 0;  // posted tasks
   std::unordered_map<int, std::shared_ptr<Task>> handlers_;
   Time poll_until_;
   Time batch_until_ = Time::max();

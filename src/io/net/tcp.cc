@@ -1,11 +1,15 @@
 #include "io/net/tcp.h"
 
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <charconv>
+#include <cstring>
 
 #include "base/log.h"
 
@@ -57,6 +61,29 @@ std::atomic<bool> missing_addresses_allowed = false;
 Result<> check_address(const std::string& address) {
   if (const auto endpoint = parse(address); !endpoint) return fail(endpoint.error());
   return {};
+}
+
+uint64_t mac_address_for(const std::string& address) {
+  const Result<Endpoint> wanted = parse(address);
+  ifaddrs* all = nullptr;
+  if (!wanted || ::getifaddrs(&all) != 0) return 0;
+  const Fd control(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  uint64_t mac = 0;
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != wanted->protocol().family()) {
+      continue;
+    }
+    Endpoint found;
+    std::memcpy(found.data(), each->ifa_addr, wanted->size());  // Safe: they have one family.
+    ifreq request{};
+    std::string_view(each->ifa_name).copy(request.ifr_name, IFNAMSIZ - 1);
+    if (found.address() == wanted->address() &&
+        ::ioctl(control.get(), SIOCGIFHWADDR, &request) == 0) {
+      std::memcpy(&mac, request.ifr_hwaddr.sa_data, IFHWADDRLEN);  // Safe: that is six bytes.
+    }
+  }
+  ::freeifaddrs(all);
+  return mac;
 }
 
 Result<Fd> start_connecting(const std::string& address, bool small_segments) {

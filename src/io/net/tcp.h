@@ -13,6 +13,8 @@
 namespace ferry::net {
 
 Result<> check_address(const std::string& address);
+// The MAC address of this machine's interface that has the address, or 0.
+uint64_t mac_address_for(const std::string& address);
 
 // The socket turns writable once the attempt has ended, well or badly.
 // Small segments, which hold for both directions, get through a link that drops large packets.

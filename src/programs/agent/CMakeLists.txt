@@ -5,9 +5,9 @@ ferry_library(ferry_outcome_files outcome_files.cc LINKS ferry_base ferry_messag
 
 ferry_program(ferry-agent
   admin_socket.cc counters.cc cpu_budget.cc disk.cc fault_poller.cc guest.cc guest_folder.cc
-  guest_link.cc guest_memory.cc hold_socket.cc hypervisor_probe.cc inbound.cc key_folder.cc lane_router.cc
+  guest_link.cc guest_memory.cc hold_socket.cc hypervisor_probe.cc image_folder.cc inbound.cc key_folder.cc lane_router.cc
   line_socket.cc machine.cc main.cc migration.cc options.cc outbound.cc probes.cc process.cc
-  retired_lanes.cc runtime.cc write_watch.cc
+  retired_lanes.cc runtime.cc state_file.cc write_watch.cc
   LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_qemu_settings CLI11::CLI11
         prometheus-cpp::core)
 

@@ -5,8 +5,6 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
-#include <algorithm>
-
 #include "base/text.h"
 #include "base/units.h"
 

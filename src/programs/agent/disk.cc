@@ -9,6 +9,8 @@ namespace ferry::agent {
 namespace {
 
 constexpr Duration kLongestWrite = 200ms;
+constexpr Duration kLongestSync = 2s;
+constexpr std::string_view kClosedFile = "closed";
 
 }  // namespace
 
@@ -19,8 +21,9 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
   const std::shared_future<Contents> contents = promise->get_future();
   thread_.post([this, promise] {
     const std::string level = read_file(runtime_.options.patch_level_file).value_or("");
-    promise->set_value(
-        {read_outcomes(folder_), migration::printable(level.substr(0, level.find('\n')))});
+    promise->set_value({read_outcomes(folder_),
+                        migration::printable(level.substr(0, level.find('\n'))),
+                        read_file(runtime_.options.data_dir / kClosedFile).has_value()});
   });
   if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
   log_warning("disk_slow");
@@ -28,6 +31,20 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
     runtime_.host.post([contents, on_late] { on_late(contents.get()); });
   });
   return std::nullopt;
+}
+
+void Disk::save_closed(bool closed) {
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> written = done->get_future();
+  thread_.post([file = runtime_.options.data_dir / kClosedFile, closed, done] {
+    std::error_code ignored;
+    if (!closed) std::filesystem::remove(file, ignored);
+    const Result<> saved =
+        closed ? write_file_durably(file, "", Readers::kOwner) : sync_to_disk({file.parent_path()});
+    if (!saved) log_error("disk_error", {{"reason", saved.error()}});
+    done->set_value();
+  });
+  if (written.wait_for(kLongestSync) != std::future_status::ready) log_warning("disk_slow");
 }
 
 void Disk::write(const std::string& id, std::optional<wire::Outcome> outcome) {

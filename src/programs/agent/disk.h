@@ -9,14 +9,16 @@
 
 namespace ferry::agent {
 
-// Reads and writes the files that are on a real disk: the outcomes in the data folder, and the
-// patch level. A disk may hang, so this has a thread of its own, and the host's thread waits for it
-// only briefly. No outcome is lost that way, because the run folder has each one too.
+// Reads and writes the files that are on a real disk: the outcomes and the mark of a closed host in
+// the data folder, and the patch level. A disk may hang, so this has a thread of its own, and the
+// host's thread waits for it only briefly. No outcome is lost that way, because the run folder has
+// each one too.
 class Disk {
  public:
   struct Contents {
     std::vector<wire::Outcome> outcomes;
     std::string patch_level;
+    bool closed = false;
   };
 
   explicit Disk(Runtime& runtime);
@@ -27,6 +29,8 @@ class Disk {
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
   void save(const wire::Outcome& outcome) { write(outcome.id(), outcome); }
   void erase(const std::string& id) { write(id, std::nullopt); }
+  // Waits some seconds for the disk, so call it only while the host has no guest.
+  void save_closed(bool closed);
 
  private:
   using Changes = std::map<std::string, std::optional<wire::Outcome>>;

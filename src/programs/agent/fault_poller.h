@@ -14,7 +14,7 @@ namespace ferry::agent {
 class FaultPoller {
  public:
   // It polls between faults that usually come less than `longest_gap` apart.
-  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, int cores, Duration longest_gap);
+  FaultPoller(net::Reactor& urgent, const CpuBudget& cpu, Duration longest_gap);
 
   // A destination has read a fault.
   void on_blocked();
@@ -28,7 +28,6 @@ class FaultPoller {
 
   net::Reactor& urgent_;
   const CpuBudget& cpu_;
-  const int cores_;
   const Duration longest_gap_;
   const Fd load_;
   Time judged_at_;

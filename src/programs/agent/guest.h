@@ -3,38 +3,39 @@
 #include "io/memory/userfault.h"
 #include "programs/agent/machine.h"
 #include "programs/agent/process.h"
-#include "wire/link.pb.h"
 
 namespace ferry::agent {
 
 // One guest process on this host. It has a folder under the run folder, which holds its identity,
 // its socket, its process id, its output, and its tombstone: the outcome to report if a later agent
-// finds the process gone. Use it on the host's thread only.
+// finds the process gone. Its image is in the ImageFolder, under the same name. Use it on the
+// host's thread only.
 class Guest final : public host::Guest, public std::enable_shared_from_this<Guest> {
  public:
-  Guest(Machine& machine, wire::VmSpec spec, Generation generation);
+  // With a null `charge` it is a stand-in, which has no image.
+  Guest(Machine& machine, wire::VmSpec spec, Generation generation, ImageFolder::Charge charge);
 
   // Finds the guest of a folder that an earlier agent left. Null if its process is gone.
   static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
+  // The same for a guest whose process is gone. Null unless it was leaving, and has left its image.
+  static std::shared_ptr<Guest> find_image(Machine& machine, const std::filesystem::path& folder);
   static wire::Outcome read_tombstone(const std::filesystem::path& folder);
 
-  void set_memory(std::shared_ptr<memory::GuestMemory> memory);
+  Result<> create_memory();
   void set_block(std::shared_ptr<const memory::ControlBlock> block) { block_ = std::move(block); }
   // At every tick: notes which pages are busy, and whether the image and the folder are still
   // whole.
   void inspect();
-  // The end of its serial output, from the file that its process keeps in its folder.
-  wire::ConsoleReply read_console() const;
 
  private:
   // guest.cc: the process and its folder.
-  Result<> launch(const std::string& workload) override;
+  Result<> launch() override;
   Result<> verify(OnVerified on_verified) override;
-  void kill() override { process_->kill(); }
+  void kill() override;
   bool save_tombstone(const wire::Outcome& tombstone) override;
   void erase_tombstone() override;
   void erase() override;
-  Result<Process> spawn(const std::string& workload) const;
+  Result<Process> spawn() const;
   void watch(Process process);
   // The first line of the process's output, or a general reason if there is none.
   std::string cause_of_death() const;
@@ -46,12 +47,15 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
   void clear_copied() override;
   bool image_is_intact() const override { return !memory_->image().truncated(); }
+  bool open_image() override;
   void attach() override;
   void supervise() override;
   wire::GuestCondition supervised_condition() const override;
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
+  void set_memory(std::unique_ptr<memory::GuestMemory> memory);
+  void make_link(wire::GuestStatus status);
   void reserve_holes();
   void on_attach_answer(Fd& socket);
   void attach_without_answer();
@@ -60,7 +64,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Machine& machine_;
   Runtime& runtime_;
   const std::filesystem::path folder_;
-  std::shared_ptr<const Process> process_;
+  const ImageFolder::Charge charge_;
+  std::shared_ptr<const Process> process_;  // null until it is launched, or if it was found dead
   // For a guest that an earlier agent left, both are null until it has attached. An incoming
   // guest that was refused for lack of room has only the control block.
   std::shared_ptr<memory::GuestMemory> memory_;

@@ -33,17 +33,21 @@ class Inbound final : public Migration {
   }
   void on_frame(migration::LaneId lane, net::Lane& connection, const wire::Frame& frame) override;
   void carry_out(const migration::Effect& effect) override;
+  net::Lane::Outgoing encode(const migration::Send& send) override;
+  Duration stall() const override;
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
   void reserve_memory();
   void read_faults();
-  void dial(migration::LaneId id, const migration::Endpoint& to);
+  void inherit_stop(const wire::LaneMessage::Start& start);
+  void dial(migration::LaneId id, const transport::Endpoint& to);
   bool wants(migration::LaneId id);
   void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
 
   const std::shared_ptr<const memory::ControlBlock> block_;
   const std::shared_ptr<memory::GuestMemory> memory_;
   std::optional<memory::Userfault> faults_;
+  std::atomic<Time> invited_at_;  // when the latest Ready, or hello on the urgent lane, was sent
   migration::Destination destination_ FERRY_GUARDED_BY(mutex_);
 };
 

@@ -8,7 +8,7 @@ namespace ferry::agent {
 using net::Certificate;
 
 KeyFolder::KeyFolder(std::filesystem::path folder, net::Credentials& credentials,
-                     RevokedKeys& revoked, net::ControllerLink* link)
+                     Latest<std::set<std::string>>& revoked, net::ControllerLink* link)
     : folder_(std::move(folder)), credentials_(credentials), revoked_(revoked), link_(link) {
   thread_.post([this] { tell_leader(); });
 }
@@ -23,8 +23,11 @@ void KeyFolder::reload() {
 }
 
 void KeyFolder::on_offer(wire::KeyOffer offer) {
-  for (const std::string& key : offer.revoked()) revoked_.add(key);
-  if (!offer.revoked().empty()) log_info("keys_revoked", {{"keys", offer.revoked_size()}});
+  const std::set keys(offer.revoked().keys().begin(), offer.revoked().keys().end());
+  if (offer.has_revoked() && keys != *revoked_.get()) {
+    revoked_.set(keys);
+    log_info("keys_revoked", {{"keys", keys.size()}});
+  }
   if (offer.authorities_pem().empty() && offer.certificate_pem().empty()) return;
   thread_.post([this, offer = std::move(offer)] {
     const Result<> installed = install(offer);
@@ -38,8 +41,8 @@ void KeyFolder::on_offer(wire::KeyOffer offer) {
 // The controller's files may be older than this host's, so refuse any offer that would leave the
 // host unable to connect.
 Result<> KeyFolder::install(const wire::KeyOffer& offer) {
-  const auto own_authorities = read("ca.pem");
-  const auto own_chain = read("cert.pem");
+  const auto own_authorities = Certificate::read_all(folder_ / "ca.pem");
+  const auto own_chain = Certificate::read_all(folder_ / "cert.pem");
   if (own_authorities.empty() || own_chain.empty()) return fail("can't read " + folder_.string());
   const auto offered_or = [](const std::string& pem, const auto& own) {
     return pem.empty() ? own : Certificate::parse_all(pem);
@@ -66,18 +69,8 @@ Result<> KeyFolder::install(const wire::KeyOffer& offer) {
 }
 
 void KeyFolder::tell_leader() {
-  const auto authorities = read("ca.pem");
-  const auto chain = read("cert.pem");
-  if (link_ == nullptr || chain.empty()) return;
-  wire::HeldKeys keys;
-  for (const Certificate& authority : authorities) keys.add_authorities(authority.key_id());
-  if (const auto root = Certificate::verify(chain, authorities)) keys.set_signed_by(root->key_id());
-  keys.set_expires_at(chain[0].validity().until / 1s);
-  link_->report_keys(keys, std::bind_front(&KeyFolder::on_offer, this));
-}
-
-std::vector<Certificate> KeyFolder::read(const char* file) const {
-  return Certificate::parse_all(read_file(folder_ / file).value_or(""));
+  if (link_ == nullptr) return;
+  link_->report_keys(net::held_keys(folder_), std::bind_front(&KeyFolder::on_offer, this));
 }
 
 }  // namespace ferry::agent

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
+#include "base/latest.h"
 #include "io/net/controller_link.h"
 #include "io/net/reactor.h"
-#include "programs/agent/revoked_keys.h"
 
 namespace ferry::agent {
 
@@ -13,8 +14,8 @@ namespace ferry::agent {
 class KeyFolder {
  public:
   // `link` is null on a host that has no controllers.
-  KeyFolder(std::filesystem::path folder, net::Credentials& credentials, RevokedKeys& revoked,
-            net::ControllerLink* link);
+  KeyFolder(std::filesystem::path folder, net::Credentials& credentials,
+            Latest<std::set<std::string>>& revoked, net::ControllerLink* link);
 
   // Reads the folder again, after an operator has changed it.
   void reload();
@@ -23,11 +24,10 @@ class KeyFolder {
   void on_offer(wire::KeyOffer offer);
   Result<> install(const wire::KeyOffer& offer);
   void tell_leader();
-  std::vector<net::Certificate> read(const char* file) const;
 
   const std::filesystem::path folder_;
   net::Credentials& credentials_;
-  RevokedKeys& revoked_;
+  Latest<std::set<std::string>>& revoked_;
   net::ControllerLink* const link_;
   net::Reactor thread_{"keys"};
 };

@@ -4,9 +4,10 @@
 
 namespace ferry::agent {
 
-LaneRouter::LaneRouter(Runtime& runtime, const host::Switchboard& switchboard)
+LaneRouter::LaneRouter(Runtime& runtime, const host::Switchboard& switchboard, uint64_t mac_address)
     : runtime_(runtime),
       switchboard_(switchboard),
+      mac_address_(mac_address),
       probes_(runtime.urgent,
               std::bind_front(&LaneRouter::on_hello, this, std::ref(runtime.urgent))),
       listener_(runtime.handshakes, runtime.credentials,
@@ -38,6 +39,10 @@ void LaneRouter::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane
   const auto [source, source_gone] = switchboard_.route(hello);
   if (source) return static_cast<Outbound&>(*source).take_lane(lane, frame.epoch, hello);
   if (!source_gone) return lane->close();
+  // We may be a clone of the source, which then still has the image.
+  if (hello.source_mac_address() != 0 && hello.source_mac_address() != mac_address_) {
+    return refuse("a hello for another machine with our key and address");
+  }
   runtime_.refuse_connection("a hello for no migration of ours");
   say_source_gone(runtime_, reactor, lane, frame.epoch);
 }

@@ -10,7 +10,7 @@ namespace ferry::agent {
 // Accepts connections from other hosts, and passes each to the migration that its hello names.
 class LaneRouter {
  public:
-  LaneRouter(Runtime& runtime, const host::Switchboard& switchboard);
+  LaneRouter(Runtime& runtime, const host::Switchboard& switchboard, uint64_t mac_address);
 
   Result<> listen(net::EventLoop& accept_loop);
 
@@ -22,6 +22,7 @@ class LaneRouter {
 
   Runtime& runtime_;
   const host::Switchboard& switchboard_;
+  const uint64_t mac_address_;
   Probes probes_;
   net::LaneListener listener_;
 };

@@ -1,6 +1,6 @@
 #include "programs/agent/probes.h"
 
-#include "core/migration/path.h"
+#include "core/transport/path.h"
 
 namespace ferry::agent {
 namespace {
@@ -41,7 +41,7 @@ void Probes::on_frame(const std::shared_ptr<Probe>& probe, const wire::Frame& fr
   ++probe->frames;
   if (!frame.message.has_ping()) return on_hello_(lane, frame);
   if (probe->frames > kMostPings) return lane->close();
-  lane->send({wire::encode_frame_head(frame.epoch, migration::pong_for(frame.message.ping()), 0)});
+  lane->send({wire::encode_frame_head(frame.epoch, transport::pong_for(frame.message.ping()), 0)});
   urgent_.after(kTimeToNextFrame, [weak = std::weak_ptr(probe), frames = probe->frames] {
     if (const auto idle = weak.lock(); idle && idle->frames == frames) idle->lane.close();
   });

@@ -11,8 +11,6 @@
 #include <cerrno>
 #include <charconv>
 #include <csignal>
-#include <iterator>
-#include <sstream>
 
 #include "base/check.h"
 #include "base/files.h"
@@ -94,21 +92,30 @@ Result<std::optional<Process>> Process::find(pid_t pid) {
   return fail_with_errno("can't open a process");
 }
 
+// Zero for a model. A real VM's QEMU is libvirt's child, and so is not in our process's group.
+pid_t Process::hypervisor() const {
+  const std::string info =
+      read_file(fmt::format("/proc/{}/fdinfo/{}", pid_, kHypervisorPidFd)).value_or("");
+  const size_t field = info.find("\nPid:");
+  return field == std::string::npos ? 0 : std::max(0, std::atoi(&info[field + sizeof "Pid:"]));
+}
+
 // The process has just been seen to exist, so its id still names its own group.
 void Process::signal_group(int signal) const {
-  if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) ::kill(-pid_, signal);
+  if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) {
+    if (const pid_t qemu = hypervisor(); qemu != 0) ::kill(qemu, signal);
+    ::kill(-pid_, signal);
+  }
   ::syscall(SYS_pidfd_send_signal, fd(), signal, nullptr, 0);
 }
 
-// A real VM's QEMU would otherwise run on until its parent had finished exiting.
+// A real VM's QEMU would otherwise run on until ferry-qemu had finished exiting.
 void Process::kill() const { signal_group(SIGKILL); }
 
 bool Process::freeze() const {
   signal_group(SIGSTOP);
-  std::istringstream children(
-      read_file(fmt::format("/proc/{0}/task/{0}/children", pid_)).value_or(""));
-  return has_a_stopped_thread(pid_) &&
-         std::all_of(std::istream_iterator<pid_t>(children), {}, has_a_stopped_thread);
+  const pid_t qemu = hypervisor();
+  return has_a_stopped_thread(pid_) && (qemu == 0 || has_a_stopped_thread(qemu));
 }
 
 void Process::thaw() const { signal_group(SIGCONT); }

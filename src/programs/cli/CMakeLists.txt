@@ -4,23 +4,21 @@ find_package(CURL REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 ferry_library(ferry_cli child.cc config_file.cc json.cc server.cc
-  text/console.cc text/explain.cc text/format.cc text/live_view.cc text/wording.cc
+  text/explain.cc text/format.cc text/live_view.cc text/wording.cc
   client/api.cc client/client.cc client/http.cc
-  setup/authorities.cc setup/checkup.cc setup/ferry_qemu.cc setup/fleet_folder.cc
+  setup/authorities.cc setup/checkup.cc setup/fleet_folder.cc setup/laggards.cc
   LINKS ferry_net ferry_wire Boost::json CURL::libcurl tomlplusplus::tomlplusplus)
 
-ferry_test(cli_test text/console_test.cc text/explain_test.cc text/format_test.cc LINKS ferry_cli)
+ferry_test(cli_test text/explain_test.cc text/format_test.cc LINKS ferry_cli)
 
 # What the programs with subcommands share. CLI11 is slow to compile, and nothing here need be fast.
 ferry_library(ferry_commands commands/command.cc LINKS ferry_cli CLI11::CLI11)
 target_compile_options(ferry_commands PRIVATE -O0)
 
 ferry_program(ferry main.cc
-  commands/commands.cc commands/complete.cc commands/doctor.cc
-  commands/events.cc commands/hosts.cc commands/init.cc commands/jobs.cc commands/keys.cc
-  commands/migrations.cc
-  commands/plan.cc commands/status.cc commands/submit.cc commands/vms.cc
-  commands/watch.cc
+  commands/complete.cc commands/doctor.cc commands/events.cc commands/hosts.cc commands/jobs.cc
+  commands/keys.cc commands/migrations.cc commands/plan.cc commands/status.cc commands/submit.cc
+  commands/vms.cc commands/watch.cc
   LINKS ferry_commands ferry_forecast)
 # One file, so that CLI11 is compiled once.
 set_target_properties(ferry PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)

@@ -1,5 +1,6 @@
 #include "programs/cli/child.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,7 +11,8 @@
 
 #include "base/check.h"
 #include "base/clock.h"
-#include "base/units.h"
+#include "base/fd.h"
+#include "base/files.h"
 
 namespace ferry::cli {
 
@@ -50,6 +52,21 @@ bool Child::succeeds() {
   while (pid_ != 0 && ::waitpid(pid_, &status_, 0) < 0 && errno == EINTR) continue;
   pid_ = 0;
   return status_ == 0;
+}
+
+Result<std::string> output_of(std::vector<std::string> command) {
+  const Fd output(::memfd_create("output", MFD_CLOEXEC));
+  const bool succeeded = Child(std::move(command), output.get()).succeeds();
+  const std::string said = read_file("/proc/self/fd/" + std::to_string(output.get())).value_or("");
+  return succeeded ? Result<std::string>(said) : fail(said);
+}
+
+Result<std::string> ask_ferry_qemu(std::vector<std::string> arguments) {
+  const auto program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "ferry-qemu";
+  if (!std::filesystem::exists(program)) return fail(program.string() + " is not installed");
+  arguments.insert(arguments.begin(), program);
+  const Result<std::string> said = output_of(std::move(arguments));
+  return said ? said : fail(said.error().substr(0, said.error().find('\n')));
 }
 
 Result<std::string> find_program(const std::string& name, const std::string& package) {

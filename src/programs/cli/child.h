@@ -25,6 +25,12 @@ class Child {
   int status_ = -1;
 };
 
+// Runs a program to its end. All that it printed is the value, or the error if it failed.
+Result<std::string> output_of(std::vector<std::string> command);
+
+// The same for the ferry-qemu that is installed beside this program. An error is one line.
+Result<std::string> ask_ferry_qemu(std::vector<std::string> arguments);
+
 // Where PATH has the program, or which package to install.
 Result<std::string> find_program(const std::string& name, const std::string& package);
 

@@ -4,19 +4,17 @@
 #include <toml++/toml.h>
 
 #include "base/files.h"
+#include "programs/cli/exit.h"
 
 namespace ferry::cli {
 
-Result<ConfigFile> ConfigFile::load(const std::filesystem::path& path,
-                                    const std::set<std::string>& known) {
-  const auto source = read_file(path);
-  if (!source) return fail(source.error());
+ConfigFile ConfigFile::load(const std::filesystem::path& path, const std::set<std::string>& known) {
   toml::table table;
   try {
-    table = toml::parse(*source);
+    table = toml::parse(must(read_file(path), Exit::kUsage));
   } catch (const toml::parse_error& error) {
-    return fail(
-        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+    throw CommandError{Exit::kUsage, fmt::format("{}:{}: {}", path.string(),
+                                                 error.source().begin.line, error.description())};
   }
 
   ConfigFile file;
@@ -24,8 +22,8 @@ Result<ConfigFile> ConfigFile::load(const std::filesystem::path& path,
   for (const auto& [name, node] : table) {
     const std::string key(name.str());
     if (!known.empty() && !known.contains(key)) {
-      return fail(
-          fmt::format("{}: '{}' is not one of {}", path.string(), key, fmt::join(known, ", ")));
+      throw CommandError{Exit::kUsage, fmt::format("{}: '{}' is not one of {}", path.string(), key,
+                                                   fmt::join(known, ", "))};
     }
     if (const auto* list = node.as_array()) {
       for (const auto& item : *list) file.values_[key].push_back(item.value_or(std::string()));

@@ -6,17 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
-
 namespace ferry::cli {
 
 // The top-level strings, numbers and lists of strings of a TOML file. What is absent reads as
 // empty.
 class ConfigFile {
  public:
-  // Any key but the `known` ones is an error, unless none are given.
-  static Result<ConfigFile> load(const std::filesystem::path& path,
-                                 const std::set<std::string>& known = {});
+  // Any key but the `known` ones is an error, unless none are given. Throws CommandError.
+  static ConfigFile load(const std::filesystem::path& path,
+                         const std::set<std::string>& known = {});
 
   std::string text(const std::string& key) const;
   std::filesystem::path path(const std::string& key) const;  // taken as relative to the file

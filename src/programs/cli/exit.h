@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "base/result.h"
+
 namespace ferry::cli {
 
 // The exit codes are a contract with scripts; docs/reference/cli.md lists them.
@@ -19,5 +21,12 @@ struct CommandError {
   Exit code;
   std::string why;
 };
+
+// The value, or else the command ends with the error.
+template <typename Value>
+Value must(Result<Value> result, Exit code = Exit::kFailed) {
+  if (!result) throw CommandError{code, result.error()};
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
 
 }  // namespace ferry::cli

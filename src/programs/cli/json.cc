@@ -62,4 +62,16 @@ const boost::json::array& items(const Json& object, std::string_view key) {
   return value.is_array() ? value.get_array() : none;
 }
 
+std::vector<std::string> texts(const Json& object, std::string_view key) {
+  std::vector<std::string> all;
+  for (const Json& item : items(object, key)) all.emplace_back(item.as_string());
+  return all;
+}
+
+boost::json::object without(const Json& object, std::initializer_list<std::string_view> keys) {
+  boost::json::object rest = object.as_object();
+  for (const std::string_view key : keys) rest.erase(key);
+  return rest;
+}
+
 }  // namespace ferry::cli

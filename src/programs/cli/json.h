@@ -3,6 +3,7 @@
 #include <boost/json/value.hpp>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -20,5 +21,8 @@ std::string text(const Json& object, std::string_view key);  // numbers too, as 
 double number(const Json& object, std::string_view key);
 bool flag(const Json& object, std::string_view key);
 const boost::json::array& items(const Json& object, std::string_view key);
+std::vector<std::string> texts(const Json& object, std::string_view key);
+
+boost::json::object without(const Json& object, std::initializer_list<std::string_view> keys);
 
 }  // namespace ferry::cli

@@ -31,21 +31,20 @@ Exit run_program(int argc, char** argv) {
   program.require_subcommand(0, 1)->fallthrough();
   add_client_flags(program, client.options);
 
-  add_status_command(program, client);
-  add_submit_commands(program, client);
-  add_job_commands(program, client);
-  add_migration_commands(program, client);
-  add_host_commands(program, client);
-  add_vm_commands(program, client);
-  add_events_command(program, client);
-  add_doctor_command(program, client);
-  add_inventory_command(program, client);
-  add_plan_command(program, client);
-  add_init_command(program);
-  add_key_commands(program);
-  add_complete_command(program, client);
+  Command root(program, client);
+  add_status_command(root);
+  add_submit_commands(root);
+  add_job_commands(root);
+  add_migration_commands(root);
+  add_host_commands(root);
+  add_vm_commands(root);
+  add_events_command(root);
+  add_doctor_command(root);
+  add_plan_commands(root);
+  add_key_commands(root);
+  add_complete_command(root);
 
-  const Exit code = run(program, argc, argv);
+  const Exit code = root.run(argc, argv);
   if (std::fflush(stdout) != 0) return complain(Exit::kFailed, "can't write the answer");
   return code;
 }

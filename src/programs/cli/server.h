@@ -4,8 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
-
 namespace ferry::cli {
 
 constexpr uint16_t kApiPort = 7443;
@@ -20,7 +18,7 @@ struct Server {
   std::string url(int port_offset = 0) const;
 };
 
-Result<std::vector<Server>> parse_servers(const std::vector<std::string>& texts,
-                                          uint16_t default_port);
+// Throws CommandError.
+std::vector<Server> parse_servers(const std::vector<std::string>& texts, uint16_t default_port);
 
 }  // namespace ferry::cli

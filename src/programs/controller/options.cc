@@ -22,12 +22,14 @@ Options parse_options(int argc, char** argv) {
   app.allow_config_extras(CLI::config_extras_mode::error);
   app.add_option("--tls-dir", options.tls_dir, "ca.pem, cert.pem and key.pem")->required();
   app.add_option("--tokens", options.tokens, "The API's tokens")->required();
-  app.add_option("--hosts-file", options.hosts_file, "Every host, with its rack and cell");
+  app.add_option("--hosts-file", options.hosts_file, "Every host, with its rack and cell")
+      ->required();
   app.add_option("--revoked-keys", options.revoked_keys, "The list that 'ferry revoke' keeps");
   app.add_option("--webhooks", options.webhooks, "URLs to post events to, with their secrets");
   app.add_option("--store", options.store, "etcd's client ports")->required()->delimiter(',');
-  app.add_option("--listen", options.listen, "For agents and other controllers")->check(address);
-  app.add_option("--advertise", options.advertise, "That port as they reach it")->check(address);
+  app.add_option("--listen", options.listen, "For agents and other controllers, as they reach it")
+      ->required()
+      ->check(address);
   app.add_option("--fallback-listen", options.fallback_listen,
                  "For agents, on the management network")
       ->check(address);
@@ -52,9 +54,9 @@ Options parse_options(int argc, char** argv) {
   app.add_option_function<std::string>(
          "--default-mode",
          [&](const std::string& mode) {
-           options.default_mode = mode == "postcopy" ? api::postcopy : api::hybrid;
+           options.default_mode = mode == "postcopy" ? wire::POSTCOPY : wire::HYBRID;
          },
-         "For jobs that name no mode; by default, postcopy")
+         "For jobs that name no mode; by default, hybrid")
       ->check(CLI::IsMember({"postcopy", "hybrid"}));
   app.add_option("--presume-lost-after-s", options.presume_lost_after_s,
                  "Silence after which a guest is reported presumed_lost")
@@ -71,9 +73,8 @@ Options parse_options(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
-    if (options.advertise.empty()) options.advertise = options.listen;
-    if (options.advertise.starts_with("0.0.0.0:") || options.advertise.starts_with("[::]:")) {
-      throw CLI::ValidationError("give --listen or --advertise an address that agents can dial");
+    if (options.listen.starts_with("0.0.0.0:") || options.listen.starts_with("[::]:")) {
+      throw CLI::ValidationError("give --listen an address that agents can dial");
     }
   } catch (const CLI::ParseError& error) {
     std::exit(app.exit(error) == 0 ? 0 : 2);

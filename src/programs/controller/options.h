@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "core/fleet/api.pb.h"
+#include "wire/control.pb.h"
 
 namespace ferry::controller {
 
@@ -17,8 +17,7 @@ struct Options {
   std::filesystem::path revoked_keys;
   std::filesystem::path webhooks;
   std::vector<std::string> store;
-  std::string listen = "0.0.0.0:7400";
-  std::string advertise;
+  std::string listen;
   std::string fallback_listen;
   std::string api_listen = "0.0.0.0:7443";
   std::string metrics_listen;
@@ -30,7 +29,7 @@ struct Options {
   std::filesystem::path rules_file;
   double patch_time_limit_s = 3600;
   uint32_t max_in_flight = 2000;
-  api::Mode default_mode = api::postcopy;
+  wire::Mode default_mode = wire::HYBRID;
   double presume_lost_after_s = 300;
   double stuck_after_s = 300;
   size_t events_kept = 100'000;

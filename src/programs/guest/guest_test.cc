@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "programs/guest/test_guest.h"
+#include "programs/guest/testing/test_guest.h"
 
 namespace ferry::guest {
 namespace {

@@ -20,23 +20,41 @@ constexpr uint64_t kBitsPerWord = 64;
 constexpr uint64_t kWordsPerHugePage = 8;
 constexpr size_t kBlocksPerFillBatch = 128;  // 32 MiB
 
-uint64_t bitmap_words(uint64_t pages) { return (pages + kBitsPerWord - 1) / kBitsPerWord; }
-
 }  // namespace
 
-Memory::Memory(Mapping image, Mapping page_log, uint64_t pages, bool has_huge_pages)
+Result<> register_image(int userfaultfd, uint64_t address, uint64_t bytes) {
+  uffdio_api api{
+      .api = UFFD_API,
+      .features = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_THREAD_ID};
+  uffdio_register image{.range = {.start = address, .len = bytes},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_MINOR};
+  if (userfaultfd < 0 || ::ioctl(userfaultfd, UFFDIO_API, &api) != 0 ||
+      ::ioctl(userfaultfd, UFFDIO_REGISTER, &image) != 0) {
+    return fail_with_errno("userfaultfd");
+  }
+  return {};
+}
+
+// No system call reports whether a range is registered, so probe with a UFFDIO_COPY from an
+// unmapped address. That changes nothing, and fails with ENOENT only if it is not registered.
+bool is_image_registered(int userfaultfd, uint64_t address) {
+  constexpr uint64_t kUnmappedAddress = 64 * kKiB;
+  uffdio_copy copy{.dst = address, .src = kUnmappedAddress, .len = kPageBytes};
+  return ::ioctl(userfaultfd, UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
+}
+
+Memory::Memory(memory::SharedFile image, memory::PageLog page_log, uint64_t pages)
     : image_(std::move(image)),
       page_log_(std::move(page_log)),
       pages_(pages),
-      has_huge_pages_(has_huge_pages) {}
+      has_huge_pages_(memory::has_huge_pages(image_.fd())) {}
 
 Result<Memory> Memory::map(int image_fd, int page_log_fd, uint64_t pages) {
-  Result<Mapping> image = map_file(image_fd, pages * kPageBytes, "the image");
-  if (!image) return fail(image.error());
-  Result<Mapping> page_log =
-      map_file(page_log_fd, 2 * bitmap_words(pages) * sizeof(uint64_t), "the page log");
-  if (!page_log) return fail(page_log.error());
-  return Memory(std::move(*image), std::move(*page_log), pages, memory::has_huge_pages(image_fd));
+  auto image = memory::SharedFile::map(Fd(image_fd), pages * kPageBytes);
+  if (!image) return fail("the image: " + image.error());
+  auto page_log = memory::PageLog::adopt(Fd(page_log_fd), pages);
+  if (!page_log) return fail("the page log: " + page_log.error());
+  return Memory(std::move(*image), std::move(*page_log), pages);
 }
 
 Result<> Memory::fill(const Workload& workload) {
@@ -69,34 +87,16 @@ Result<> Memory::await_pages() {
   // faults turns off fault-around; this keeps khugepaged from mapping them whole. A kernel without
   // huge pages answers EINVAL.
   // Safe: the advice covers exactly the image, and changes no byte.
-  if (::madvise(image_.get(), pages_ * kPageBytes, MADV_NOHUGEPAGE) != 0 && errno != EINVAL) {
+  if (::madvise(image_.data(), pages_ * kPageBytes, MADV_NOHUGEPAGE) != 0 && errno != EINVAL) {
     return fail_with_errno("forbidding huge mappings");
   }
   const int flags = O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY;
   userfaultfd_ = Fd(static_cast<int>(::syscall(SYS_userfaultfd, flags)));
-  uffdio_api api{
-      .api = UFFD_API,
-      .features = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_THREAD_ID};
-  uffdio_register image{.range = {.start = address(), .len = pages_ * kPageBytes},
-                        .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_MINOR};
-  if (!userfaultfd_ || ::ioctl(userfaultfd(), UFFDIO_API, &api) != 0 ||
-      ::ioctl(userfaultfd(), UFFDIO_REGISTER, &image) != 0) {
-    return fail_with_errno("userfaultfd");
-  }
-  return {};
-}
-
-bool Memory::is_awaiting_pages() const {
-  if (!is_incoming()) return false;
-  // No system call reports whether a range is registered, so probe with a UFFDIO_COPY from an
-  // unmapped address. That changes nothing, and fails with ENOENT only if it is not registered.
-  constexpr uint64_t kUnmappedAddress = 64 * kKiB;
-  uffdio_copy copy{.dst = address(), .src = kUnmappedAddress, .len = kPageBytes};
-  return ::ioctl(userfaultfd(), UFFDIO_COPY, &copy) == 0 || errno != ENOENT;
+  return register_image(userfaultfd(), address(), pages_ * kPageBytes);
 }
 
 void Memory::log_access(PageIndex page, Workload::AccessedBits accessed_bits) const {
-  auto* words = static_cast<uint64_t*>(page_log_.get());
+  const std::span<uint64_t> words = page_log_.accessed_bits();
   const auto set_accessed = [words](uint64_t index, uint64_t bits) {
     const std::atomic_ref accessed(words[index]);
     if ((accessed.load(std::memory_order_relaxed) & bits) != bits) accessed.fetch_or(bits);
@@ -106,7 +106,7 @@ void Memory::log_access(PageIndex page, Workload::AccessedBits accessed_bits) co
   if (accessed_bits == Workload::page) set_accessed(index, bit);
   if (accessed_bits == Workload::huge) {
     const uint64_t first = index - index % kWordsPerHugePage;
-    const uint64_t end = std::min(first + kWordsPerHugePage, bitmap_words(pages_));
+    const uint64_t end = std::min(first + kWordsPerHugePage, words.size());
     for (uint64_t each = first; each < end; ++each) set_accessed(each, ~uint64_t{0});
   }
 }
@@ -116,10 +116,6 @@ void Memory::log_access(PageIndex page, Workload::AccessedBits accessed_bits) co
 void Memory::log_write(PageIndex page) const {
   const uint64_t bit = uint64_t{1} << (page.value % kBitsPerWord);
   std::atomic_ref(dirty_bits()[page.value / kBitsPerWord]).fetch_or(bit);
-}
-
-std::span<uint64_t> Memory::dirty_bits() const {
-  return {static_cast<uint64_t*>(page_log_.get()) + bitmap_words(pages_), bitmap_words(pages_)};
 }
 
 }  // namespace ferry::guest

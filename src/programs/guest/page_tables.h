@@ -6,6 +6,7 @@
 
 #include "io/memory/write_tracker.h"
 #include "programs/guest/memory.h"
+#include "wire/guest.pb.h"
 
 namespace ferry::guest {
 
@@ -18,8 +19,7 @@ class PageTables {
  public:
   explicit PageTables(const Memory& memory);
 
-  // Calling track(true) again brings the dirty bits up to date.
-  Result<> track(bool on);
+  Result<> track(const wire::GuestCommand::Track& command);
   bool is_tracking() const { return tracking_; }
   void update_dirty_bits();
   // The descriptors on which the sandbox must allow ioctl(2).

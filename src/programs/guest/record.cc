@@ -4,11 +4,11 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
-#include <chrono>
 #include <cstdio>
 #include <string>
 
 #include "base/clock.h"
+#include "programs/guest/server.h"
 
 namespace ferry::guest {
 
@@ -27,9 +27,12 @@ Result<Record> Record::create(const std::filesystem::path& folder, const Identit
   if (!file || ::fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) {
     return fail_with_errno(draft);
   }
-  Result<Mapping> mapping = map_file(file.get(), bytes, draft);
-  if (!mapping) return fail(mapping.error());
-  Record record(folder.empty() ? Fd() : std::move(file), std::move(*mapping));
+  Result<memory::SharedFile> mapped = memory::SharedFile::map(std::move(file), bytes);
+  if (!mapped) return fail(draft + ": " + mapped.error());
+  Result<memory::PageLog> page_log =
+      memory::PageLog::adopt(Fd(::fcntl(kPageLogFd, F_DUPFD_CLOEXEC, 0)), identity.shape.pages);
+  if (!page_log) return fail("the page log: " + page_log.error());
+  Record record(std::move(*mapped), !folder.empty(), std::move(*page_log));
 
   RecordHeader& header = record.header();
   header.magic = {'F', 'E', 'R', 'R', 'Y', 'G', 'R', '1'};
@@ -48,7 +51,7 @@ Result<Record> Record::create(const std::filesystem::path& folder, const Identit
 }
 
 void Record::append(std::span<const Event> events) const {
-  if (!file_) return;
+  if (!keeps_events_) return;
   // After a short write, later events would be out of step with the format.
   if (header().events_dropped > 0 ||
       std::cmp_not_equal(::write(fd(), events.data(), events.size_bytes()), events.size_bytes())) {

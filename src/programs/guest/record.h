@@ -11,7 +11,7 @@
 #include "base/fd.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "programs/guest/mapping.h"
+#include "io/memory/page_log.h"
 #include "programs/guest/state.h"
 
 namespace ferry::guest {
@@ -81,15 +81,20 @@ class Record {
   void append(std::span<const Event> events) const;
   void append(const Event& event) const { append({&event, 1}); }
 
-  int fd() const { return file_.get(); }
+  // The part of the record that the agent reads, and reports as the stall.
+  memory::StallLog& stalls() const { return page_log_.stalls(); }
+
+  int fd() const { return keeps_events_ ? file_.fd() : -1; }
 
  private:
-  Record(Fd file, Mapping mapping) : file_(std::move(file)), mapping_(std::move(mapping)) {}
+  Record(memory::SharedFile file, bool keeps_events, memory::PageLog page_log)
+      : file_(std::move(file)), keeps_events_(keeps_events), page_log_(std::move(page_log)) {}
 
-  RecordHeader& header() const { return *static_cast<RecordHeader*>(mapping_.get()); }
+  RecordHeader& header() const { return *reinterpret_cast<RecordHeader*>(file_.data()); }
 
-  Fd file_;
-  Mapping mapping_;
+  memory::SharedFile file_;  // its header and slots are mapped, and events are appended
+  bool keeps_events_;
+  memory::PageLog page_log_;
 };
 
 }  // namespace ferry::guest

@@ -10,7 +10,6 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "programs/guest/mapping.h"
 
 namespace ferry::guest {
 namespace {
@@ -19,7 +18,8 @@ namespace {
   constexpr size_t kBytes = 4096;
   const int image = ::memfd_create("image", 0);
   FERRY_CHECK(::ftruncate(image, kBytes) == 0);
-  const Mapping memory = map_file(image, kBytes, "the image").value();
+  void* memory = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, image, 0);
+  FERRY_CHECK(memory != MAP_FAILED);
   const std::string path = "/proc/self/fd/" + std::to_string(image);
   const int read_only = ::open(path.c_str(), O_RDONLY);
   const pid_t parent = ::getppid();
@@ -31,7 +31,7 @@ namespace {
   FERRY_CHECK(refused(::ftruncate(image, 0)));
   FERRY_CHECK(refused(::write(image, "x", 1)));
   FERRY_CHECK(refused(::fallocate(image, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kBytes)));
-  FERRY_CHECK(refused(::madvise(memory.get(), kBytes, MADV_REMOVE)));
+  FERRY_CHECK(refused(::madvise(memory, kBytes, MADV_REMOVE)));
   FERRY_CHECK(refused(::socket(AF_UNIX, SOCK_STREAM, 0)));
   FERRY_CHECK(refused(::kill(parent, 0)));
   FERRY_CHECK(refused(::tgkill(parent, parent, 0)));

@@ -99,7 +99,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
     case Command::kLoad:
       return load(command.load().state());
     case Command::kTrack:
-      return machine_.page_tables().track(command.track().on());
+      return machine_.page_tables().track(command.track());
     case Command::kInspect:
       if (!machine_.is_loaded() || awaits_run_) return fail("the guest has not started");
       if (halted_ || machine_.page_tables().is_awaiting_pages())
@@ -107,6 +107,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       connection.inspecting = true;
       return {};
     case Command::kSample:  // the model keeps its accessed bits all the time
+    case Command::kDescribe:
     case Command::COMMAND_NOT_SET:
       break;
   }

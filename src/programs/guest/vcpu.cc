@@ -95,6 +95,8 @@ class Vcpu {
     const uint64_t began_ns = unix_time_ns();
     slot_.access_page.store(page.value, std::memory_order_release);
     slot_.access_began_ns = began_ns;
+    if (may_wait)
+      record_.stalls().on_blocked(index_, Duration(slot_.waited_ns), Duration(began_ns));
     const std::atomic_ref word(memory_.page(page).number);
     const uint64_t number = word.load();
     // Store to the page here, so that a write-tracking fault is included in the timing.
@@ -111,6 +113,7 @@ class Vcpu {
       slot_.waits += 1;
       slot_.waited_ns += took_ns;
     }
+    if (may_wait) record_.stalls().on_unblocked(index_, Duration(slot_.waited_ns));
     if (slot_.first_access_ns == 0) slot_.first_access_ns = ended_ns;
     slot_.last_access_ns.store(ended_ns, std::memory_order_release);
     slot_.access_began_ns.store(0, std::memory_order_release);

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "programs/guest/test_guest.h"
+#include "programs/guest/testing/test_guest.h"
 
 namespace ferry::guest {
 namespace {

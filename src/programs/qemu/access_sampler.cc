@@ -20,9 +20,9 @@ constexpr uint64_t kIsPresent = uint64_t{1} << 63;  // in an entry of /proc/PID/
 
 }  // namespace
 
-AccessSampler::AccessSampler(const Child& child, Fd userfaultfd, Fd pagemap, uint64_t address,
+AccessSampler::AccessSampler(const Process& qemu, Fd userfaultfd, Fd pagemap, uint64_t address,
                              uint64_t pages)
-    : child_(&child),
+    : qemu_(&qemu),
       userfaultfd_(std::move(userfaultfd)),
       pagemap_(std::move(pagemap)),
       address_(address),
@@ -42,7 +42,7 @@ Result<> AccessSampler::start(Time now) {
   sampling_ = unmapping_ = true;
   next_page_ = 0;
   stop_at_ = now + kLongestSample;
-  return child_->advise(address_, pages_ * kPageBytes, MADV_NOHUGEPAGE);
+  return qemu_->advise(address_, pages_ * kPageBytes, MADV_NOHUGEPAGE);
 }
 
 void AccessSampler::step(Time now, std::span<uint64_t> accessed) {
@@ -50,7 +50,7 @@ void AccessSampler::step(Time now, std::span<uint64_t> accessed) {
   if (unmapping_) {
     // Safe: the image is a shared file, which keeps its pages.
     std::ignore =
-        child_->advise(address_ + next_page_ * kPageBytes, count * kPageBytes, MADV_DONTNEED);
+        qemu_->advise(address_ + next_page_ * kPageBytes, count * kPageBytes, MADV_DONTNEED);
   } else {
     note_mapped(next_page_, count, accessed);
   }

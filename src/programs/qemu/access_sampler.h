@@ -3,7 +3,7 @@
 #include <span>
 
 #include "base/units.h"
-#include "programs/qemu/child.h"
+#include "programs/qemu/process.h"
 
 namespace ferry::qemu {
 
@@ -12,8 +12,8 @@ namespace ferry::qemu {
 // minor fault for each page that it touches, so it is done only for a short while before a move.
 class AccessSampler {
  public:
-  // `userfaultfd` is a fresh one of QEMU's. The child must outlive this.
-  AccessSampler(const Child& child, Fd userfaultfd, Fd pagemap, uint64_t address, uint64_t pages);
+  // `userfaultfd` is a fresh one of QEMU's. The qemu must outlive this.
+  AccessSampler(const Process& qemu, Fd userfaultfd, Fd pagemap, uint64_t address, uint64_t pages);
 
   bool is_sampling() const { return sampling_; }
   // Fails while another userfaultfd has the image, or before Linux 5.19.
@@ -26,7 +26,7 @@ class AccessSampler {
  private:
   void note_mapped(uint64_t first, uint64_t count, std::span<uint64_t> accessed) const;
 
-  const Child* child_;
+  const Process* qemu_;
   Fd userfaultfd_;
   Fd pagemap_;
   uint64_t address_;

@@ -2,94 +2,90 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
+#include <net/if.h>
+#include <sys/syscall.h>
 
-#include <cstdio>
+#include <array>
 #include <cstring>
 
-#include "base/files.h"
 #include "io/memory/write_tracker.h"
-#include "programs/qemu/child.h"
-#include "programs/qemu/tap.h"
+#include "programs/qemu/domain_xml.h"
+#include "programs/qemu/libvirt.h"
+#include "wire/machine.h"
 
 namespace ferry::qemu {
 namespace {
 
-constexpr Duration kPatience = 30s;
-
-// Some nested hosts have a /dev/kvm with no hardware behind it, which can't boot a stock kernel.
-bool kvm_works() {
-  const std::string cpus = read_file("/proc/cpuinfo").value_or("");
-  return (cpus.find(" vmx") != std::string::npos || cpus.find(" svm") != std::string::npos) &&
-         Fd(::open("/dev/kvm", O_RDWR | O_CLOEXEC));
+// QEMU is another user's process. We must freeze it, and see what its vCPUs wait for.
+Result<> check_capabilities() {
+  __user_cap_header_struct self{_LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> held{};
+  ::syscall(SYS_capget, &self, held.data());
+  constexpr uint32_t kNeeded = CAP_TO_MASK(CAP_KILL) | CAP_TO_MASK(CAP_SYS_PTRACE);
+  if ((held[0].effective & kNeeded) == kNeeded) return {};
+  return fail("real VMs need CAP_KILL and CAP_SYS_PTRACE: see ferry-qemu(8)");
 }
 
-// Only a versioned PC is the same hardware under every later QEMU.
-void list_machine_types(const Json& machines, wire::Hypervisor& host) {
-  std::vector<std::pair<std::array<unsigned, 3>, std::string>> types;
-  for (const Json& machine : items_at(machines, "")) {
-    const std::string name = text_at(machine, "/name");
-    if (!name.starts_with("pc-q35-") && !name.starts_with("pc-i440fx-")) continue;
-    std::array<unsigned, 3> version{};
-    std::sscanf(&name[name.rfind('-')], "-%4u.%4u.%4u", version.data(), &version[1], &version[2]);
-    types.emplace_back(version, name);
-  }
-  std::ranges::sort(types, std::greater());
-  for (auto& [version, name] : types) host.add_machine_types(std::move(name));
-}
+Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
+  const Result<libvirt::Connection> connection = libvirt::connect(settings.libvirt);
+  if (!connection) return fail(connection.error());
+  const Result<std::string> all = libvirt::take(::virConnectGetCapabilities(connection->get()));
+  if (!all) return fail(all.error());
+  const pugi::xml_document capabilities = parse_xml(*all);
+  const pugi::xml_node pc = capabilities.select_node("//guest/arch[@name='x86_64']").node();
+  host.set_kvm(!select(pc, "domain[@type='kvm']").empty());
+  const Result<std::string> for_domains = libvirt::take(::virConnectGetDomainCapabilities(
+      connection->get(), nullptr, "x86_64", nullptr, host.kvm() ? "kvm" : "qemu", 0));
+  if (!for_domains) return fail(for_domains.error());
 
-void list_cpu_models(const Json& models, wire::Hypervisor& host) {
-  for (const Json& model : items_at(models, "")) {
-    if (flag_at(model, "/migration-safe") && items_at(model, "/unavailable-features").empty()) {
-      host.add_cpu_models(text_at(model, "/name"));
-    }
-  }
-}
+  const auto offer = [&](std::string_view kind, const std::vector<std::string>& names) {
+    for (const std::string& name : names) host.add_offers(wire::feature(kind, name));
+  };
+  offer(wire::kDomainType, select(pc, "domain/@type"));
+  offer(wire::kMachineType, select(pc, "machine"));
+  offer(wire::kCpuModel, select(parse_xml(*for_domains), "//mode/model[@usable='yes']"));
+  std::vector<std::string> bridges = settings.bridges;
+  std::erase_if(bridges, [](const auto& name) { return ::if_nametoindex(name.c_str()) == 0; });
+  offer(wire::kBridge, bridges);
 
-Result<> ask_qemu(const HostSettings& settings, wire::Hypervisor& host) {
-  Child::Plan plan(settings);
-  Result<Fd> monitor = plan.add_monitor();
-  if (!monitor) return fail(monitor.error());
-  plan.add({"-machine", "none", "-accel", host.accelerator() == wire::KVM ? "kvm" : "tcg"});
-  const Result<Child> child = Child::spawn(std::move(plan), false);
-  if (!child) return fail(child.error());
-
-  Qmp qmp(std::move(*monitor), kPatience);
-  if (!qmp.call("qmp_capabilities")) return fail(child->end_and_explain());
-  host.set_qemu_version(ask_version(qmp));
-  list_machine_types(qmp.call("query-machines").value_or(nullptr), host);
-  list_cpu_models(qmp.call("query-cpu-definitions").value_or(nullptr), host);
-  if (host.cpu_models().empty()) return fail(child->end_and_explain());
+  unsigned long version = 0;
+  ::virConnectGetVersion(connection->get(), &version);
+  host.set_qemu_version(
+      fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000));
   return {};
 }
 
 Result<> check_host(const HostSettings& settings, wire::Hypervisor& host) {
   if (const Result<Fd> device = open_fault_device(); !device) return fail(device.error());
-  if (!settings.bridges.empty()) {
-    if (const Result<> allowed = Tap::check_rights(); !allowed) return allowed;
-  }
-  return ask_qemu(settings, host);
+  if (const Result<> allowed = check_capabilities(); !allowed) return allowed;
+  return ask_libvirt(settings, host);
 }
 
 }  // namespace
 
-wire::Hypervisor describe_settings(const HostSettings& settings) {
+wire::Hypervisor describe_host(const HostSettings& settings) {
   wire::Hypervisor host;
-  const bool kvm = settings.accelerator == "auto" ? kvm_works() : settings.accelerator == "kvm";
-  host.set_accelerator(kvm ? wire::KVM : wire::TCG);
-  host.mutable_folders()->Add(settings.folders.begin(), settings.folders.end());
-  for (const std::string& bridge : settings.bridges) {
-    if (Tap::bridge_exists(bridge)) host.add_bridges(bridge);
+  if (const Result<> fit = check_host(settings, host); !fit) host.set_unavailable(fit.error());
+  if (const Result<> able = check_tracking(settings, host.kvm()); !able) {
+    host.set_no_hybrid(able.error());
   }
   return host;
 }
 
-wire::Hypervisor describe_host(const HostSettings& settings) {
-  wire::Hypervisor host = describe_settings(settings);
-  if (const Result<> fit = check_host(settings, host); !fit) host.set_unavailable(fit.error());
-  if (const Result<> able = memory::WriteTracker::check_kernel(); !able) {
-    host.set_no_hybrid(able.error());
-  }
-  return host;
+Result<> check_tracking(const HostSettings& settings, bool kvm) {
+  if (!kvm || settings.hybrid_under_kvm) return memory::WriteTracker::check_kernel();
+  return fail("hybrid mode is untested under KVM: qualify the host, then set hybrid-under-kvm");
+}
+
+Result<uid_t> find_qemu_user(const HostSettings& settings) {
+  const Result<libvirt::Connection> connection = libvirt::connect(settings.libvirt);
+  if (!connection) return fail(connection.error());
+  const Result<std::string> all = libvirt::take(::virConnectGetCapabilities(connection->get()));
+  if (!all) return fail(all.error());
+  const std::string label = select_one(parse_xml(*all), "//secmodel[model='dac']/baselabel");
+  if (!label.starts_with('+')) return fail("libvirt does not say which user runs QEMU");
+  return static_cast<uid_t>(std::strtoul(label.c_str(), nullptr, 10));  // +USER:+GROUP
 }
 
 Result<Fd> open_fault_device() {
@@ -98,12 +94,6 @@ Result<Fd> open_fault_device() {
   return fail(fmt::format(
       "real VMs need /dev/userfaultfd ({}): {}", std::strerror(errno),
       errno == ENOENT ? "that takes Linux 6.1" : "let the agent's user read and write it"));
-}
-
-std::string ask_version(Qmp& qmp) {
-  const Json version = qmp.call("query-version").value_or(nullptr);
-  return fmt::format("{}.{}.{}", number_at(version, "/qemu/major"),
-                     number_at(version, "/qemu/minor"), number_at(version, "/qemu/micro"));
 }
 
 }  // namespace ferry::qemu

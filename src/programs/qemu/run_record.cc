@@ -51,6 +51,7 @@ void RunRecord::on_run(Duration unix_time) {
     guest::VcpuSlot& slot = record_.slot(vcpu);
     if (slot.first_access_ns == 0) slot.first_access_ns = unix_time.count();
   }
+  record_.stalls().on_run(unix_time);
   running_ = true;
   on_alive(unix_time);
 }
@@ -58,6 +59,7 @@ void RunRecord::on_run(Duration unix_time) {
 void RunRecord::on_stop(Duration unix_time) {
   on_alive(unix_time);
   if (!running_.exchange(false)) return;
+  record_.stalls().on_stop(unix_time);
   append_for_each_vcpu(Event::Kind::kRunStops, unix_time.count(), unix_time.count());
 }
 
@@ -100,7 +102,9 @@ void RunRecord::sample(const std::stop_token& token, pid_t qemu,
       const std::string before = std::exchange(turns[vcpu], blocked ? vcpus[vcpu].turns() : "");
       if (!blocked || turns[vcpu] != before) end_wait(vcpu, time_ns);
       guest::VcpuSlot& slot = record_.slot(vcpu);
-      if (blocked && slot.access_began_ns == 0) slot.access_began_ns = time_ns;
+      if (!blocked || slot.access_began_ns != 0) continue;
+      slot.access_began_ns = time_ns;
+      record_.stalls().on_blocked(vcpu, Duration(slot.waited_ns), Duration(time_ns));
     }
   }
   for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) end_wait(vcpu, guest::unix_time_ns());
@@ -115,6 +119,7 @@ void RunRecord::end_wait(uint32_t vcpu, uint64_t time_ns) const {
   slot.waits += 1;
   slot.waited_ns += took_ns;
   slot.access_began_ns = 0;
+  record_.stalls().on_unblocked(vcpu, Duration(slot.waited_ns));
 }
 
 }  // namespace ferry::qemu

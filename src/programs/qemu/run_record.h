@@ -9,16 +9,17 @@
 
 namespace ferry::qemu {
 
-// A real VM's record of when it ran and waited, in the model's format (docs/reference/guest.md). It
-// is independent of the agent, so the lab can check the agent against it. Runs begin and end by
-// QEMU's own timestamps. To find waits, a thread samples where in the kernel each vCPU thread
-// sleeps.
+// A real VM's record of when it ran and waited, in the model's format (docs/reference/guest.md).
+// The stall that Ferry reports comes from it too. Runs begin and end by QEMU's own timestamps. To
+// find waits, a thread samples where in the kernel each vCPU thread sleeps.
 class RunRecord {
  public:
   RunRecord(guest::Record record, uint32_t vcpus) : record_(std::move(record)), vcpus_(vcpus) {}
 
   void on_run(Duration unix_time);
   void on_stop(Duration unix_time);
+  // The VM is stopped at its operator's wish, so from now on that is no stall.
+  void on_suspended(Duration unix_time) const { record_.stalls().on_run(unix_time); }
   // Called now and then, so that the record of a VM that is killed shows how long it ran.
   void on_alive(Duration unix_time) const;
 

@@ -13,10 +13,12 @@ namespace ferry::qemu {
 // need no monitor. A second thread passes the others to the Vm one by one, and may block there.
 class Server {
  public:
-  explicit Server(Vm& vm);
+  Server();
 
-  // Returns once QEMU has ended. The second thread runs on, so the caller must exit the process.
-  void run();
+  // For a domain that is not under Ferry yet: refuses all work, until `fd` is readable.
+  void stand_by(int fd);
+  // The second thread calls `on_end` once QEMU has ended, unless the VM had shut down.
+  [[noreturn]] void run(Vm& vm, std::function<void(std::string reason)> on_end);
 
  private:
   struct Connection {
@@ -30,19 +32,21 @@ class Server {
   };
 
   // These run on the thread that reads commands.
+  void serve_until(int fd);
   void accept_connection();
   bool receive(const std::shared_ptr<const Connection>& connection);
 
   // These run on the thread that drives QEMU.
-  void work();
+  void work(const std::function<void(std::string)>& on_end);
   std::optional<Task> take_task();
   void obey(const Task& task);
   Result<> load(const Task& task);
+  void answer_with_file(const Connection& connection, const Result<Fd>& file) const;
 
   void answer(const Connection& connection, const Result<>& done, std::span<const int> fds = {},
               uint64_t state_file_bytes = 0) const;
 
-  Vm& vm_;
+  Vm* vm_ = nullptr;  // null while it stands by
   std::vector<std::shared_ptr<const Connection>> connections_;
   uint64_t accepted_ = 0;
   const Fd task_added_;

@@ -5,65 +5,56 @@
 #include <thread>
 
 #include "io/net/tls.h"
-#include "programs/cli/client/client.h"
 #include "programs/cli/commands/command.h"
 #include "programs/cli/config_file.h"
-#include "programs/cli/text/format.h"
 #include "programs/store_member/etcd.h"
 #include "programs/store_member/member.h"
 #include "programs/store_member/recovery.h"
-#include "programs/store_member/status_server.h"
+#include "programs/store_member/statuses.h"
 
 namespace ferry::store_member {
 namespace {
 
-using namespace cli;
-
-struct StoreOptions {
-  std::string file = "/etc/ferry/store.toml";
-  std::string tls_dir;
-  std::string data_dir;
-  std::vector<std::string> members;
-  std::string backup;
-};
-
-Result<StoreSettings> settings_from(StoreOptions options) {
-  if (options.members.empty()) {
-    const auto file = ConfigFile::load(options.file, {"tls-dir", "data-dir", "members"});
-    if (!file) return fail(file.error());
-    options.members = file->list("members");
-    if (options.tls_dir.empty()) options.tls_dir = file->path("tls-dir");
-    if (options.data_dir.empty()) options.data_dir = file->path("data-dir");
+StoreSettings settings_from(const Json& given) {
+  StoreSettings settings{text(given, "tls_dir"), text(given, "data_dir")};
+  Words members = texts(given, "member");
+  if (members.empty()) {
+    const auto file = ConfigFile::load(text(given, "config"), {"tls-dir", "data-dir", "members"});
+    members = file.list("members");
+    if (settings.tls_dir.empty()) settings.tls_dir = file.path("tls-dir");
+    if (settings.data_dir.empty()) settings.data_dir = file.path("data-dir");
   }
-  if (options.tls_dir.empty()) return fail("tls-dir is required");
-  if (options.data_dir.empty()) options.data_dir = "/var/lib/ferry-store";
-  auto members = parse_servers(options.members, kStorePort);
-  if (!members) return fail(members.error());
-  if (members->size() % 2 == 0) return fail("a store has 1, 3 or 5 members");
-  std::ranges::sort(*members, {}, &Server::name);
+  if (settings.tls_dir.empty()) throw CommandError{Exit::kUsage, "tls-dir is required"};
+  if (settings.data_dir.empty()) settings.data_dir = "/var/lib/ferry-store";
+  settings.members = parse_servers(members, kStorePort);
+  if (members.size() % 2 == 0) throw CommandError{Exit::kUsage, "a store has 1, 3 or 5 members"};
+  std::ranges::sort(settings.members, {}, &Server::name);
 
-  const auto credentials = net::Credentials::load(options.tls_dir);
-  if (!credentials) return fail(credentials.error());
-  const auto [kind, name] = (*credentials)->identity();
-  const auto self = std::ranges::find(*members, name, &Server::name);
-  if (kind != "store" || self == members->end()) {
-    return fail(fmt::format("{} is for {}:{}, which is no member", options.tls_dir, kind, name));
+  const auto [kind, name] =
+      must(net::Credentials::load(settings.tls_dir), Exit::kUsage)->identity();
+  const auto self = std::ranges::find(settings.members, name, &Server::name);
+  if (kind != "store" || self == settings.members.end()) {
+    throw CommandError{Exit::kUsage, fmt::format("{} is for {}:{}, which is no member",
+                                                 settings.tls_dir.string(), kind, name)};
   }
-  return StoreSettings{options.tls_dir, options.data_dir, *members, *self};
+  settings.self = *self;
+  return settings;
 }
 
-Exit run_member(const StoreSettings& settings, const StoreOptions&, Client&) {
+Exit run_member(Client&, const Json& given) {
   static std::atomic<bool> stop = false;
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop = true; });
   std::signal(SIGPIPE, [](int) {});
-  const auto ran = run_store_member(settings, stop);
-  return ran ? Exit::kOk : complain(Exit::kFailed, ran.error());
+  run_store_member(settings_from(given), stop);
+  return Exit::kOk;
 }
 
-Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& client) {
+Exit show_members(Client& client, const Json& given) {
+  const StoreSettings settings = settings_from(given);
   const auto statuses = ask_for_statuses(settings, Detail::kBrief);
   boost::json::array members;
   size_t voting = 0;
+  std::string alarm;
   for (const auto& member : settings.members) {
     const auto reported = std::ranges::find(statuses, member.name, &MemberStatus::name);
     Json applied;
@@ -74,6 +65,7 @@ Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& cl
       state = reported->waiting_for().empty() ? "starting" : "waiting: " + reported->waiting_for();
     } else if (const Etcd etcd(settings, member); const auto status = etcd.status()) {
       applied = status->applied_index;
+      if (!status->alarm.empty()) alarm = status->alarm;
       if (status->is_learner) {
         state = "catching up";
       } else if (etcd.current_members()) {
@@ -90,23 +82,34 @@ Exit show_members(const StoreSettings& settings, const StoreOptions&, Client& cl
     return Row{text(member, "name"), text(member, "url"), text(member, "applied_index"),
                text(member, "state")};
   });
+  if (!alarm.empty()) {
+    return complain(Exit::kFailed,
+                    "the store takes no writes, because of its " + alarm +
+                        "(NOSPACE means that it is out of space: run 'ferry-store clear-alarm')");
+  }
   if (voting == 0) return complain(Exit::kFailed, "the store has no majority");
   return voting == settings.members.size() ? Exit::kOk : Exit::kNotYet;
 }
 
-Exit back_up(const StoreSettings& settings, const StoreOptions& options, Client&) {
-  if (auto saved = back_up_store(settings, options.backup); !saved) {
-    return complain(Exit::kFailed, saved.error());
+Exit clear_alarm(Client& client, const Json& given) {
+  const StoreSettings settings = settings_from(given);
+  for (const auto& member : settings.members) {
+    const Result<> cleared = Etcd(settings, member).clear_alarm();
+    if (!cleared) complain(Exit::kFailed, member.name + ": " + cleared.error());
   }
-  fmt::print("Saved the store in {}.\n", options.backup);
+  return show_members(client, given);
+}
+
+Exit back_up(Client&, const Json& given) {
+  back_up_store(settings_from(given), text(given, "file"));
+  fmt::print("Saved the store in {}.\n", text(given, "file"));
   return Exit::kOk;
 }
 
-Exit recover(const StoreSettings& settings, const StoreOptions& options, Client&) {
-  const auto contents = recover_store(settings, options.backup);
-  if (!contents) return complain(Exit::kFailed, contents.error());
+Exit recover(Client&, const Json& given) {
+  const StoreSettings settings = settings_from(given);
   fmt::print("{} now has a new store, holding {}. Start it, and the others will join.\n",
-             settings.self.name, *contents);
+             settings.self.name, recover_store(settings, text(given, "from")));
   return Exit::kOk;
 }
 
@@ -117,34 +120,25 @@ Exit run_program(int argc, char** argv) {
   store.require_subcommand(0, 1)->fallthrough();
   store.add_option("-o,--output", client.options.output, "How to print the status")
       ->check(CLI::IsMember({"table", "json"}));
-  const auto options = std::make_shared<StoreOptions>();
+  Command root(store, client);
   const auto add = [&](const char* name, const char* description, auto action) {
-    auto* command = store.add_subcommand(name, description);
-    auto* file = command->add_option("--config", options->file, "The next three, as a TOML file")
-                     ->type_name("FILE")
-                     ->capture_default_str();
-    command->add_option("--tls-dir", options->tls_dir, "This member's certificate")
-        ->type_name("DIR");
-    command->add_option("--data-dir", options->data_dir, "This member's disk")->type_name("DIR");
-    command->add_option("--member", options->members, "Every member, this one included")
-        ->type_name("NAME=ADDRESS[:PORT]")
-        ->excludes(file);
-    on_run(*command, [=, &client] {
-      const auto settings = settings_from(*options);
-      return settings ? action(*settings, *options, client)
-                      : complain(Exit::kUsage, settings.error());
-    });
+    Command command = root.add_command(name, description, action);
+    command.add("--config FILE", "The next three, as a TOML file")
+        ->default_val("/etc/ferry/store.toml");
+    command.add("--tls-dir DIR", "This member's certificate");
+    command.add("--data-dir DIR", "This member's disk");
+    command.add<Words>("--member NAME=ADDRESS[:PORT]", "Every member, this one included")
+        ->excludes("--config");
     return command;
   };
   add("run", "Run this machine's member, whatever has happened to its disk", run_member);
-  add("status", "Show the members; succeeds if all of them vote", show_members);
-  add("backup", "Save a copy of the store", back_up)
-      ->add_option("file", options->backup, "Where to save it")
-      ->required();
+  add("status", "Show the members; succeeds if all vote, and none has an alarm", show_members);
+  add("clear-alarm", "Free space on every member, and lift the NOSPACE alarm", clear_alarm);
+  add("backup", "Save a copy of the store", back_up).add("file", "Where to save it")->required();
   add("recover", "Start a new store on this stopped member, when a majority are gone", recover)
-      ->add_option("--from", options->backup, "A backup to use instead of this member's disk")
+      .add("--from FILE", "A backup to use instead of this member's disk")
       ->check(CLI::ExistingFile);
-  return run(store, argc, argv);
+  return root.run(argc, argv);
 }
 
 }  // namespace

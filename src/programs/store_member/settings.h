@@ -3,11 +3,12 @@
 #include <filesystem>
 #include <vector>
 
+#include "programs/cli/exit.h"
 #include "programs/cli/server.h"
 
 namespace ferry::store_member {
 
-using cli::Server;
+using namespace cli;
 
 // A member's other ports follow the one that controllers use.
 constexpr int kRaftPortOffset = 1;

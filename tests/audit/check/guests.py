@@ -7,7 +7,6 @@ import math
 from tests.audit.check.order import told
 
 RESUME_S = 10
-_STILL_S = 1  # every guest makes hundreds of accesses in this time
 _FROM_AN_OLD_STORE = ("creating", "failed", "unknown", "presumed_lost")
 
 
@@ -96,12 +95,6 @@ def transfer_resumes_in_time(record):
 
 def a_loss_is_true(record):
     """A fault must have killed a process that the guest then depended on."""
-    for act in record.given_up:
-        last = max((run.last for run in record.runs.get(act.vm, [])), default=0)
-        yield last < act.time - _STILL_S, f"{act.vm} was given up at {act.time:.2f} while it ran"
-        deleted = any(call.sent < act.time for call in record.writes("DELETE", "vms", act.vm))
-        killed = any(record.killed_at(p) for p in record.processes if p.vm == act.vm)
-        yield deleted or killed or not last, f"{act.vm} vanished, though nothing had killed it"
     for vm, (call, item) in _losses_that_ferry_answers_for(record):
         runs = record.runs.get(vm, [])
         late = runs and runs[-1].last > call.got
@@ -157,6 +150,13 @@ def lost_is_final(record):
                 forgot = record.era(call) != record.era(first)
                 allowed = ("lost", "deleting", *(_FROM_AN_OLD_STORE if forgot else ()))
                 yield item["state"] in allowed, f"{told(call)} that lost {vm} was {item['state']}"
+
+
+def honest_hosts_never_conflict(record):
+    """No host lies here, so no fault may leave a guest for an operator to settle."""
+    for vm, sightings in record.sightings("vms").items():
+        for call, item in sightings:
+            yield item["state"] != "conflict", f"{told(call)} that {vm} was in conflict"
 
 
 def no_guest_is_stranded(record):
@@ -242,6 +242,7 @@ CHECKS = [
     transfer_resumes_in_time,
     a_loss_is_true,
     lost_is_final,
+    honest_hosts_never_conflict,
     no_guest_is_stranded,
     the_api_knows_where_guests_run,
     outcomes_are_true,

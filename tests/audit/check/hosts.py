@@ -26,12 +26,8 @@ def safe_to_reboot_is_true_and_latched(record):
     """
     starts = [sample.began for sample in record.samples]
     uncordons = {h: record.writes("POST", "hosts", h, "uncordon") for h in record.setup.racks}
-    boots = {}
-    for host, sightings in record.sightings("hosts").items():
-        for call, item in sightings:
-            boots.setdefault((host, item.get("incarnation")), call.got)
     for item, sent, got in _safe_claims(record):
-        host, booted = item["id"], boots.get((item["id"], item["incarnation"]), sent)
+        host, booted = item["id"], record.boots.get((item["id"], item["incarnation"]), sent)
         reboots = [f for f in record.faults_on(host) if f.do == "power_off" and f.done > booted]
         reopened = min((c.sent for c in uncordons[host] if c.settled > sent), default=math.inf)
         until = min([reopened, *(reboot.healing for reboot in reboots)])

@@ -70,7 +70,8 @@ def _halts(record, job):
     starts = [
         (event["cell"], event["time"], event["time"])
         for event in record.last("events").values()
-        if (event["kind"], event["state"], event.get("job")) == ("job", "paused", job)
+        if (event["kind"], event.get("job")) == ("job", job)
+        and event["state"] in ("paused", "halted")
     ]
     for call, item in record.sightings("jobs")[job]:
         if item["halted"]:

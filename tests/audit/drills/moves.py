@@ -5,7 +5,6 @@ import signal
 import time
 
 from tests.audit.drills.operator import Operator
-from tests.lab import system
 from tests.lab.fleet import credentials
 
 
@@ -69,8 +68,7 @@ class Timekeeper(Operator):
 
     def _renew_certificates(self, vm, names):
         began = time.time()
-        renew = ["init", credentials.FOLDER, "--renew", "--host", ",".join(names)]
-        system.run(system.program("ferry"), *renew)
+        credentials.certify_hosts(names, new_keys=True)
         for host in (self.fleet.hosts[name] for name in names):
 
             def reloads():

@@ -37,7 +37,7 @@ class Roller(Operator):
         number = next(self._levels)
         self._level = f"level-{number}"
         request = {"kind": "rolling", "hosts": self.hosts, "mode": self.mode, "max_hosts_down": 2}
-        request |= UNGUARDED_ROLL
+        request |= UNGUARDED_ROLL | {"max_failed_hosts": 0}
         for broken in (self.draw.choice(self.hosts) if number % 2 else None, None):
             self._broken = broken
             job = self.submit(request | {"patch_level": self._level})
@@ -55,7 +55,7 @@ class Roller(Operator):
     def _deal_with_halts(self):
         """As the runbook says: mend and retry each failed host, and resume."""
         for job in self.client.items("/v1/jobs?limit=10000"):
-            if job["state"] != "paused" or job["cells"] != [self.cell]:
+            if job["state"] not in ("paused", "halted") or job["cells"] != [self.cell]:
                 continue
             time.sleep(2)  # the failed host must stay out of service meanwhile
             if job["request"]["patch_level"] != self._level:

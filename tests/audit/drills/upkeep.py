@@ -50,7 +50,7 @@ class Janitor(Operator):
 
     def lend_a_token(self):
         secret, tokens = f"{self.draw.getrandbits(128):032x}", credentials.TOKENS.read_text()
-        for text, status in ((f"{tokens}\nread-only visitor {secret}\n", 200), (tokens, 401)):
+        for text, status in ((f"{tokens}\nviewer visitor {secret}\n", 200), (tokens, 401)):
             credentials.TOKENS.write_text(text)
             for machine in self.fleet.controllers.values():
                 self._reload(machine)

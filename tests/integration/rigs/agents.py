@@ -16,7 +16,7 @@ import pytest
 from tests.lab import sandbox, system
 from tests.lab.check import guest_record, promises
 from tests.lab.check.recovery import RESUME_LIMIT_S
-from tests.lab.fleet.host import GUEST_RECORD_DIR, Host
+from tests.lab.fleet.host import GUEST_RECORD_DIR, Host, guest_in
 from tests.lab.fleet.testbed import Testbed
 from tests.lab.plan.scenario import Fleet
 
@@ -121,7 +121,10 @@ class Move:
 
     def order(self, host, wait=False):
         ticket = base64.b64encode(self.ticket).decode()
-        return host.ask({"migrate": [{"spec": self.spec, "ticket": ticket, "wait": wait}]})
+        order = {"spec": self.spec, "ticket": ticket, "wait": wait}
+        if host is self.destination and "machine" in self.vm.spec:
+            order["domain"] = self.vm.offered_domain()
+        return host.ask({"migrate": [order]})
 
     def begin(self, wait=False):
         self.order(self.source, wait)
@@ -187,6 +190,7 @@ class Move:
     def leaves_nothing_on(self, host):
         assert self.vm.state(host) is None and self.report(host) is None
         assert self.vm.name not in [name for name, _, _ in host.guests()]
+        assert self.vm.name not in [guest_in(folder)[0] for folder in host.images()]
 
 
 class Agents(Testbed):
@@ -198,7 +202,7 @@ class Agents(Testbed):
         shape = {"racks": 1, "hosts_per_rack": 3, "host_link_mbit": link_mbit} | fleet
         super().__init__(Fleet(host_memory_mib=memory_mib, **shape), hold)
         Agents.made = self
-        self.a, self.b, self.c = list(self.hosts.values())[:3]
+        self.a, self.b, self.c = [*self.hosts.values(), None][:3]
         self.numbers = itertools.count(1)
         self._lock = threading.Lock()
         self._closed = set(hold)
@@ -273,13 +277,16 @@ class Agents(Testbed):
                 hold.release()
 
 
-def midway(mode="POSTCOPY", hold=(), mib=1024, **guest):
+def midway(mode="POSTCOPY", hold=(), mib=1024, flags=(), **guest):
     """A guest that runs on `b` with many pages missing. It can't finish before `bed.release()`.
 
     In post-copy, pages are in flight. In hybrid mode, the final dirty sync has not happened yet.
     """
     point = "half" if mode == "POSTCOPY" else "postcopy"
-    bed = Agents(hold=sorted({point, *hold}))
+    bed = Agents(hold=sorted({point, *hold}), start=False)
+    for host in bed.hosts.values():
+        host.flags |= dict(flags)
+    bed.start_agents()
     move = bed.move(bed.boot(mib, **guest), mode=mode)
     move.reach_quarter() if mode == "POSTCOPY" else bed.reach(point)
     return bed, move

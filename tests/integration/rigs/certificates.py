@@ -17,8 +17,8 @@ def isolate_faketime():
 def issue_certificate(host, expires_in_s):
     """Returns the Unix time at which it expires."""
     isolate_faketime()
-    back_dated = ["faketime", "-f", f"{expires_in_s - DAY_S:+}", system.program("ferry")]
-    system.run(*back_dated, "init", credentials.FOLDER, "--renew", "--days", 1, "--host", host.name)
+    back_dated = ["faketime", "-f", f"{expires_in_s - DAY_S:+}"]
+    credentials.certify_hosts([host.name], credentials.FOLDER, "--days", 1, wrapper=back_dated)
     return time.time() + expires_in_s
 
 

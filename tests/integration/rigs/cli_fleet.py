@@ -6,20 +6,18 @@ import subprocess
 
 from tests.lab import sandbox
 from tests.lab.fleet import credentials
-from tests.lab.fleet.deployment import Deployment
-from tests.lab.plan.scenario import Fleet
+from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.programs import BIN, ferry
 
-SMALL = {"racks": 2, "hosts_per_rack": 2, "host_memory_mib": 512, "host_link_mbit": 200}
+SMALL = {"racks": 2, "hosts_per_rack": 2, "memory_mib": 512, "link_mbit": 200}
 
 
 def on_fleet(**changes):
-    """Turns a function of a running Deployment into a test."""
+    """Turns a function of a running Fleet into a test."""
 
     def decorate(check):
         def start_and_check():
-            fleet = Deployment(Fleet(**SMALL | changes))
-            fleet.start()
+            fleet = Fleet(**SMALL | changes)
             os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
             check(fleet)
 

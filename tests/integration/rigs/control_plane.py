@@ -3,11 +3,14 @@
 import http.client
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 from pathlib import Path
 
+from tests.lab.fleet import credentials
 from tests.integration.rigs.programs import BIN, ferry, wait_until
 from tests.integration.rigs.store_cluster import StoreCluster
 
@@ -85,9 +88,15 @@ class Client:
 class ControlPlane:
     """Controller cN shares an address with store member sN."""
 
-    def __init__(self, folder: Path, hosts, replicas=3, flags=()):
+    def __init__(self, folder: Path, hosts, replicas=3, flags=(), mode="postcopy"):
+        """`mode` is for jobs that name none. None leaves it to the controllers."""
+        """`hosts` gives each host's rack and cell, by its name."""
+        self.hosts = hosts
         self.folder = folder
-        self.flags = list(flags)
+        self.flags = ["--hosts-file", folder / "listed.txt", *flags]
+        self.flags += [f"--default-mode={mode}"] if mode else []
+        lines = [f"{host} {rack} {cell}\n" for host, (rack, cell) in hosts.items()]
+        (folder / "listed.txt").write_text("".join(lines))
         self.store = StoreCluster(folder, replicas)
         self.addresses = {f"c{index}": ip for index, ip in enumerate(self.store.addresses.values())}
         self.fleet_ports = ",".join(f"{ip}:{FLEET_PORT}" for ip in self.addresses.values())
@@ -95,21 +104,23 @@ class ControlPlane:
         self.agents = 0
         (folder / "hosts.txt").write_text("\n".join(hosts))
         controllers = [f"{name}={ip}" for name, ip in self.addresses.items()]
-        ferry(
-            *("init", folder, "--renew", "--hosts-file", folder / "hosts.txt"),
-            *("--controller", *controllers),
-        )
+        ferry("init", folder, "--renew", "--controller", *controllers)
+        credentials.certify_hosts([line.split()[0] for line in hosts], folder)
 
     def __enter__(self):
         self.store.start()
         self.start_controllers()
+        self.run_dirs = Path(
+            tempfile.mkdtemp(prefix="ferry-", dir="/dev/shm")
+        )  # images need a tmpfs
         return self
 
     def __exit__(self, *_):
         self.kill(*self.processes)
         self.store.kill()
-        for pid_file in self.folder.glob("run/*/guests/*/pid"):
+        for pid_file in self.run_dirs.glob("*/guests/*/pid"):
             self.kill_guest(pid_file)
+        shutil.rmtree(self.run_dirs)
 
     def spawn(self, name, program, *arguments, **options):
         with self.log(name).open("a") as log:
@@ -132,12 +143,13 @@ class ControlPlane:
                 *("--metrics-listen", f"{ip}:{METRICS_PORT}", *self.flags),
             )
 
-    def start_agent(self, host, rack, cell, memory_mib=256):
+    def start_agent(self, host, memory_mib=256):
+        rack, cell = self.hosts[host]
         self.agents += 1
         self.spawn(
             *(host, "ferry-agent", "--tls-dir", self.folder / "hosts" / host),
             *("--listen", f"{self.addresses['c0']}:{FIRST_LANE_PORT + self.agents}"),
-            *("--run-dir", self.folder / "run" / host, "--data-dir", self.folder / "data" / host),
+            *("--run-dir", self.run_dirs / host, "--data-dir", self.folder / "data" / host),
             *("--rack", rack, "--cell", cell, "--memory-mib", memory_mib),
             *("--controllers", self.fleet_ports),
         )

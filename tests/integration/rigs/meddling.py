@@ -1,15 +1,10 @@
-"""Two ways for tests to interfere with a real VM, so that the shipped programs need no hook for them.
-
-`qemu_with` gives a host's QEMU more arguments. `meddling_programs` puts this file, run as a
-program, between a host's agent and its ferry-qemu.
-"""
+"""Puts this file, run as a program, between a host's agent and its ferry-qemu. So tests can interfere
+with a real VM, and the shipped programs need no hook for them."""
 
 import ctypes
-import json
 import os
 import socket
 import struct
-import subprocess
 import sys
 import threading
 import time
@@ -19,59 +14,13 @@ from pathlib import Path
 _RUN, _LOAD, _QUERY = b"\x1a", b"\x22", b"\x32\x00"
 _IS_RUNNING, _IS_LOADED = b"\x08\x01", b"\x08\x04"
 
-# Static, so that the library is preloaded only into QEMU. Only a VM's QEMU gets "-S".
-_WRAPPER = """
-#include <string.h>
-#include <unistd.h>
-int main(int count, char** given) {
-  const char* more[] = {%s 0};
-  const char* all[256] = {"/usr/bin/qemu-system-x86_64"};
-  int is_vm = 0;
-  for (int i = 1; i < count; ++i) is_vm |= !strcmp(all[i] = given[i], "-S");
-  if (is_vm) memcpy(all + count, more, sizeof more);
-  return execv(all[0], (char**)all);
-}
-"""
-
-
-def qemu_with(folder, *arguments):
-    """Agent flags for a QEMU that is also given these arguments."""
-    folder.mkdir()
-    source = _WRAPPER % "".join(f"{json.dumps(argument)}, " for argument in arguments)
-    command = ["gcc", "-static", "-x", "c", "-", "-o", folder / "qemu"]
-    subprocess.run(command, input=source.encode(), check=True)
-    return {"qemu": folder / "qemu"}
-
-
-class Monitor:
-    """A QMP client of a QEMU's socket."""
-
-    def __init__(self, address):
-        self._socket = socket.socket(socket.AF_UNIX)
-        self._socket.connect(address)
-        self._lines = self._socket.makefile()
-        self.events = {}  # name -> the Unix time of the last one that came before an answer
-        self("qmp_capabilities")
-
-    def __call__(self, command, **arguments):
-        self._socket.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
-        for line in map(json.loads, self._lines):
-            assert "error" not in line, line
-            if when := line.get("timestamp"):
-                self.events[line["event"]] = when["seconds"] + when["microseconds"] / 1e6
-            if "return" in line:
-                return line["return"]
-
-    def close(self):
-        self._lines.close()
-        self._socket.close()
-
 
 def meddling_programs(folder, guest_program, how):
     """Agent flags. `how` is one of:
 
     never_run    the VM is loaded and never runs, but its agent is told that it does
     late_load    a Load waits, once it has made the file `folder/loading`, until that is removed
+    bad_state    the state that is loaded names a device that the VM does not have
     old_kernel   the kernel refuses to track writes, as before Linux 6.7
     """
     folder.mkdir()
@@ -107,6 +56,10 @@ def _relay(agent, inner_path, how, folder, told_to_run):
                 (folder / "loading").touch()
                 while (folder / "loading").exists():
                     time.sleep(0.005)
+            if how == "bad_state" and packet.startswith(_LOAD):
+                state = os.pread(fds[0], 64 << 20, 0).replace(b"/virtio-net", b"/virtio-not")
+                fds = [os.memfd_create("state")]
+                os.write(fds[0], state)
             socket.send_fds(guest, [packet], fds)
             status, fds = socket.recv_fds(guest, 1 << 16, 8)[:2]
             if how == "never_run" and told_to_run.is_set():

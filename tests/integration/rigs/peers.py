@@ -42,7 +42,8 @@ def host_keys(host):
 def foreign_keys(host):
     """A certificate with that host's name, from another authority."""
     folder = sandbox.ROOT / "foreign"
-    system.run(system.program("ferry"), "init", folder, "--host", host.name)
+    system.run(system.program("ferry"), "init", folder)
+    credentials.certify_hosts([host.name], folder)
     return folder / "hosts" / host.name
 
 

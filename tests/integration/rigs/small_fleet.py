@@ -2,13 +2,13 @@
 
 import contextlib
 import re
-import shutil
 import tempfile
 from pathlib import Path
 
 import jsonschema
 import yaml
 
+from tests.integration.rigs import scratch
 from tests.integration.rigs.control_plane import Client, ControlPlane
 from tests.integration.rigs.programs import ROOT, wait_until
 
@@ -61,11 +61,15 @@ class CheckedClient(Client):
 
 
 @contextlib.contextmanager
-def small_fleet(flags=()):
-    folder = Path(tempfile.mkdtemp(prefix="ferry-"))  # short, for the sake of Unix sockets
-    with ControlPlane(folder, HOSTS, flags=flags) as plane:
+def small_fleet(flags=(), mode="postcopy"):
+    folder = Path(tempfile.mkdtemp(prefix="ferry-"))
+    places = {host: (host[:2], host[0]) for host in HOSTS}
+    with (
+        scratch.kept_only_on_failure(folder),
+        ControlPlane(folder, places, flags=flags, mode=mode) as plane,
+    ):
         for host in HOSTS:
-            plane.start_agent(host, rack=host[:2], cell=host[0])
+            plane.start_agent(host)
         api = plane.client()
         wait_until(
             lambda: api.get("/v1/status")["hosts"].get("in_service") == len(HOSTS),
@@ -75,7 +79,6 @@ def small_fleet(flags=()):
         leaders = lambda: {cell["leader"] for cell in plane.leaders().values()}
         wait_until(lambda: len(leaders()) == 2, "each cell has a leader of its own")
         yield plane
-    shutil.rmtree(folder)  # after a failure it stays, with the logs
 
 
 def create_guests(api, hosts, each, prefix="vm"):

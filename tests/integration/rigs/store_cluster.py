@@ -15,6 +15,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.lab.fleet import credentials
 from tests.integration.rigs.programs import BIN, ferry, ferry_store, loopback_addresses, wait_until
 
 
@@ -30,9 +31,8 @@ class StoreCluster:
         self.processes = {}
         self.confirmed = set()
         self.keys = itertools.count()
-        ferry(
-            "init", folder, "--host", "h0", "--controller", "c0=localhost", "--store", *self.members
-        )
+        ferry("init", folder, "--controller", "c0=localhost", "--store", *self.members)
+        credentials.certify_hosts(["h0"], folder)
         self.tls = self.identity("controllers/c0")
 
     def identity(self, path):

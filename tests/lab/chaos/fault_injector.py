@@ -12,6 +12,8 @@ from tests.lab.plan.scenario import NETWORK_FAULTS, PHASES, Fault, Share
 SPARED = {"c0", "r0h0", "r0h1", "r0h2", "r3h0", "r3h1", "r3h2"}
 
 _AIMED_AT_A_PHASE = 0.4  # of the faults whose target is one migration's
+# While the lab holds a migration, the time counts against Ferry's limit for a resume.
+_LONGEST_WAIT_WHILE_HELD_S = 1
 _ON_A_MIGRATION = ("source", "destination", "migration")
 _DISKS = ("kept", "empty", "old")
 
@@ -59,6 +61,8 @@ class FaultInjector:
         self._seed = seed
         self._awaiting_phase = collections.defaultdict(collections.deque)  # phase -> (fault, draws)
         self._lock = threading.Lock()  # faults are injected one at a time
+        # On a busy machine they fall behind. All wait here but those that hold a migration.
+        self._backlog = threading.Lock()
         self._over = threading.Event()
         self._landed = []
         deployment.holds.on_hold = self._on_hold
@@ -81,14 +85,14 @@ class FaultInjector:
 
     def stop(self):
         """Returns once every fault has ended."""
-        with self._lock:
+        with self._backlog, self._lock:
             self._over.set()
         for landed in self._landed:
             landed.ended.wait()
 
     def age_a_disk(self):
         """Copies one machine's disk, so that a later fault can restart it with that stale copy."""
-        with self._lock:
+        with self._backlog, self._lock:
             machine = random.choice(list(self._deployment.machines.values()))
             if machine.undisturbed and not getattr(machine, "disk_lost", False):
                 machine.remember_disk()
@@ -125,16 +129,29 @@ class FaultInjector:
         except IndexError:
             hold.release()
         else:
-            self._background.once(self._land, fault, draws, hold)
+            self._background.once(self._land_on_held, fault, draws, hold)
 
-    def _land(self, fault, draws, held=None):
-        found = targets.resolve(self._deployment, fault.target, draws, held)
-        with self._lock:
-            if found and not self._over.is_set() and self._allowed(fault, found[0]):
-                self._landed.append(self._deployment.injector.inject(fault, *found))
-                self._deployment.records.add("firings", do=fault.do, phase=held and held.point)
-        if held:
-            held.release()
+    def _land(self, fault, draws):
+        found = targets.resolve(self._deployment, fault.target, draws)
+        with self._backlog, self._lock:
+            self._inject(fault, found)
+
+    def _land_on_held(self, fault, draws, held):
+        """If its turn is slow to come, the fault waits for the next migration in that phase."""
+        if self._lock.acquire(timeout=_LONGEST_WAIT_WHILE_HELD_S):
+            try:
+                found = targets.resolve(self._deployment, fault.target, draws, held)
+                self._inject(fault, found, held.point)
+            finally:
+                self._lock.release()
+        else:
+            self._awaiting_phase[held.point].appendleft((fault, draws))
+        held.release()
+
+    def _inject(self, fault, found, phase=None):
+        if found and not self._over.is_set() and self._allowed(fault, found[0]):
+            self._landed.append(self._deployment.injector.inject(fault, *found))
+            self._deployment.records.add("firings", do=fault.do, phase=phase)
 
     def _allowed(self, fault, places):
         if fault.do not in ("crash", "power_off"):

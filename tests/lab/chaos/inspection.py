@@ -58,14 +58,20 @@ def leftovers(host):
     """The resources on an idle host that belong to none of its guests."""
     guests = host.guests()
     pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
-    found = [f"process {pid}" for pid in set(host.pids()) - pids - {host.process.pid}]
+    daemons = {host.process.pid, host.libvirt and host.libvirt.process.pid}
+    found = [f"process {pid}" for pid in set(host.pids()) - pids - daemons]
     found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
     in_use = {name for pid in pids for name in _nameless_files(pid)}
     found += [f"memory {name}" for name in _nameless_files(host.process.pid) - in_use]
     folders = collections.Counter(map(guest_in, (host.run_dir / "guests").iterdir()))
     folders -= collections.Counter((vm, generation) for vm, generation, _ in guests)
     found += [f"folder {vm}.{generation}" for vm, generation in folders]
-    return found + [f"file {path.name}" for path in host.data_dir.rglob("*") if path.is_file()]
+    images = collections.Counter(map(guest_in, host.images()))
+    images -= collections.Counter((vm, generation) for vm, generation, _ in guests)
+    found += [f"image {vm}.{generation}" for vm, generation in images]
+    # A domain's definition is saved for good when it leaves.
+    files = set(host.data_dir.rglob("*")) - set(host.data_dir.glob("definitions/*.xml"))
+    return found + [f"file {path.name}" for path in files if path.is_file()]
 
 
 def _children(pid):

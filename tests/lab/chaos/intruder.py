@@ -10,7 +10,7 @@ _VICTIMS = 16
 
 class Intruder:
     def __init__(self, deployment, draws):
-        credentials.add_unlisted_host(NAME)
+        credentials.certify_hosts([NAME])  # it is not in the hosts file, so it is sent no guest
         self._deployment = deployment
         self._draws = draws
         self._cell = deployment.topology.first_cell

@@ -24,8 +24,9 @@ class ChaosRunner(BaseRunner):
         fleet, background = self._fleet, self._background
         for controller in fleet.controllers.values():
             controller.flags |= _SHORT_HISTORY
+        self._bmc.serve_patch_command()
         self._fault_injector = FaultInjector(fleet, background, plan.scenario.seed)
-        self._clients = Clients(fleet, self._observer, plan.guests, background.stopping)
+        self._clients = Clients(fleet, self._bmc, self._observer, plan.guests, background.stopping)
         self._replayer = inspection.Replayer(fleet, plan.guests)
         self._intruder = Intruder(fleet, self._draws("lies"))
         self._finished = []  # an Event for each client
@@ -40,7 +41,7 @@ class ChaosRunner(BaseRunner):
         self._clients.closing.set()
         went_well = went_well and self._wait(self._clients_are_done, _LAST_JOBS_S)
         self._mark("job_end", job_ended=went_well)
-        self._wait(lambda: self._settled() and not self._leftovers(), SETTLE_S)
+        self._wait(self._is_at_rest, SETTLE_S)
         self._background.stop()
         self.records.add("leftovers", hosts=self._leftovers())
         self._take_stock()
@@ -60,12 +61,15 @@ class ChaosRunner(BaseRunner):
         for _ in range(_REPLAYERS):
             background.every(0, self._replayer.step)
         errands = [clients.evacuate_a_host] * _EVACUATORS + [clients.move_a_guest] * _MOVERS
-        for number, errand in enumerate(errands + [clients.browse] * _BROWSERS):
+        for number, errand in enumerate(
+            errands + [clients.browse] * _BROWSERS + [clients.roll_two_hosts]
+        ):
             self._finished.append(threading.Event())
             background.once(self._serve, errand, self._draws(number), self._finished[-1])
         for series in SERIES:
             background.once(self._fault_injector.run, series)
         background.every(0.1, self._intruder.step)
+        background.every(1, clients.settle_conflicts)
 
     def _draws(self, client):
         return random.Random(f"{self._plan.scenario.seed}/client {client}")
@@ -77,6 +81,12 @@ class ChaosRunner(BaseRunner):
 
     def _clients_are_done(self):
         return all(gone.is_set() for gone in self._finished) and not self._clients.unreplaced()
+
+    def _is_at_rest(self):
+        if not self._settled():
+            return False
+        self._clients.reopen_closed_hosts()
+        return not self._leftovers()
 
     def _leftovers(self):
         found = {h.name: inspection.leftovers(h) for h in self._fleet.hosts.values() if h.process}

@@ -6,10 +6,15 @@ import operator
 
 from tests.lab.check.figures import peak, peak_weight
 
+_NOTICE_HARM_S = 5  # an agent takes 3 s to call a guest unresponsive
+
 
 def breaches(history, figures):
     for check in (_programs, _job, _safe_hosts, _hosts, _api, _placement, _ceilings, _faults):
         yield from check(history)
+    yield from _reported_stall(history, figures)
+    yield from _patch_commands(history)
+    yield from _bad_firmware(history)
     yield from _expectations(history.plan.scenario.expect, figures)
 
 
@@ -21,10 +26,22 @@ def _programs(history):
             yield f"{record.vm}'s record on {record.host} lacks {record.events_dropped} events"
 
 
+def did_its_work(job):
+    """Faults may lose guests, and their job must then fail. It may fail for nothing else."""
+    guests = job.get("vms", {})
+    if not guests.get("lost"):
+        return job.get("state") == "completed"
+    hosts_failed = any(not failure["skipped"] for failure in job.get("failures", []))
+    return job["state"] == "failed" and not (guests["waiting"] or guests["sick"] or hosts_failed)
+
+
 def _job(history):
     if not history.moments["job_end"]["job_ended"]:
         yield f"the job had not ended after {history.job_end - history.job_start:.0f} s"
-    elif (last := history.job[-1])["state"] != "completed":
+    elif history.plan.scenario.expect.halted:
+        if not history.halted:
+            yield f"the roll should have halted, and it {history.job[-1]['state']}"
+    elif not did_its_work((last := history.job[-1])["job"] | {"state": last["state"]}):
         yield f"the job {last['state']}: {last['job'].get('reason')}"
     disasters = [line["time"] for line in history.read("store")]
     for line in history.job:
@@ -46,13 +63,36 @@ def _safe_hosts(history):
             yield f"{line['host']} was called safe to reboot while it held {', '.join(needed)}"
 
 
+def _patch_commands(history):
+    for line in history.read("patch_commands"):
+        if line["beside"]:
+            yield f"the patch command ran twice at once for {line['host']}"
+
+
+def _bad_firmware(history):
+    """A slow card is left out, since it shows only when a move uses it."""
+    harms = [line["time"] for line in history.read("harms") if line["flaw"] != "slows_nic"]
+    noticed, patched = min(harms, default=math.inf) + _NOTICE_HARM_S, {}
+    for patch in history.read("patches"):
+        patched.setdefault(patch["host"], patch["time"])
+        if noticed < patch["began"] < history.job_end:
+            yield f"{patch['host']} was patched long after the firmware had begun to do harm"
+    for move in history.migrations:
+        if (
+            max(noticed, patched.get(move.destination, math.inf))
+            < move.first("committed")
+            < history.job_end
+        ):
+            yield f"{move.vm} was sent to {move.destination} long after its firmware had done harm"
+
+
 def _hosts(history):
     plan, job = history.plan, history.plan.scenario.job
     patches = history.read("patches")
     most_down = peak((patch["began"], patch["time"]) for patch in patches)
     if job.max_hosts_down and most_down > job.max_hosts_down:
         yield f"{most_down} hosts were down for patching at once"
-    if not history.moments["job_end"]["job_ended"]:
+    if not history.moments["job_end"]["job_ended"] or history.halted:
         return
     if job.kind == "rolling":
         dead = {
@@ -87,6 +127,16 @@ def _api(history):
             if (last["state"], last["host"]) != ("running", copy["host"]):
                 said = f"{last['state']} on {last['host']}"
                 yield f"{vm} runs on {copy['host']}, but the API says {said}"
+
+
+def _reported_stall(history, figures):
+    """A process or a disk that is lost may take some figures with it."""
+    if any(fault.do in ("crash", "power_off", "kill_guest") for fault in history.faults):
+        return
+    true_s, said_s = (figures[key]["mean"] for key in ("stall_s", "reported_stall_s"))
+    slack_s = true_s / 5 + 0.01 + history.clock_doubt_s
+    if history.moments["job_end"]["job_ended"] and abs(said_s - true_s) > slack_s:
+        yield f"the API reported a mean stall of {said_s:.3f} s, and it was {true_s:.3f} s"
 
 
 def _placement(history):
@@ -143,4 +193,4 @@ def _expectations(expect, figures):
                 yield f"{path} is {value}, and should be {words} {limit}"
 
 
-OF_ANY_RUN = (_programs, _api, _placement, _safe_hosts)
+OF_ANY_RUN = (_programs, _api, _placement, _safe_hosts, _patch_commands)

@@ -8,14 +8,14 @@ from tests.lab.check.recovery import overlap_s, quiet_from
 SPREAD_KEYS = ("count", "mean", "p50", "p99", "max")
 SPREADS = (
     "stall_s calm_stall_s blackout_ms fault_wait_us resume_s unblock_s split_s lost_report_s"
-    " lost_work_s huge_mapped_percent reconcile_bytes"
+    " lost_work_s lost_time_s any_vcpu_stall_s reported_stall_s huge_mapped_percent reconcile_bytes"
     " client_wait_ms clock_error_s"
 ).split()
 NUMBERS = (
     "job_s link_bound_s time_over_bound moves_per_guest peak_in_flight peak_paused pauses"
     " false_pauses stale_frames_rejected duplicate_pages_dropped page_bytes wire_bytes"
     " agent_cpu_s_per_gib agent_rss_mib controller_rss_mib cross_traffic_share cross_flow_mbit"
-    " client_errors guest_warnings"
+    " longest_block_s client_errors guest_warnings peak_split reserve_cpu_s_per_gib"
 ).split()
 GUEST_COUNTS = ("total", "moved", "verified", "lost", "stranded")
 PATHS = {
@@ -61,13 +61,15 @@ def of_guests(history, recoveries):
     for recovery in recoveries:
         by_vm[recovery.migration.vm].append(recovery)
     stalls = [_stall_s(history, vm, by_vm[vm]) for vm in history.moved]
+    reported = collections.Counter()
+    for line in history.read("moves"):
+        reported[line["vm"]] += line["stall_s"]
     return {
         "guests": count_guests(history),
         "stall_s": spread([whole for whole, _ in stalls]),
         "calm_stall_s": spread([calm for _, calm in stalls]),
-        "lost_work_s": spread(
-            [sum(r.lost_work_s / r.vcpus for r in history.lives[vm]) for vm in history.moved]
-        ),
+        **of_lost_time(history),
+        "reported_stall_s": spread([reported[vm] for vm in history.moved]),
         "huge_mapped_percent": spread(_least_huge_mapped(history)),
         "blackout_ms": _calm_spread(recoveries, lambda r: [r.blackout] if r.blackout else [], 1e3),
         "longest_block_s": max(
@@ -80,6 +82,16 @@ def of_guests(history, recoveries):
     }
 
 
+def of_lost_time(history):
+    lost_work = [sum(r.lost_work_s / r.vcpus for r in history.lives[vm]) for vm in history.moved]
+    stalls = [_stall_s(history, vm, [])[0] for vm in history.moved]
+    return {
+        "lost_work_s": spread(lost_work),
+        "lost_time_s": spread([stall + work for stall, work in zip(stalls, lost_work)]),
+        "any_vcpu_stall_s": spread([_any_vcpu_stall_s(history, vm) for vm in history.moved]),
+    }
+
+
 def _least_huge_mapped(history):
     """For each guest, the lowest share of huge mappings that came back after one of its moves."""
     least = {}
@@ -88,14 +100,23 @@ def _least_huge_mapped(history):
     return list(least.values())
 
 
-def _stall_s(history, vm, recoveries):
-    """(a guest's stall, the part that no fault overlapped). A stop in an aborted move counts
-    too."""
-    disturbed = [span for recovery in recoveries for span in recovery.disturbed]
+def _stalls(history, vm):
+    """(from, to, the share of its vCPUs) for each stop and each wait. A stop in an aborted move
+    counts too."""
     lives = history.lives[vm]
     runs = [run for record in lives for run in record.runs]
-    weighted = [(quiet_from(a), b.start, 1) for a, b in zip(runs, runs[1:]) if a.stop]
-    weighted += [(*wait, 1 / record.vcpus) for record in lives for wait in record.waits]
+    stops = [(quiet_from(a), b.start, 1) for a, b in zip(runs, runs[1:]) if a.stop]
+    return stops + [(*wait, 1 / record.vcpus) for record in lives for wait in record.waits]
+
+
+def _any_vcpu_stall_s(history, vm):
+    return overlap_s(0, math.inf, [(start, end) for start, end, _ in _stalls(history, vm)])
+
+
+def _stall_s(history, vm, recoveries):
+    """(a guest's stall, the part that no fault overlapped)."""
+    disturbed = [span for recovery in recoveries for span in recovery.disturbed]
+    weighted = _stalls(history, vm)
     whole = sum((end - start) * weight for start, end, weight in weighted)
     excused = sum(overlap_s(start, end, disturbed) * weight for start, end, weight in weighted)
     return whole, max(0, whole - excused)
@@ -123,6 +144,7 @@ def of_migrations(history, recoveries):
         "split_s": spread([r.migration.first("finished") - _handover(r) for r in finished]),
         "moves_per_guest": round(moves / max(len(history.moved), 1), 4),
         "peak_in_flight": peak(map(history.flight, history.migrations)),
+        "peak_split": peak(_split(history, r) for r in recoveries if r.migration.has("started")),
         "peak_paused": peak(paused),
         "pauses": sum(began >= migration.in_flight_from for migration, began, _, _ in pauses),
         "false_pauses": sum(not explained for *_, explained in pauses),
@@ -138,6 +160,10 @@ def _handover(recovery):
         if recovery.blackout
         else recovery.migration.first("committed", "started")
     )
+
+
+def _split(history, recovery):
+    return _handover(recovery), history.flight(recovery.migration)[1]
 
 
 def _paused_in_flight(recovery):
@@ -199,21 +225,25 @@ def of_costs(history):
     usage = history.read("usage")
     of_agents = [line for line in usage if line["machine"] in history.plan.topology.hosts]
     of_controllers = [line for line in usage if line["machine"] not in history.plan.topology.hosts]
-    cpu_before_s, cpu_after_s = (
-        _cpu_s(of_agents, history.moments[moment]["time"]) for moment in ("job_start", "job_end")
-    )
-    cpu_s_per_gib = (cpu_after_s - cpu_before_s) / (page_bytes / 2**30) if page_bytes else None
+
+    def per_gib(key):
+        before_s, after_s = (
+            _used_s(of_agents, key, history.moments[m]["time"]) for m in ("job_start", "job_end")
+        )
+        return round((after_s - before_s) / (page_bytes / 2**30), 3) if page_bytes else None
+
     return of_counters(history) | {
         "page_bytes": page_bytes,
         "wire_bytes": sum(sent_after.values()) - sum(sent_before.values()),
-        "agent_cpu_s_per_gib": cpu_s_per_gib and round(cpu_s_per_gib, 3),
+        "agent_cpu_s_per_gib": per_gib("cpu_s"),
+        "reserve_cpu_s_per_gib": per_gib("reserve_cpu_s"),
         "agent_rss_mib": _largest_mib(of_agents),
         "controller_rss_mib": _largest_mib(of_controllers),
     }
 
 
-def _cpu_s(usage, until):
-    return sum({(l["machine"], l["pid"]): l["cpu_s"] for l in usage if l["time"] <= until}.values())
+def _used_s(usage, key, until):
+    return sum({(l["machine"], l["pid"]): l[key] for l in usage if l["time"] <= until}.values())
 
 
 def _largest_mib(usage):

@@ -7,6 +7,8 @@ import statistics
 _MEMORY_SLACK_MIB, _MEMORY_SLACK_SHARE = 8, 0.1
 # A controller's links move with the leadership, and a fenced lane is drained for a minute.
 _DESCRIPTOR_SLACK = 32
+# An agent holds these for each guest, and a host may well end a run with more guests than before.
+_DESCRIPTORS_FOR_A_GUEST = 5
 
 
 def measure(history):
@@ -22,6 +24,10 @@ def measure(history):
     }
 
 
+def _own_descriptors(sample):
+    return sample["descriptors"] - _DESCRIPTORS_FOR_A_GUEST * sample["guest_count"]
+
+
 def _figures(samples):
     """Use varies with load, so only an end that is above the whole first half counts as a leak."""
     count = len(samples)
@@ -33,8 +39,8 @@ def _figures(samples):
     return {
         "rss_mib_median": each(statistics.median, lambda sample: sample["rss_kib"] / 1024),
         "rss_mib_max": each(max, lambda sample: sample["rss_kib"] / 1024),
-        "descriptors_min": each(min, lambda sample: sample["descriptors"]),
-        "descriptors_median": each(statistics.median, lambda sample: sample["descriptors"]),
+        "descriptors_min": each(min, _own_descriptors),
+        "descriptors_median": each(statistics.median, _own_descriptors),
     }
 
 

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 from tests.lab.check import growth
 
 
-def judge(rss_mib, descriptors):
+def judge(rss_mib, descriptors, guests=lambda _: 0):
     usage = [
-        {"time": t, "machine": "c0", "pid": 1}
+        {"time": t, "machine": "c0", "pid": 1, "guest_count": guests(t)}
         | {"rss_kib": 1024 * rss_mib(t), "descriptors": descriptors(t)}
         for t in range(400)
     ]
@@ -25,3 +25,9 @@ def test_memory_that_leaks():
 
 def test_descriptors_that_leak():
     assert "descriptors" in judge(lambda _: 30, lambda t: 30 + t % 20 + t // 3)[0]
+
+
+def test_a_host_that_gains_guests_hides_no_leak():
+    guests = lambda t: t // 20
+    assert judge(lambda _: 30, lambda t: 30 + 5 * guests(t), guests) == []
+    assert "descriptors" in judge(lambda _: 30, lambda t: 30 + 5 * guests(t) + t // 3, guests)[0]

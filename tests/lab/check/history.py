@@ -39,6 +39,7 @@ class History:
         self.clock_doubt_s = moments["end"].get("clock_doubt_s", 0)  # between two machines
         self.on_many_machines = "clock_doubt_s" in moments["end"]
         self.job = records.read("job")
+        self.halted = any(line["state"] == "halted" for line in self.job)
         ended = moments["job_end"]["job_ended"]
         self.job_end = (self.job[-1] if ended and self.job else moments["job_end"])["time"]
 

@@ -2,8 +2,6 @@
 
 import math
 
-_ADOPTION_S = 10  # a new agent has taken charge of its guests by then
-
 
 def fatal_fault(history, vm):
     """The first fault that destroyed memory on which the guest then depended, or None."""
@@ -18,24 +16,15 @@ def killed_source(history, vm, fault):
     for migration in history.migrations_of[vm]:
         # Pages that were on their way may yet have completed it, and then nothing was lost.
         if fault.destroys(migration.source, vm) and not migration.has("finished"):
-            if _committed(migration, fault) and not _agent_has_the_image(history, migration, fault):
+            if _committed(migration, fault) and not _image_survives(migration, fault):
                 return migration
     return None
 
 
-def _agent_has_the_image(history, migration, fault):
-    """A guest that has started elsewhere needs only its source's image, which the agent maps too."""
-    if fault.do != "kill_guest" or not migration.has("started"):
-        return False
-    if migration.first("committed") > fault.began:
-        return False
-    return not any(
-        other.do in ("crash", "pause", "power_off")
-        and migration.source in other.machines
-        and other.ended + _ADOPTION_S >= fault.began
-        and other.began <= migration.closed
-        for other in history.faults
-    )
+def _image_survives(migration, fault):
+    """A guest that has started elsewhere needs only its source's image, which outlives processes."""
+    started = migration.has("started") and migration.first("committed") <= fault.began
+    return fault.do == "kill_guest" and started
 
 
 def _ran_there(history, vm, fault):

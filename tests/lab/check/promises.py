@@ -26,7 +26,7 @@ def one_host_runs_each_guest(history, _):
 def memory_is_the_last_write(history, _):
     for vm in history.plan.guests:
         copy = history.running_copy(vm)
-        if vm in history.reported_lost or history.verified(vm):
+        if vm in history.reported_lost or history.verified(vm) or _ran_out_of_time(history, vm):
             continue
         if copy is None:
             yield f"{vm} is stranded: it runs nowhere, and was not reported lost"
@@ -34,6 +34,15 @@ def memory_is_the_last_write(history, _):
             yield f"{vm} is stranded on {copy['host']}: {copy['replay']['error']}"
         else:
             yield f"{vm}'s memory on {copy['host']} differs from the replay: {copy['replay']}"
+
+
+def _ran_out_of_time(history, vm):
+    """Memory can't be replayed in the middle of a move. The run fails for its unfinished job, but
+    this promise is not broken, unless a replay was made and differs."""
+    copy = history.running_copy(vm)
+    unchecked = copy is None or "error" in copy["replay"]
+    moving = any(m.closed > history.end for m in history.migrations_of[vm])
+    return unchecked and moving and not history.moments["job_end"]["job_ended"]
 
 
 def old_epochs_deliver_nothing(history, _):

@@ -28,6 +28,8 @@ def test_a_calm_move(story):
     assert report["blackout_ms"]["max"] == approx(2)
     assert report["fault_wait_us"]["max"] == approx(3000)
     assert report["split_s"]["max"] == approx(1.4)
+    assert report["lost_time_s"] == report["any_vcpu_stall_s"] == report["stall_s"]
+    assert report["peak_split"] == 1
     assert report["link_bound_s"] == approx(1.049)
     assert {path.split(".")[0] for path in PATHS} <= report.keys()
 
@@ -82,6 +84,25 @@ def test_a_guest_that_vanishes(story):
     report = story.end_job(102)
     assert_broken(report, 2, "stranded")
     assert report["guests"]["stranded"] == 1
+
+
+def test_a_move_that_runs_out_of_time_fails_the_run_but_breaks_no_promise(story):
+    story.alive(DESTINATION, 2, {"ok": False, "error": "the guest is still missing pages"})
+    report = story.end_job(199, job_ended=False)
+    assert report["violations"] == ["the job had not ended after 99 s"]
+
+
+def test_wrong_memory_breaks_the_promise_even_in_a_job_that_ran_out_of_time(story):
+    story.alive(DESTINATION, 2, {"ok": False, "bad_pages": 1})
+    assert_broken(story.end_job(199, job_ended=False), 2, "differs from the replay")
+
+
+@pytest.mark.parametrize("said_s, ok", [(0.7, False), (0.9, True), (1.2, True), (1.3, False)])
+def test_the_reported_stall_must_be_near_the_true_one(story, said_s, ok):
+    story.arrive(waits=[(101.1, 102.1)])
+    story.reported_stall_s = said_s
+    report = story.finish(102.4)
+    assert (report["ok"], report["reported_stall_s"]["mean"]) == (ok, said_s)
 
 
 def test_pages_of_an_old_epoch(story):
@@ -273,13 +294,15 @@ def test_an_orphan_that_is_blocked_but_was_never_halted(story):
 
 
 @pytest.mark.parametrize("agent_crashes", [False, True])
-def test_a_killed_source_explains_a_loss_only_if_its_agent_dies_too(story, agent_crashes):
+@pytest.mark.parametrize("sparse", [False, True])
+def test_a_killed_source_explains_no_loss(story, agent_crashes, sparse):
+    story.scenario["guests"][0]["huge_pages"] = not sparse
     story.fault("kill_guest", SOURCE, 101.5, 101.5, killed=[[SOURCE, "vm0"]])
     if agent_crashes:
         story.fault("crash", SOURCE, 102, 103)
     story.answer(104, "lost", DESTINATION)
     violations = story.end_job(104)["violations"]
-    assert agent_crashes != any("no fault had destroyed" in sentence for sentence in violations)
+    assert any("no fault had destroyed" in sentence for sentence in violations)
 
 
 def test_conduct(story):

@@ -27,6 +27,7 @@ class Story:
         self.records = Records(folder)
         self.scenario = json.loads(json.dumps(_SCENARIO))
         self._faults = 0
+        self.reported_stall_s = None  # by the API; None is the truth
         self.honest = True  # the kernel sees each page that an agent logs
         self.guest(SOURCE, 1, [(90, 101)], steps=(0, 50))
         self.answer(99, "running", SOURCE)
@@ -92,10 +93,13 @@ class Story:
         copy = {"host": host, "generation": generation, "pid": generation, "replay": replay}
         self.records.add("copies", vm="vm0", **copy)
 
-    def end_job(self, time):
+    def end_job(self, time, job_ended=True):
         """The report."""
         self.records.add("job", time=time, state="completed", job={})
         for moment, when in (("job_start", 100), ("job_end", time), ("end", 200)):
-            self.records.add("moments", time=when, moment=moment, sent={}, job_ended=True)
+            self.records.add("moments", time=when, moment=moment, sent={}, job_ended=job_ended)
         self.records.folder.joinpath("scenario.json").write_text(json.dumps(self.scenario))
+        if self.reported_stall_s is None:
+            self.reported_stall_s = report.make(self.records)["stall_s"]["mean"]
+        self.records.add("moves", vm="vm0", id="m1", stall_s=self.reported_stall_s)
         return report.make(self.records)

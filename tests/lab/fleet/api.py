@@ -12,7 +12,7 @@ from tests.lab.fleet import credentials
 from tests.lab.plan.topology import API_PORT
 
 _CONNECT_TIMEOUT_S = 0.5
-_ANSWER_TIMEOUT_S = 5
+ANSWER_TIMEOUT_S = 5
 
 
 class Api:
@@ -101,7 +101,7 @@ class Api:
             controller.place.address, API_PORT, timeout=_CONNECT_TIMEOUT_S, context=self._tls
         )
         connection.connect()
-        connection.sock.settimeout(_ANSWER_TIMEOUT_S)
+        connection.sock.settimeout(ANSWER_TIMEOUT_S)
         return connection
 
 

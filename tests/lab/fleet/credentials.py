@@ -1,5 +1,7 @@
 """The fleet's certificates, tokens and hosts file, made as an operator would."""
 
+import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.lab import sandbox, system
@@ -19,17 +21,31 @@ def tls_dir(kind, name):
     return FOLDER / kind / name
 
 
-def add_unlisted_host(name):
-    """Gives it a certificate, but no line in the hosts file, so that it is sent no guest."""
-    listed = HOSTS_FILE.read_text()
-    system.run(system.program("ferry"), "init", FOLDER, "--host", name)
-    HOSTS_FILE.write_text(listed)
+def certify_hosts(names, folder=FOLDER, *flags, new_keys=False, wrapper=()):
+    """Leaves each host's key beside its certificate, though a real one never leaves its host."""
+    ferry = system.program("ferry")
+    if "--hosts-file" in system.run(ferry, "init", "--help"):  # the benchmarks run 0.1 and 0.2
+        return system.run(ferry, "init", folder, "--renew", "--host", ",".join(names))
+
+    def request(name):
+        own = Path(folder, "hosts", name)
+        if new_keys:
+            (own / "key.pem").unlink()
+        text = system.run(ferry, "keys", "request", own, name)
+        (path := own / f"{name}.csr").write_text(text)
+        return path
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        requests = list(pool.map(request, names))
+    for first in range(0, len(requests), 1000):
+        system.run(*wrapper, ferry, "keys", "sign", folder, *requests[first : first + 1000], *flags)
 
 
 def make(topology, folder=FOLDER):
-    arguments = ["--host", ",".join(topology.hosts)]
+    arguments = []
     for name, place in topology.controllers.items():
         arguments += [f"--{kind}={name}={place.address}" for kind in ("controller", "store")]
     system.run(system.program("ferry"), "init", folder, *arguments)
+    certify_hosts(topology.hosts, folder)
     lines = (f"{host.name} {host.rack} {host.cell}\n" for host in topology.hosts.values())
     Path(folder, HOSTS_FILE.name).write_text("".join(lines))

@@ -1,5 +1,6 @@
 """A whole Ferry on a testbed: store, controllers, agents and guests."""
 
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab import system
@@ -42,17 +43,21 @@ class Deployment(Testbed):
 
     def create(self, guests):
         """Returns once they all run."""
+        terms = self._terms()
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self._create, guests.values()))
         patience_s = 60 + sum(guest.resident_mib for guest in guests.values()) / 100
-        self._wait_for(lambda: self._all_running(guests), "the guests to boot", patience_s)
+        self._wait_for(lambda: self._all_running(guests, terms), "the guests to boot", patience_s)
         if real := [guest for guest in guests.values() if guest.is_linux]:
             with ThreadPoolExecutor(len(real)) as pool:
                 list(pool.map(self.tenants.serve, real))
 
     def request_for(self, guest):
-        machine = {"machine": self.tenants.machine_of(guest)} if guest.is_linux else {}
-        return guest.request | machine
+        if not guest.is_linux:
+            return guest.request
+        in_the_xml = ("memory_mib", "vcpus")
+        request = {key: value for key, value in guest.request.items() if key not in in_the_xml}
+        return request | {"domain": self.tenants.domain_of(guest)}
 
     def verify(self, host, guest, generation, timeout_s=600):
         """Whether its memory is right: `ok` is true, or false, or there is an `error`."""
@@ -101,9 +106,17 @@ class Deployment(Testbed):
     def _create(self, guest):
         self.api.insist("POST", "/v1/vms", self.request_for(guest))
 
-    def _all_running(self, guests):
+    def _terms(self):
+        return [cell.get("term") for cell in self.api.insist("GET", "/v1/status", None)["cells"]]
+
+    def _all_running(self, guests, terms):
+        """A new leader creates no guest from a stored record, so its client has to ask again."""
         vms = self.api.items("/v1/vms") or []
         for vm in vms:
-            if vm["state"] in ("failed", "lost"):
+            was_never_made = vm["state"] == "failed" and "no longer has the image" in vm["reason"]
+            if was_never_made and self._terms() != terms:
+                print(f"lab: a leader changed while {vm['id']} was created", file=sys.stderr)
+                self._create(guests[vm["id"]])
+            elif vm["state"] in ("failed", "lost"):
                 raise LabError(f"{vm['id']} did not boot: {vm.get('reason')}")
         return sum(vm["state"] == "running" for vm in vms) == len(guests)

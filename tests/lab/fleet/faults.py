@@ -6,6 +6,7 @@ A target is the name of a machine or a rack, or a (source, destination) pair of 
 import collections
 import itertools
 import random
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -57,7 +58,7 @@ class Injector:
         self._slowed = {}  # (link, network) -> the rates that faults have asked for
 
     def inject(self, fault, targets, vms=None):
-        """Returns once the fault is in effect. `vms` are the guests that kill_guest aims at."""
+        """Returns once the fault is in effect. `vms` are the guests to kill or hang."""
         if fault.do == "flap":
             return self._flap(fault, targets)
         at_once = fault.do in ("reset", "kill_guest")
@@ -75,6 +76,8 @@ class Injector:
         facts = {key: getattr(fault, key) for key in _RECORDED_KEYS}
         if kind == "kill_guest":
             facts["killed"], undo = self._kill_guests(targets, vms), lambda: None
+        elif kind == "hang_guest":
+            undo = self._hang_guests(targets, vms)
         elif kind in NETWORK_FAULTS:
             undo = self._on_networks(getattr(self, f"_{kind}"), fault, targets)
         else:
@@ -216,6 +219,14 @@ class Injector:
     def _kill_guests(self, targets, vms):
         hosts = self._machines(targets)
         return [[h.name, name] for h in hosts for vm in vms or [None] for name in h.kill_guest(vm)]
+
+    def _hang_guests(self, targets, vms):
+        def send(number):
+            for host, vm in itertools.product(self._machines(targets), vms or [None]):
+                host.kill_guest(vm, number)
+
+        send(signal.SIGSTOP)
+        return lambda: send(signal.SIGCONT)
 
     def _on_each(self, targets, act):
         undos = _at_once([lambda m=machine: act(m) for machine in self._machines(targets)])

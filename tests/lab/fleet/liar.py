@@ -13,7 +13,7 @@ from tests.lab.fleet.messages import message
 from tests.lab.plan.topology import CONTROL_PORT
 
 _REPORT_INTERVAL_S = 0.1
-_LINK_VERSIONS = (2, 1)  # so that the last release can be attacked too
+_LINK_VERSIONS = (3, 2)  # so that the last release can be attacked too
 
 
 class Liar:

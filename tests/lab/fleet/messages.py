@@ -8,7 +8,7 @@ from tests.lab import system
 
 @functools.cache
 def _message_classes():
-    # Imported late, because `./dev dist` has neither this nor the sources, and runs scenarios.
+    # Imported late, because most scenarios need no messages.
     from google.protobuf import descriptor_pb2, message_factory
 
     command = ["protoc", "-Isrc", "--include_imports", "--descriptor_set_out=/dev/stdout"]

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from tests.lab import system
 from tests.lab.errors import LabError
+from tests.lab.linux.domain import domain_xml
 
 READY = "ferry-lab: ready"
 REDIS_PORT, POWER_OFF_PORT, REBOOT_PORT = 6379, 7001, 7002
@@ -30,7 +31,7 @@ _PROGRAMS = {
 }
 _MODULES = (  # each after those that it needs
     "virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci failover"
-    " net_failover virtio_net virtio_blk virtio_console"
+    " net_failover virtio_net virtio_blk virtio_console virtio_balloon"
 ).split()
 _BUGS = r"ferry-lab: WRONG|(?<!watchdog: )BUG:|Oops|Kernel panic|segfault|traps:|I/O error|Bad page"
 _WARNINGS = r"lockup|LOCKUP|rcu.*stall|blocked for more than|WARNING: CPU|NETDEV WATCHDOG"
@@ -40,8 +41,8 @@ def missing_rights():
     """Why real VMs can't run here, or None."""
     if platform.machine() != "x86_64":
         return "the lab's Linux guest is for x86-64"
-    if not shutil.which("qemu-system-x86_64"):
-        return "real VMs need QEMU: run ./dev setup"
+    if not (shutil.which("qemu-system-x86_64") and shutil.which("virsh")):
+        return "real VMs need QEMU and libvirt: run ./dev setup"
     for device in ("/dev/userfaultfd", "/dev/net/tun"):
         if not os.access(device, os.R_OK | os.W_OK):
             return f"real VMs need to read and write {device}: see docs/guides/hypervisor.md"
@@ -66,19 +67,15 @@ def build():
     return folder
 
 
-def machine(folder, address=None, bridge=None, disk=None, loads=(), kernel_arguments=""):
-    """A description for `ferry vm create`. `address` is IP/PREFIX; `disk` is a raw file's path."""
-    words = ["console=ttyS0", "loglevel=5", kernel_arguments]
+def domain(folder, name, mib, vcpus, address=None, loads=(), kernel_arguments="", **hardware):
+    """libvirt's XML for the guest. `address` is IP/PREFIX; `hardware` is for domain_xml()."""
+    # Linux panics if its timer is late as it boots, unless it knows that it is a VM, as under KVM.
+    words = ["console=ttyS0", "loglevel=5", "no_timer_check", kernel_arguments]
     words += [f"address={address}"] if address else []
     words += [f"loads={','.join(loads)}"] if loads else []
-    return {
-        "kernel": str(folder / "vmlinuz"),
-        "initrd": str(folder / "initrd"),
-        "command_line": " ".join(filter(None, words)),
-        "nics": [{"bridge": bridge}] if bridge else [],
-        "disks": [{"path": str(disk)}] if disk else [],
-        "guest_agent": True,
-    }
+    boot = f"<kernel>{folder}/vmlinuz</kernel><initrd>{folder}/initrd</initrd>"
+    boot += f"<cmdline>{' '.join(filter(None, words))}</cmdline>"
+    return domain_xml(name, mib, vcpus, boot=boot, nic=bool(address), **hardware)
 
 
 def kernel_bugs(console):

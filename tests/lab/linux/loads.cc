@@ -2,6 +2,7 @@
 // well, and "ferry-lab: WRONG" if a byte is not what it should be.
 //
 //   loads disk     writes and reads /dev/vda, with no cache in the guest
+//   loads reads    keeps many reads of /dev/vda in flight, each into memory of its own
 //   loads churn    maps, forks, frees and zeroes memory
 //   loads video    fills the memory of the VGA card in slot 9, which is device state, and checks it
 #include <fcntl.h>
@@ -87,6 +88,24 @@ void report(const char* load, uint64_t rounds) {
   }
 }
 
+// Checks nothing itself. No buffer is used again for long, so a write that dirty tracking missed
+// stays missed, for whoever compares the two images.
+[[noreturn]] void read_disk() {
+  constexpr size_t kBlockBytes = 64 << 10;
+  constexpr size_t kBuffers = 48;
+  constexpr int kDoublings = 4;
+  size_t reader = 0;
+  for (int i = 0; i < kDoublings; ++i) reader = 2 * reader + (fork() == 0);
+  const int disk = open("/dev/vda", O_RDONLY | O_DIRECT);
+  char* buffers = reinterpret_cast<char*>(allocate(kBuffers * kBlockBytes).data());
+  for (uint64_t round = 0;; ++round) {
+    char* buffer = buffers + round % kBuffers * kBlockBytes;
+    require(pread(disk, buffer, kBlockBytes, 2 * reader * kBlockBytes) == kBlockBytes,
+            "a disk read failed");
+    if (reader == 0) report("reads", round);
+  }
+}
+
 [[noreturn]] void churn_memory() {
   struct Region {
     Words words;
@@ -148,6 +167,7 @@ int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::string_view load = argc == 2 ? argv[1] : "";
   if (load == "disk") use_disk();
+  if (load == "reads") read_disk();
   if (load == "churn") churn_memory();
   if (load == "video") use_video_memory();
   require(false, "there is no such load");

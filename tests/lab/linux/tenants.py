@@ -12,9 +12,10 @@ import threading
 import time
 
 from tests.lab import system
+from tests.lab.errors import LabError
 from tests.lab.fleet.host import GUEST_RECORD_DIR
-from tests.lab.linux import image
-from tests.lab.linux.network import BRIDGE, TenantNetwork
+from tests.lab.linux import image, libvirt
+from tests.lab.linux.network import TenantNetwork
 
 _KEYS_IN_MIB = 256
 _IMAGE_FD = 4
@@ -23,7 +24,7 @@ _BOOT_PATIENCE_S = 300  # the VM is emulated, and the machine may be busy
 
 
 def console_files(folder):
-    """(the guest's name, when that copy was made, the file) for every console, oldest first."""
+    """(the guest's name, when it was made, the file) for every console, oldest first."""
     parts = ((path.name.split("."), path) for path in folder.glob("*.console"))
     return sorted(
         ((name[0], int(name[-2]) / 1e9, path) for name, path in parts), key=lambda f: f[1]
@@ -54,22 +55,25 @@ class Tenants:
         self._users = {}
         self._forgotten_at = {}
         self.on_requests = lambda vm, line: None
-        for host in hosts.values():
-            host.flags |= {"vm-folders": self._image, "vm-bridges": BRIDGE}
+        libvirt.set_up(hosts, records, [self._image])
 
     def address_of(self, guest):
         if guest.name not in self._addresses:
             self._addresses[guest.name] = self._network.new_address()
         return self._addresses[guest.name]
 
-    def machine_of(self, guest):
-        return image.machine(self._image, self.address_of(guest), BRIDGE)
+    def domain_of(self, guest):
+        shape = guest.group.memory_mib, guest.group.vcpus
+        return image.domain(self._image, guest.name, *shape, self.address_of(guest))
 
     def serve(self, guest, given_up=lambda: False):
         """Returns once the guest has booted, a third of it is filled, and its client is at work."""
         name = guest.name
         booted = lambda: image.READY in self._console_of(name) or given_up()
-        system.wait_until(booted, f"Linux to boot in {name}", _BOOT_PATIENCE_S, 0.2)
+        try:
+            system.wait_until(booted, f"Linux to boot in {name}", _BOOT_PATIENCE_S, 0.2)
+        except LabError as error:
+            raise LabError(f"{error}. Its console ends:\n{self._console_of(name)[-2000:]}")
         if given_up():
             return
         keys = guest.group.memory_mib * _KEYS_IN_MIB // 3

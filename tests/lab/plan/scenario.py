@@ -11,6 +11,18 @@ MIGRATION_TARGETS = ("source", "destination", "source_rack", "migration")
 CONTROLLER_TARGETS = ("leader", "all_controllers")
 MODES = ("postcopy", "hybrid", "warm")  # the last is the old name of the second
 
+FLAWS = (
+    "hangs_guests",
+    "kills_guests",
+    "panics",
+    "never_returns",
+    "breaks_nic",
+    "slows_nic",
+    "keeps_old_level",
+    "fails",
+    "reboots_twice",
+)
+
 LEAST_LINUX_MIB = 192
 
 # For each fault: the keys that it needs, and those that it may have.
@@ -26,10 +38,12 @@ FAULT_KEYS = {
     "pause": ({"for_s"}, set()),
     "crash": ({"for_s"}, {"disk"}),
     "kill_guest": (set(), {"for_s"}),
+    "hang_guest": ({"for_s"}, set()),
     "power_off": (set(), {"for_s", "disk"}),
 }
 # These may also have a `network`. The rest happen to a machine, whatever it is plugged into.
 NETWORK_FAULTS = ("cut", "black_hole", "reset", "flap", "hang", "switch_reboot", "slow", "corrupt")
+GUEST_FAULTS = ("kill_guest", "hang_guest")
 TRIGGER_KEYS = (
     {"at_s"},
     {"progress_percent"},
@@ -52,6 +66,10 @@ class CrossTraffic:
     off_s: float | None = key(number(), None)
 
 
+def _hardware(value, where):
+    return {k: list_of(text)(v, f"{where}.{k}") for k, v in schema.mapping(value, where).items()}
+
+
 @dataclass(frozen=True, kw_only=True)
 class Fleet:
     racks: int = key(whole(1, 4000))
@@ -69,6 +87,7 @@ class Fleet:
     controllers: int = key(whole(1, 9), 1)
     racks_per_cell: int | None = key(whole(1), None)
     power_probe: bool = key(flag, True)
+    hardware: dict = key(_hardware, {})
 
     @property
     def delays(self):
@@ -121,6 +140,13 @@ class Job:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Firmware:
+    flaw: str = key(one_of(*FLAWS))
+    hardware: str | None = key(text, None)
+    after_s: float = key(number(), 0)
+
+
+@dataclass(frozen=True, kw_only=True)
 class Trigger:
     at_s: float | None = key(number(), None)
     progress_percent: float | None = key(percent, None)
@@ -163,6 +189,7 @@ def _limits(value, where):
 @dataclass(frozen=True, kw_only=True)
 class Expect:
     lost: str = key(one_of("none", "only_if_powered_off"), "none")
+    halted: bool = key(flag, False)
     at_most: dict = key(_limits, {})
     at_least: dict = key(_limits, {})
 
@@ -175,6 +202,7 @@ class Scenario:
     fleet: Fleet = key(record(Fleet))
     guests: tuple = key(list_of(record(Group)))
     job: Job = key(record(Job))
+    firmware: Firmware | None = key(record(Firmware), None)
     faults: tuple = key(list_of(record(Fault)), ())
     expect: Expect = key(record(Expect), Expect())
     timeout_s: float = key(duration, 300)
@@ -186,6 +214,8 @@ def parse(document):
     topology = Topology(scenario.fleet)
     if not topology.expand(scenario.job.hosts):
         refuse("scenario.job.hosts", "is empty")
+    if scenario.firmware and scenario.firmware.hardware not in (None, *scenario.fleet.hardware):
+        refuse("scenario.firmware.hardware", "is not in the fleet's 'hardware'")
     for index, entry in enumerate(scenario.fleet.cross_traffic):
         where = f"scenario.fleet.cross_traffic[{index}]"
         if len({entry.from_, entry.to} & topology.hosts.keys()) != 2:
@@ -224,5 +254,5 @@ def check_fault(fault, topology, where):
     on_hosts = target in topology.racks or target in topology.hosts or target == "all"
     if not (on_controller or on_hosts or target in MIGRATION_TARGETS or isinstance(target, Share)):
         refuse(where, f"there is no target '{target}'")
-    if on_controller and fault.do in ("hang", "corrupt", "switch_reboot", "kill_guest"):
+    if on_controller and fault.do in ("hang", "corrupt", "switch_reboot", *GUEST_FAULTS):
         refuse(where, f"{fault.do} can't be done to a controller")

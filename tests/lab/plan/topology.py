@@ -1,7 +1,7 @@
 """The names and addresses of a fleet."""
 
 import ipaddress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.lab.errors import LabError
 
@@ -29,6 +29,7 @@ class Place:
     rack: str | None = None
     cell: str | None = None
     fallback_address: str | None = None
+    hardware: str | None = None
 
     def address_on(self, network):
         return self.address if network == MAIN else self.fallback_address
@@ -51,6 +52,9 @@ class Topology:
             self._subnets[rack] = number + 1
             for i, name in enumerate(self.racks[rack]):
                 self.hosts[name] = self._place(name, number + 1, i + 1, rack, cell)
+        for hardware, names in fleet.hardware.items():
+            for name in self.expand(names):
+                self.hosts[name] = replace(self.hosts[name], hardware=hardware)
         self.controllers = {
             f"c{i}": self._place(f"c{i}", 0, 10 + i) for i in range(fleet.controllers)
         }

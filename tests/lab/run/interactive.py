@@ -15,13 +15,14 @@ from tests.lab import sandbox
 from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.fleet import credentials, targets
+from tests.lab.fleet.bmc import PATCH_LEVEL, Bmc
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan import scenario, schema
 from tests.lab.plan.topology import API_PORT
 from tests.lab.run import relay
 from tests.lab.run.dashboard_proxy import DashboardProxy
 from tests.lab.run.narrator import Narrator
-from tests.lab.run.runbook import Patcher, StoreKeeper
+from tests.lab.run.runbook import StoreKeeper
 
 
 def _folder(name):
@@ -110,22 +111,33 @@ class InteractiveFleet:
     def __init__(self, plan, folder, listeners, dashboard_proxy):
         self._folder = folder
         self._fleet = fleet = Deployment(plan.scenario.fleet, keep=folder, real_vms=plan.has_linux)
+        for controller in fleet.controllers.values():
+            controller.flags["default-mode"] = plan.scenario.job.mode.replace("warm", "hybrid")
         self._landed = []
         self._open = True
         self._urls = []
+        background, say = BackgroundWork(), Narrator().say
+        self._bmc = Bmc(fleet, background, plan.scenario.job.patch_s, say)
+        self._bmc.firmware = plan.scenario.firmware
+        self._bmc.level = self._level_asked_for
+        self._bmc.serve_patch_command()
         fleet.start()
         fleet.create(plan.guests)
         for machine in fleet.machines.values():
             machine.remember_disk()
         self._start_relays(listeners)
         self._dashboard = dashboard_proxy.open(fleet.topology, credentials.ADMIN_TOKEN)
-        background, say = BackgroundWork(), Narrator().say
         background.every(0.5, StoreKeeper(fleet, say).step)
-        background.every(0.5, Patcher(fleet, plan.scenario.job, background, say).step_if_rolling)
 
     def serve(self, control):
         while self._open:
             _answer_one(control, self._answer)
+
+    def _level_asked_for(self):
+        jobs = self._fleet.api.get("/v1/jobs?state=running,paused") or {"items": []}
+        rolls = [job for job in jobs["items"] if job["kind"] == "rolling"]
+        newest = max(rolls, key=lambda job: job["created_at"], default={"request": {}})
+        return newest["request"].get("patch_level") or PATCH_LEVEL
 
     def _start_relays(self, listeners):
         """The CLI's configuration is the fleet's own, with the addresses of the relays."""
@@ -169,7 +181,7 @@ class InteractiveFleet:
         in_force = [landed for landed in self._landed if not landed.ended.is_set()]
         for landed in in_force:
             landed.end()
-        return f"faults ended: {len(in_force)}"
+        return f"faults ended: {len(in_force) + self._bmc.mend()}"
 
     def _down(self):
         self._open = False

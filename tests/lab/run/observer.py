@@ -4,6 +4,7 @@ import threading
 import time
 
 _FIELDS = ("state", "host", "generation")
+_PATIENCE_S = 10
 
 
 class Observer:
@@ -24,6 +25,16 @@ class Observer:
     def step(self):
         with self._lock:
             self._look()
+
+    def record_moves(self):
+        """The API's own account of each move's stall."""
+        give_up_at = time.monotonic() + _PATIENCE_S
+        while (
+            moves := self._api.items("/v1/migrations")
+        ) is None and time.monotonic() < give_up_at:
+            time.sleep(0.2)
+        for move in moves or []:
+            self._records.add("moves", vm=move["vm"], id=move["id"], stall_s=move["stall_s"])
 
     def _look(self):
         asked = time.time()

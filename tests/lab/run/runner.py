@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab.background import BackgroundWork
 from tests.lab.fleet import credentials
+from tests.lab.fleet.bmc import Bmc
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.network.cross_traffic import CrossTraffic
 from tests.lab.linux.tenants import count_data_bytes
@@ -36,6 +37,7 @@ class BaseRunner:
         self.records = self._fleet.records
         self._background = BackgroundWork()
         self._observer = Observer(self._fleet, narrator.say)
+        self._bmc = Bmc(self._fleet, self._background, plan.scenario.job.patch_s, narrator.say)
 
     def _set_up(self, remember_disks):
         self.records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
@@ -49,11 +51,18 @@ class BaseRunner:
         self._narrator.say(f"booting {len(plan.guests)} guests")
         fleet.create(plan.guests)
         self._measure_real_vms()
+        self._show_virsh()
         if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
         self._background.once(KernelView(fleet).follow, self._background.stopping)
         time.sleep(plan.scenario.job.warmup_s)
+
+    def _show_virsh(self):
+        if self._fleet.tenants and len(self._plan.guests) == 1:
+            for host in filter(lambda host: host.undisturbed, self._fleet.hosts.values()):
+                listed = " ".join((host.libvirt.virsh("list", "--all") or "").split())
+                self._narrator.say(f"virsh list --all on {host.name}: {listed or 'no domain'}")
 
     def _measure_real_vms(self):
         for host in self._fleet.hosts.values():
@@ -118,7 +127,10 @@ class Runner(BaseRunner):
         hold_points = director.hold_points(plan.scenario.faults)
         super().__init__(plan, hold_points, keep, narrator, dashboard_proxy)
         self._director = director.Director(plan, self._fleet, self._background, narrator.say)
-        self._job = JobKeeper(self._fleet, plan.scenario.job)
+        self._bmc.firmware = firmware = plan.scenario.firmware
+        if firmware:
+            self._bmc.serve_patch_command()
+        self._job = JobKeeper(self._fleet, plan.scenario.job, may_halt=bool(firmware))
 
     def run(self):
         self._set_up(any(fault.disk == "old" for fault in self._plan.scenario.faults))
@@ -131,15 +143,18 @@ class Runner(BaseRunner):
         if tenants:
             tenants.stop()
         self._director.job_ended()
+        self._bmc.mend()
         if went_well:
             self._narrator.say("the job has ended")
             self._wait(self._director.finished, float("inf"))
             self._wait(self._settled, SETTLE_S)
             self._wait(mappings.step, SETTLE_S)
             time.sleep(CLIENTS_LINGER_S if self._fleet.tenants else 0)
+            self._show_virsh()
         self._director.cut_short()
         self._background.stop()
         self._take_stock()
+        self._observer.record_moves()
 
     def _begin_job(self):
         fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say
@@ -155,10 +170,10 @@ class Runner(BaseRunner):
         self._background.every(0.25, lambda: self._narrator.progress(self._plan, fleet.migrations))
         if fleet.tenants and len(self._plan.guests) == 1:
             self._background.every(1, ClientWatch(fleet.tenants, self._observer, say).step)
-        if job.kind == "rolling":
-            self._background.every(0.1, Patcher(fleet, job, self._background, say).step)
-        else:
+        if job.kind == "evacuate":
             self._background.every(max(0.5, len(fleet.hosts) / 100), Inspector(fleet).step)
+        elif not self._plan.scenario.firmware:
+            self._background.every(0.1, Patcher(fleet, self._bmc, self._background).step)
 
     def _follow_job(self):
         self._job.step()

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 
 from tests.lab import sandbox
@@ -47,8 +46,7 @@ class SharedMachineHost(Host, _OnSharedMachine):
             self._kill_main()
             for _, _, pid in self.guests():
                 os.kill(pid, signal.SIGKILL)
-            shutil.rmtree(self.run_dir)
-            self.run_dir.mkdir()
+            self.lose_memory()
 
         def power_on():
             with self._lock:

@@ -11,7 +11,9 @@ from tests.lab.share import outside
 from tests.lab.share.clock import Correction
 from tests.lab.share.layout import Layout
 
-_KINDS = "answers calls copies counters exits job losses patches silences status usage".split()
+_KINDS = (
+    "answers calls copies counters exits job losses moves patches silences status usage".split()
+)
 _TIME_KEYS = ("time", "asked", "began")
 
 

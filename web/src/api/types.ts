@@ -9,20 +9,28 @@ export interface Status {
   controller: string;
   role: "viewer" | "operator" | "admin";
   time: number;
-  store_reachable: boolean;
-  cells: { id: string; available: boolean; leader?: string }[];
-  vms: { total: number } & Partial<Record<Vm["state"], number>>;
+  controllers: string[];
+  hosts: Counts<HostState>;
+  vms: Counts<Vm["state"]>;
+  migrations: Counts<Migration["state"]>;
+  /** The worst first. */
   concerns: Concern[];
+  cells: { id: string; available: boolean }[];
 }
 
+type Counts<State extends string> = { total: number } & Partial<Record<State, number>>;
+
 export interface Concern {
+  kind: string;
+  severity: "notice" | "warning" | "critical";
   title: string;
+  detail?: string;
   advice: string;
-  urgent: boolean;
+  began_at: number;
   count: number;
   subjects: string[];
-  subjects_are: "hosts" | "vms" | "migrations" | "jobs" | "controllers" | "webhooks";
-  detail?: string;
+  subjects_are: string;
+  place?: string;
 }
 
 export type HostState =
@@ -69,6 +77,7 @@ export interface Vm {
     | "shut_down"
     | "unresponsive"
     | "presumed_lost"
+    | "conflict"
     | "lost"
     | "deleting"
     | "failed";
@@ -111,6 +120,7 @@ export interface Migration {
   likely_cause?: string;
   figures_age_s?: number;
   blocked_vcpus?: number;
+  why_not_hybrid?: string;
   stall_s: number;
   stall_at_most_s?: number;
   stale_frames: number;
@@ -151,13 +161,13 @@ export interface Plan {
 export interface Job {
   id: string;
   kind: JobRequest["kind"];
-  state: "running" | "paused" | "cancelling" | "cancelled" | "completed" | "failed";
+  state: "running" | "paused" | "halted" | "cancelling" | "cancelled" | "completed" | "failed";
   reason?: string;
   request: JobRequest;
   created_by?: string;
   created_at: number;
   ended_at?: number;
-  vms: Record<"total" | "waiting" | "moving" | "paused" | "moved" | "lost", number>;
+  vms: Record<"total" | "waiting" | "moving" | "paused" | "moved" | "lost" | "sick", number>;
   hosts: { total: number; done: number };
   bytes_total: number;
   bytes_done: number;
@@ -166,8 +176,7 @@ export interface Job {
   stall_s: number;
   stall_at_most_s?: number;
   waiting?: Waiting[];
-  halted?: boolean;
-  stuck?: boolean;
+  late: boolean;
   canary?: {
     state: "patching" | "loading" | "soaking" | "passed" | "waiting";
     hosts?: string[];
@@ -186,7 +195,7 @@ export interface Sample {
 export interface FleetEvent {
   id: string;
   time: number;
-  kind: "leader" | "host" | "vm" | "migration" | "job" | "audit";
+  kind: "concern" | "leader" | "host" | "vm" | "migration" | "job" | "audit";
   state?: string;
   message: string;
   host?: string;

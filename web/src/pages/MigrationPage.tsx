@@ -13,7 +13,7 @@ import {
   some,
   stall,
 } from "../model/format";
-import { isPaused } from "../model/incidents";
+import { isPaused } from "../model/progress";
 import { Facts, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
 import { arrived, isInPreCopy, stateOf } from "../parts/listings";
 import { Table } from "../parts/Table";
@@ -137,6 +137,11 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
             <p class="story">
               {storyOf(m)} {m.reason && `${sentence(m.reason)}.`}
             </p>
+            {m.why_not_hybrid && (
+              <p>
+                It is pure post-copy, because its source can't see every write: {m.why_not_hybrid}.
+              </p>
+            )}
             {!!m.stuck_for_s && (
               <p>
                 It has made no progress for {duration(m.stuck_for_s)}. The likely cause:{" "}

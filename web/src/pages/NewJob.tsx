@@ -134,8 +134,9 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
           <label>
             Mode
             <select name="mode">
-              <option value="postcopy">Post-copy</option>
-              <option value="hybrid">Hybrid: one pass of copying first</option>
+              <option value="">The fleet's default</option>
+              <option value="hybrid">Hybrid: pre-copy, then post-copy</option>
+              <option value="postcopy">Pure post-copy</option>
             </select>
           </label>
           <button class={dryRun ? "" : "primary"}>Dry run</button>

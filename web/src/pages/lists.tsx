@@ -1,7 +1,7 @@
 import { getAll, getItems } from "../api/client";
 import { usePoll } from "../api/poll";
 import type { FleetEvent, Host, Job, Migration, Vm } from "../api/types";
-import { progressOf } from "../model/answers";
+import { progressOf } from "../model/progress";
 import { duration, jobTitle, mebibytes, moment, number, percent, words } from "../model/format";
 import { byName } from "../model/lists";
 import { Bar, Choices, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
@@ -73,6 +73,7 @@ export function GuestList({ query }: Props) {
     "shut_down",
     "unknown",
     "presumed_lost",
+    "conflict",
     "lost",
   ];
   return (
@@ -116,7 +117,7 @@ export function EventList({ query }: Props) {
   const events = usePoll(kind, () =>
     getItems<FleetEvent>(`/events?${new URLSearchParams({ kind })}`),
   );
-  const kinds = ["job", "host", "migration", "vm", "leader", "audit"];
+  const kinds = ["concern", "job", "host", "migration", "vm", "leader", "audit"];
   return (
     <Panel
       title="Latest events"

@@ -1,7 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import { type ApiError, post } from "../api/client";
 import type { Job } from "../api/types";
-import { hasEnded, progressOf } from "../model/answers";
+import { hasEnded, progressOf } from "../model/progress";
 import {
   bytes,
   duration,
@@ -11,10 +11,11 @@ import {
   percent,
   rate,
   sentence,
+  some,
   stall,
 } from "../model/format";
 import { link } from "../route";
-import { Facts, Panel, Problem, State } from "./basics";
+import { Facts, Icon, Panel, Problem, State } from "./basics";
 import { JobCharts } from "./JobCharts";
 
 function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => void }) {
@@ -30,7 +31,7 @@ function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => v
       );
     }
   }
-  const verb = job.state === "paused" ? "resume" : "pause";
+  const verb = job.state === "running" ? "pause" : "resume";
   return (
     <>
       <button onClick={() => steer(verb)}>{sentence(verb)}</button>
@@ -51,8 +52,19 @@ function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => v
   );
 }
 
+function canaryText({ state, hosts = [], soak_left_s }: NonNullable<Job["canary"]>) {
+  const doing = {
+    waiting: "is in another cell",
+    patching: "is being patched",
+    loading: "is being given guests",
+    soaking: `soaks for ${duration(soak_left_s)} more`,
+    passed: "has passed",
+  };
+  return `The canary ${hosts.length > 0 ? `${some(hosts)} ` : ""}${doing[state]}`;
+}
+
 function Guests({ vms }: Job) {
-  const { moved, moving, paused, waiting, lost } = vms;
+  const { moved, moving, paused, waiting, lost, sick } = vms;
   const parts = Object.entries({ moved, moving: moving - paused, paused, lost, waiting });
   return (
     <>
@@ -67,6 +79,11 @@ function Guests({ vms }: Job) {
             <i class={name} /> <b>{number(size)}</b> {name}
           </li>
         ))}
+        {sick > 0 && (
+          <li>
+            <Icon tone="grave" /> <b>{number(sick)}</b> of them sick
+          </li>
+        )}
       </ul>
     </>
   );
@@ -98,7 +115,7 @@ function Failures({ job, onProblem }: { job: Job; onProblem?: (text: string) => 
 
 export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
   const [problem, setProblem] = useState("");
-  const steerable = mayChange && (job.state === "running" || job.state === "paused");
+  const steerable = mayChange && ["running", "paused", "halted"].includes(job.state);
   const touched = job.vms.moved + job.vms.moving + job.vms.lost;
   return (
     <Panel
@@ -117,6 +134,10 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
       }
     >
       {problem && <Problem>{problem}</Problem>}
+      {job.reason && <p>{sentence(job.reason)}.</p>}
+      {job.canary && job.canary.state !== "passed" && job.state === "running" && (
+        <p>{canaryText(job.canary)}.</p>
+      )}
       {job.failures && <Failures job={job} onProblem={steerable ? setProblem : undefined} />}
       <Facts
         of={{
@@ -132,7 +153,13 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
             </>
           ),
           Throughput: hasEnded(job) ? "–" : rate(job.bytes_per_s),
-          "Time left": job.time_left_s ? duration(Math.ceil(job.time_left_s)) : "–",
+          "Time left": job.time_left_s ? (
+            <>
+              {duration(Math.ceil(job.time_left_s))} {job.late && <small>past its window</small>}
+            </>
+          ) : (
+            "–"
+          ),
           "Stall per guest": touched ? stall(job, touched) : "–",
         }}
       />

@@ -1,8 +1,9 @@
 import type { ComponentChildren } from "preact";
 import type { Polled } from "../api/poll";
 import { percent, sentence, words } from "../model/format";
-import type { Tone } from "../model/incidents";
 import { link } from "../route";
+
+export type Tone = "good" | "busy" | "warning" | "grave" | "quiet";
 
 // Each tone has a shape of its own, so that nothing is told by colour alone.
 const SHAPES: Record<Tone, string> = {
@@ -14,7 +15,7 @@ const SHAPES: Record<Tone, string> = {
 };
 
 const STATES: Record<Tone, string[]> = {
-  good: ["completed", "in_service", "safe_to_reboot", "patched", "accepted"],
+  good: ["completed", "in_service", "safe_to_reboot", "patched", "accepted", "cleared"],
   busy: ["running", "migrating", "handover", "postcopy", "draining", "patching"],
   warning: [
     "paused",
@@ -24,8 +25,20 @@ const STATES: Record<Tone, string[]> = {
     "unknown",
     "quarantined",
     "refused",
+    "notice",
+    "warning",
   ],
-  grave: ["lost", "presumed_lost", "failed", "dead", "stopped", "unresponsive"],
+  grave: [
+    "lost",
+    "presumed_lost",
+    "conflict",
+    "failed",
+    "halted",
+    "dead",
+    "stopped",
+    "unresponsive",
+    "critical",
+  ],
   quiet: [],
 };
 

@@ -10,7 +10,7 @@ import {
   some,
   stall,
 } from "../model/format";
-import { isPaused } from "../model/incidents";
+import { isPaused } from "../model/progress";
 import { byName, groupBy } from "../model/lists";
 import { link } from "../route";
 import { Bar, HostLink, State, toneOfState } from "./basics";

@@ -48,7 +48,10 @@ struct Layout {
     // The speed that its last large move each way has shown; 0 = none lately.
     uint32_t sent_mbit = 0;
     uint32_t received_mbit = 0;
-    bool on_trial = false;  // its patch is unproven, so other guests come only as a last resort
+    bool last_resort = false;  // for all but the roll that has patched it
+    bool suspect = false;      // its patch is in doubt, so only a rescue may use it at all
+    Index hardware = 0;  // while it waits: which of its job's `hosts_to_begin` it counts against
+    bool would_be_canary = false;
   };
 
   // A guest that a job has yet to move.
@@ -90,9 +93,8 @@ struct Layout {
     bool fill = false;
     bool rolling = false;
     bool paused = false;
-    bool urgent = false;  // its guests go before all others
-    uint32_t hosts_to_begin = UINT32_MAX;
-    bool on_trial = false;  // the hosts that it begins become canaries
+    bool urgent = false;                   // its guests go before all others
+    std::vector<uint32_t> hosts_to_begin;  // for each kind of hardware; empty = no limit
   };
 
   std::vector<Rack> racks;

@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <map>
-#include <numeric>
 #include <optional>
 #include <queue>
 #include <set>
@@ -17,14 +16,6 @@ namespace {
 
 using Guest = Layout::Guest;
 using FlowStage = Layout::Flow::Stage;
-
-// A host is critical if its backlog alone takes this share of the job's shortest possible time.
-// Making it wait for a turn would lengthen the job.
-constexpr double kCriticalShare = 0.7;
-// Its backlog must also be this many times the mean, or every host in a uniform fleet would be
-// critical.
-constexpr double kCriticalOverMean = 1.25;
-constexpr uint32_t kUsualLinkMbit = 10'000;  // for hosts that haven't said
 
 // Counts of unfinished flows, paused ones included. The ceilings apply to these.
 struct Count {
@@ -45,13 +36,11 @@ class Planner {
         exposed_(layout.racks.size()),
         feeder_(layout.hosts.size(), kNone),
         queues_(layout.hosts.size()),
-        backlog_(layout.hosts.size()),
-        critical_time_(layout.hosts.size()) {}
+        backlog_(layout.hosts.size()) {}
 
   Moves plan() && {
     count_flows();
     queue_guests();
-    find_critical_hosts();
     release_parked();
     list_destinations();
     start_guests(/*parked=*/false);
@@ -88,41 +77,9 @@ class Planner {
     return cut_paths_.contains({source, destination});
   }
 
-  // No evacuation ends before its slowest host has sent its backlog, or its busiest rack.
-  void find_critical_hosts() {
-    std::vector<double> times(layout_.hosts.size());
-    std::vector<double> rack_times(layout_.racks.size());
-    double least = 0;
-    for (Index index = 0; index < layout_.hosts.size(); ++index) {
-      const Layout::Host& host = layout_.hosts[index];
-      const auto pages = static_cast<double>(backlog_[index]);
-      times[index] = pages / (host.link_mbit ? host.link_mbit : kUsualLinkMbit);
-      const uint32_t uplink_mbit = layout_.racks[host.rack].uplink_mbit;
-      if (uplink_mbit != 0) rack_times[host.rack] += pages / uplink_mbit;
-      least = std::max({least, times[index], rack_times[host.rack]});
-    }
-    const auto sources = std::ranges::count_if(times, [](double time) { return time > 0; });
-    const double mean = std::reduce(times.begin(), times.end()) / std::max<double>(sources, 1);
-    least = std::max(kCriticalShare * least, kCriticalOverMean * mean);
-    // At most one host in each rack is critical, so that moves are still spread over the switches.
-    std::vector<Index> slowest(layout_.racks.size(), kNone);
-    for (Index index = 0; index < layout_.hosts.size(); ++index) {
-      Index& best = slowest[rack_of(index)];
-      if (times[index] >= least && (best == kNone || times[index] > times[best])) best = index;
-    }
-    for (const Index index : slowest) {
-      if (index != kNone) critical_time_[index] = times[index];
-    }
-  }
-
-  // Releases the moves of critical hosts first, and otherwise the oldest.
+  // The oldest go first.
   void release_parked() {
-    std::vector<Index> flows(layout_.flows.size());
-    std::iota(flows.begin(), flows.end(), 0);
-    std::ranges::stable_sort(flows, std::greater<>(), [&](Index index) {
-      return critical_time_[layout_.flows[index].source];
-    });
-    for (const Index index : flows) {
+    for (Index index = 0; index < layout_.flows.size(); ++index) {
       const auto& [source, destination, job, stage] = layout_.flows[index];
       if (stage != FlowStage::kParked) continue;
       const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
@@ -177,18 +134,16 @@ class Planner {
     }
   }
 
-  // The source with the greatest key goes first. In order, the key has: urgency and priority; being
-  // a critical host that would otherwise sit idle; the rack where a switch's reboot would freeze
-  // the fewest guests; the fewest flows, so that no host takes every slot; and the longest backlog,
-  // which bounds the job's time. A host that is sending may still prepare its next move, or the
-  // longest backlog would get only every other turn.
+  // The source with the greatest key goes first. In order, the key has: urgency and priority; the
+  // rack where a switch's reboot would freeze the fewest guests; the fewest flows, so that no host
+  // takes every slot; and the longest backlog, which bounds the job's time. A host that is sending
+  // may still prepare its next move, or the longest backlog would get only every other turn.
   auto urgency(Index source, bool parked) const {
     const int64_t flows = parked ? 0 : host_flows_[source].out;
-    const bool has_next = host_flows_[source].out > (parked ? 1 : 0);
     const Guest& next = layout_.guests[queues_[source].front()];
     return std::tuple(std::pair(layout_.jobs[next.job].urgent, next.priority),
-                      has_next ? 0 : critical_time_[source], -int64_t{exposed_[rack_of(source)]},
-                      -flows, backlog_[source], kNone - source);
+                      -int64_t{exposed_[rack_of(source)]}, -flows, backlog_[source],
+                      kNone - source);
   }
 
   void start_guests(bool parked) {
@@ -200,7 +155,7 @@ class Planner {
     while (!sources.empty()) {
       const auto top = sources.top();
       sources.pop();
-      const Index source = kNone - std::get<5>(top);
+      const Index source = kNone - std::get<4>(top);
       const bool outdated = top != urgency(source, parked);
       if (outdated || (start_one(source, parked) && !queues_[source].empty())) {
         sources.push(urgency(source, parked));
@@ -334,6 +289,10 @@ class Planner {
         note(Wait::kRoomHeld);
         continue;
       }
+      if (host.suspect && !layout_.jobs[guest.job].urgent) {
+        note(Wait::kPatchInDoubt);
+        continue;
+      }
       const bool cut = path_is_cut(guest.host, index);
       met_cut_path |= cut;
       if (!host.steady || cut || contains(guest.barred, index)) {
@@ -342,7 +301,9 @@ class Planner {
       }
       note(Wait::kDestinationsBusy);
 
-      const int kind = 8 * host.on_trial + 4 * contains(guest.shunned, index) + kind_at_best +
+      const bool is_being_tried = host.job == guest.job && kind_at_best == 0;
+      const int kind = 16 * host.suspect + 8 * (host.last_resort && !is_being_tried) +
+                       4 * contains(guest.shunned, index) + kind_at_best +
                        (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
       if (kind < best_kind) {
         best_kind = kind;
@@ -372,7 +333,6 @@ class Planner {
 
   std::vector<std::vector<Index>> queues_;  // each host's guests, in the order that they should go
   std::vector<uint64_t> backlog_;
-  std::vector<double> critical_time_;  // 0 for a host that doesn't decide when the job ends
   std::vector<Index> destinations_;
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
   std::map<std::tuple<Index, Index, uint64_t, Label, std::vector<Index>, Index>, Wait> refusals_;
@@ -383,8 +343,8 @@ class Planner {
 
 Moves plan_moves(const Layout& layout) { return Planner(layout).plan(); }
 
-std::string describe(Wait wait, const std::string& detail) {
-  return std::string(describe(wait)) + (detail.empty() ? "" : " (" + detail + ")");
+std::string describe(Wait wait, const std::string& misfit) {
+  return misfit.empty() ? std::string(describe(wait)) : misfit;
 }
 
 std::string_view describe(Wait wait) {
@@ -392,7 +352,7 @@ std::string_view describe(Wait wait) {
     case Wait::kNotPlanned:
       return "it has not been planned yet";
     case Wait::kJobPaused:
-      return "the job is paused, or waits for its window or for another cell";
+      return "its job is paused or held, or waits for its turn";
     case Wait::kHostsTurn:
       return "its host's turn has not come";
     case Wait::kSourceUnsteady:
@@ -411,6 +371,8 @@ std::string_view describe(Wait wait) {
       return "the links to the hosts that suit it are busy";
     case Wait::kDestinationsUnsteady:
       return "the hosts with room for it are silent or flapping";
+    case Wait::kPatchInDoubt:
+      return "the hosts with room for it have a patch that is in doubt";
     case Wait::kRoomHeld:
       return "the room left is needed for guests that are harder to place";
     case Wait::kAntiAffinity:

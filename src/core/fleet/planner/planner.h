@@ -8,7 +8,7 @@
 
 namespace ferry::fleet {
 
-// Why a guest is not moving; the last six are in order of how far it is from a destination.
+// Why a guest is not moving; the last seven are in order of how far it is from a destination.
 enum class Wait {
   kNotPlanned,
   kJobPaused,
@@ -21,6 +21,7 @@ enum class Wait {
   kSourceLink,
   kDestinationsBusy,
   kDestinationsUnsteady,
+  kPatchInDoubt,
   kRoomHeld,
   kAntiAffinity,
   kIncompatible,
@@ -28,8 +29,8 @@ enum class Wait {
 };
 
 std::string_view describe(Wait wait);
-// With more in brackets, if there is any.
-std::string describe(Wait wait, const std::string& detail);
+// The same, unless there is a fuller reason why the guest fits nowhere.
+std::string describe(Wait wait, const std::string& misfit);
 
 // Whether waiting alone won't help, once nothing else is moving or being patched.
 inline bool cannot_fit(Wait wait) { return wait >= Wait::kAntiAffinity; }

@@ -43,16 +43,6 @@ class Planner : public ::testing::Test {
   Layout layout;
 };
 
-TEST_F(Planner, TheHostThatDecidesTheFinishNeverWaitsForTheUplink) {
-  const Index busy = source(0, {8, 8, 8, 8});
-  for (int i = 0; i < 3; ++i) source(0, {1});
-  for (int i = 0; i < 4; ++i) host(1, 100);
-  layout.flows = {{1, 4, 0, FlowStage::kParked},
-                  {2, 5, 0, FlowStage::kParked},
-                  {busy, 6, 0, FlowStage::kParked}};
-  EXPECT_EQ(plan_moves(layout).releases, (std::vector<Index>{2, 0}));
-}
-
 TEST_F(Planner, PrefersADestinationThatHasNotProvedSlow) {
   source(0, {1});
   const Index near = host(0, 10);

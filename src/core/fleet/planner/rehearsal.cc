@@ -40,7 +40,10 @@ bool turn_hosts(Layout& layout, Index job, bool& stuck) {
 
 Rehearsal rehearse(Layout layout, Index job) {
   Layout::Job& rules = layout.jobs[job];
-  rules = {.max_hosts_down = rules.max_hosts_down, .fill = true, .rolling = rules.rolling};
+  rules = {.max_hosts_down = rules.max_hosts_down,
+           .fill = true,
+           .rolling = rules.rolling,
+           .urgent = rules.urgent};
   layout.max_in_flight = 0;
   layout.flows.clear();
 

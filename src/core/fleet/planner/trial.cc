@@ -40,8 +40,8 @@ std::vector<Guest*> line_up(const Layout& layout, std::vector<Guest*> guests, In
 
 }  // namespace
 
-Trial plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries) {
-  Trial trial;
+TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries) {
+  TrialPlan trial;
   std::vector<Guest*> guests;
   for (Guest& guest : layout.guests) {
     if (guest.job != job) continue;

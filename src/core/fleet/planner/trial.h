@@ -15,13 +15,13 @@ struct TrialHost {
   uint32_t guests = 0;        // that it runs, or that are on their way to it
 };
 
-struct Trial {
+struct TrialPlan {
   std::vector<Index> useless;  // empty canaries that can take none of the guests
   uint32_t pinned_guests = 0;  // of the job, which can run on no other host
 };
 
 // Makes a canary the destination of some of the job's guests, until it has as many as the job's
 // hosts have on average. Those guests then go nowhere else, even if the canary refuses them.
-Trial plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
+TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
 
 }  // namespace ferry::fleet

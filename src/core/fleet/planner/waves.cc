@@ -193,7 +193,7 @@ class WavePlanner {
   // of idle racks; then lightly loaded ones, which add most to the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
-    const bool closed_canary = layout_.jobs[job_].on_trial && !layout_.hosts[host].open;
+    const bool closed_canary = layout_.hosts[host].would_be_canary && !layout_.hosts[host].open;
     return std::tuple(closed_canary, load_[host] > 0, load_[host] > packing_.patched_room(rack),
                       rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
                       load_[host]);
@@ -204,9 +204,15 @@ class WavePlanner {
     // The hosts that send at one time are spread over the racks, so one switch freezes few guests.
     const uint32_t per_rack = job.fill ? 0 : divide_up(job.max_hosts_down, racks_);
     const bool any_waits = !candidates_.empty();
+    std::vector<uint32_t> allowed = job.hosts_to_begin;
+    const auto is_held_back = [&](Index host) {
+      const Index hardware = layout_.hosts[host].hardware;
+      return !allowed.empty() && (hardware >= allowed.size() || allowed[hardware] == 0);
+    };
+    bool any_held_back = false;
 
     for (int misfits = 0; misfits < kMaxMisfits || !under_way_;) {
-      if (wave_.begin.size() >= job.hosts_to_begin) return;  // it is held back, and not stuck
+      any_held_back |= std::erase_if(candidates_, is_held_back) > 0;
       if (!below(emptying_.size(), job.max_hosts_down)) break;
       const bool onto_unpatched = begun_ < first_wave() || !under_way_;
       std::erase_if(candidates_, [&](Index host) {
@@ -221,11 +227,12 @@ class WavePlanner {
       candidates_.erase(best);
       if (packing_.empty(host, guests_[host], onto_unpatched)) {
         begin(host);
+        if (!allowed.empty()) --allowed[layout_.hosts[host].hardware];
       } else {
         ++misfits;
       }
     }
-    wave_.stuck = any_waits && !under_way_;
+    wave_.stuck = any_waits && !under_way_ && !any_held_back;
   }
 
   void begin(Index host) {

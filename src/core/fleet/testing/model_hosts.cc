@@ -67,6 +67,7 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     self.set_cordoned(orders.service() != wire::Orders::IN_SERVICE);
     host.draining = orders.service() == wire::Orders::DRAINING;
     if (!self.cordoned()) self.set_safe_to_reboot(false);
+    if (!self.cordoned()) self.set_stays_closed(false);
   }
   auto& outcomes = *self.mutable_outcomes();
   for (const std::string& id : orders.acknowledged_outcomes()) {
@@ -103,6 +104,7 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
     if (!image.outbound && !order.ticket().empty() && image.guest.state() == Guest::RUNNING &&
         image.guest.generation() == spec.generation()) {
       image.outbound = side_of(spec, wire::SOURCE);
+      if (spec.vm().has_machine()) image.guest.mutable_condition()->set_domain("<domain/>");
     }
     if (image.outbound && image.outbound->spec().id() == spec.id()) image.allowed = !order.wait();
   } else if (found == host.images.end()) {
@@ -112,7 +114,8 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
     image.guest.set_state(Guest::INCOMING);
     image.guest.set_arrived_by(spec.id());
     image.inbound = side_of(spec, wire::DESTINATION);
-    if (host.self.cordoned() || host.refuses) image.inbound->set_state(wire::REFUSING);
+    const bool lacks_xml = spec.vm().has_machine() && order.domain().empty();
+    if (host.self.cordoned() || host.refuses || lacks_xml) image.inbound->set_state(wire::REFUSING);
   }
 }
 
@@ -203,6 +206,7 @@ void ModelHosts::step() {
       if (image.inbound) step_inbound(host, image);
     }
     if (host.draining && host.images.empty()) host.self.set_safe_to_reboot(true);
+    if (host.self.safe_to_reboot()) host.self.set_stays_closed(true);
   }
 }
 
@@ -228,7 +232,7 @@ void ModelHosts::power_on(Host& host) {
   host.self.set_incarnation(++serial_);
   host.self.clear_highest_term();
   host.self.clear_orders_sequence();
-  host.self.clear_cordoned();
+  host.self.set_cordoned(host.self.stays_closed());
   host.self.clear_safe_to_reboot();
 }
 

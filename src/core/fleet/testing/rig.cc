@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/check.h"
+#include "core/fleet/testing/invariants.h"
 
 namespace ferry::fleet::testing {
 
@@ -16,12 +17,12 @@ records::Vm* record_of(Store& store, const std::string& name) {
 
 Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, uint64_t seed)
     : random(seed), settings_(settings) {
-  settings_.check_invariants = true;
+  settings_.check = check_invariants;
   for (int rack = 0; rack < racks; ++rack) {
     for (int host = 0; host < hosts_per_rack; ++host) {
       const ListedHost listed{fmt::format("r{}h{}", rack, host), fmt::format("r{}", rack)};
       hosts.add(listed.name, listed.rack, host_mib * kMiB / kPageBytes);
-      hosts_file->push_back(listed);
+      hosts_file.push_back(listed);
     }
   }
   elect();
@@ -34,7 +35,7 @@ void Rig::elect() {
   const Leadership leadership{CellId("cell"), Term(++term_), now,
                               to_seconds(now.time_since_epoch()), [this] { return random(); }};
   cell = std::make_unique<Cell>(leadership, settings_, records);
-  if (hosts_file) cell->set_hosts(*hosts_file);
+  cell->set_hosts(hosts_file);
   writes_.clear();
   for (auto& [name, link] : links_) link.up = false;
 }

@@ -46,7 +46,7 @@ class Rig {
 
   ModelHosts hosts;
   Store store;
-  std::optional<std::vector<ListedHost>> hosts_file{std::in_place};  // for the next leader
+  std::vector<ListedHost> hosts_file;  // for the next leader
   bool store_answers = true;
   bool hosts_may_lie = false;      // so a term may end without another leader
   bool reboots_safe_hosts = true;  // as an operator would in a rolling job, to patch level "new"

@@ -29,8 +29,9 @@ struct FakeGuest final : Guest {
 
   migration::DestinationRecord& inbound_record() const override { return inbound_block; }
   migration::SourceRecord& outbound_record() const override { return outbound_block; }
-  void clear_copied() override {}
-  Result<> launch(const std::string&) override { return {}; }
+  void clear_copied() override { has_copies = false; }
+  bool open_image() override { return has_image; }
+  Result<> launch() override { return {}; }
   void attach() override { actions.push_back("attach"); }
   void supervise() override {}
   wire::GuestCondition supervised_condition() const override { return says; }
@@ -61,6 +62,8 @@ struct FakeGuest final : Guest {
   wire::Outcome saved_tombstone;
   wire::GuestCondition says;
   bool disk_is_full = false;
+  bool has_image = false;  // once its process has ended
+  bool has_copies = true;
   OnVerified on_verified;
 };
 
@@ -77,6 +80,7 @@ class Rig : public testing::Test, public Machine {
     wire::Report description;
     description.set_host("here");
     description.set_memory_pages(2 * kGuestPages);
+    description.set_stays_closed(saved_closed);
     std::vector<wire::Outcome> outcomes;
     for (const auto& [id, outcome] : saved_outcomes) outcomes.push_back(outcome);
     host.emplace(*this, *State::open(*this, description, saved_state), outcomes);
@@ -161,11 +165,13 @@ class Rig : public testing::Test, public Machine {
     if (!disk_is_full) saved_state = state;
     return !disk_is_full;
   }
+  void save_closed(bool closed) override { saved_closed = closed; }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
     actions.push_back("outcome");
   }
   void erase_outcome(const std::string& id) override { saved_outcomes.erase(id); }
+  uint64_t pages_held() const override { return held; }
   Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override {
     return newest = std::make_shared<FakeGuest>(actions, spec, generation);
   }
@@ -177,8 +183,10 @@ class Rig : public testing::Test, public Machine {
   Actions actions;
   uint64_t life = 0;
   uint64_t names = 0;
+  uint64_t held = 0;
   int published = 0;
   bool disk_is_full = false;
+  bool saved_closed = false;
   std::optional<wire::Report> saved_state;
   std::map<std::string, wire::Outcome> saved_outcomes;
   std::shared_ptr<FakeGuest> newest;

@@ -252,7 +252,7 @@ void Pair::touch(uint64_t page, std::optional<uint8_t> value) {
   } else if (runs_on_destination && mapped_.contains(PageIndex(page))) {
     if (value) image_[page] = truth_[page] = *value;
   } else if (runs_on_destination && destination) {
-    destination->on_fault(PageIndex(page), now);
+    destination->on_fault(PageIndex(page), ++threads_);
     poll();
   }
 }

@@ -18,7 +18,10 @@ class ModelMemory final : public SourceMemory {
   uint64_t zeros_end(PageIndex page) const override;
   uint64_t dirty_word(uint64_t index) const override { return dirty.word(index); }
   void clear_dirty(PageRange range) override { dirty.erase(range); }
-  void save_state(std::string_view saved) override { state = saved; }
+  bool save_state(std::string_view saved) override {
+    state = saved;
+    return true;
+  }
   std::string_view saved_state() const override { return state; }
   uint64_t data_pages() const override { return pages.size(); }
   PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
@@ -106,6 +109,7 @@ class Pair {
   std::vector<uint64_t> held_;
   std::vector<uint64_t> provisional_;
   PageSet mapped_;
+  uint32_t threads_ = 0;  // each fault is another vCPU's
   std::set<LaneId> greeted_;
   std::set<LaneId> closed_;  // by the death of an agent, or a refusal
   std::vector<LaneId> dials_;

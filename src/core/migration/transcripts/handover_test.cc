@@ -181,7 +181,7 @@ TEST_F(Handover, ALoadIsOverdueOnlyWhileItIsNotWaitingForPages) {
   skip_to(is(Message::kStart));
   pair.guests_answer = false;
   pair.deliver();
-  pair.destination->on_fault(PageIndex(0), pair.now);
+  pair.destination->on_fault(PageIndex(0));
   for (int times = 0; times < 3; ++times) pair.destination->on_guest_answer(overdue);
   EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kPrepared);
   pair.run(1s);

@@ -15,9 +15,10 @@ constexpr Duration kLongestSilence = 16s;
 constexpr Duration kStreamSilenceLimit = 3s;  // a stream sends an empty line every second
 constexpr long kNotFound = 404;
 
-std::string with_query(std::string path, const Query& query) {
+std::string with_query(std::string path, const Json& query) {
   char separator = '?';
-  for (const auto& [key, value] : query) {
+  for (const auto& parameter : query.as_object()) {
+    const std::string key = parameter.key(), value = text(query, key);
     if (!value.empty()) path += std::exchange(separator, '&') + key + "=" + url_escaped(value);
   }
   return path;
@@ -94,7 +95,7 @@ boost::json::array Api::list(const std::string& path, Query query) {
     const Json page = get(path, query);
     all.insert(all.end(), items(page, "items").begin(), items(page, "items").end());
     query["after"] = text(page, "next");
-  } while (!query["after"].empty());
+  } while (query["after"] != "");
   return all;
 }
 

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,7 +19,7 @@ struct ApiSettings {
   Duration patience;  // how long to go on trying them
 };
 
-using Query = std::map<std::string, std::string>;  // empty values are left out
+using Query = boost::json::object;  // empty values are left out
 
 // "/v1/KIND/ID" and then `rest`.
 std::string path_of(std::string_view kind, std::string_view id, std::string_view rest = "");

@@ -18,12 +18,6 @@ namespace fs = std::filesystem;
 constexpr Duration kPollEvery = 250ms;
 constexpr Duration kPatienceWhileWaiting = 1s;
 
-template <typename T>
-T configured(Result<T> value) {
-  if (!value) throw CommandError{Exit::kUsage, value.error()};
-  return std::move(*value);
-}
-
 std::string from_environment(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
@@ -42,9 +36,9 @@ std::string url_of(std::string controller) {
 std::string token_from(const std::string& flag, const ConfigFile& file) {
   std::string token = from_environment("FERRY_TOKEN");
   if (!flag.empty()) {
-    token = configured(read_file(flag));
+    token = must(read_file(flag), Exit::kUsage);
   } else if (token.empty() && !file.path("token-file").empty()) {
-    token = configured(read_file(file.path("token-file")));
+    token = must(read_file(file.path("token-file")), Exit::kUsage);
   }
   token.erase(token.find_last_not_of(" \r\n") + 1);
   if (token.empty() || token.find_first_of(" \r\n") != std::string::npos) {
@@ -72,7 +66,7 @@ Api& Client::api() {
   if (api_) return *api_;
   ConfigFile file;
   if (const auto path = config_path(); !path.empty()) {
-    file = configured(ConfigFile::load(path, {"controllers", "ca-file", "token-file"}));
+    file = ConfigFile::load(path, {"controllers", "ca-file", "token-file"});
   }
   ApiSettings settings{.patience = from_seconds(options.retry_for_s)};
   for (const auto& controller :
@@ -85,7 +79,7 @@ Api& Client::api() {
                        "read-only.toml that 'ferry init' made, or give --controller"};
   }
   settings.ca_file = options.ca_file.empty() ? file.path("ca-file") : fs::path(options.ca_file);
-  if (!settings.ca_file.empty()) configured(read_file(settings.ca_file));
+  if (!settings.ca_file.empty()) must(read_file(settings.ca_file), Exit::kUsage);
   settings.token = token_from(options.token_file, file);
   return api_.emplace(settings);
 }

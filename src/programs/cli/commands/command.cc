@@ -1,9 +1,13 @@
 #include "programs/cli/commands/command.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
+#include <iostream>
 
 #include <filesystem>
 #include <map>
+
+#include "programs/cli/text/format.h"
 
 namespace ferry::cli {
 namespace {
@@ -42,33 +46,13 @@ Exit complain(Exit code, const std::string& why) {
   return code;
 }
 
-void on_run(CLI::App& command, std::function<Exit()> action) {
-  actions()[&command] = std::move(action);
-}
-
-CLI::App& add_command_on(const std::string& kind, CLI::App& parent, const std::string& name,
-                         const std::string& description,
-                         std::function<Exit(const std::string& id)> action) {
-  auto& command = *parent.add_subcommand(name, description);
-  const auto id = std::make_shared<std::string>();
-  command.add_option(kind, *id)->required()->type_name("")->check(
-      [](const std::string& given) { return given.empty() ? "must not be empty" : ""; });
-  on_run(command, [id, action] { return action(*id); });
-  return command;
-}
-
-void add_time_option(CLI::App& command, const std::string& name, std::function<void(double)> set,
-                     const std::string& description) {
-  const auto parse = [name, set = std::move(set)](const std::string& text) {
-    std::tm time{};
-    const char* end = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &time);
-    if (end == nullptr || *end != '\0') {
-      throw CLI::ValidationError(name, "must be a time such as 2027-01-09T22:00:00Z");
-    }
-    const long offset_s = time.tm_gmtoff;
-    set(static_cast<double>(::timegm(&time) - offset_s));
-  };
-  command.add_option_function<std::string>(name, parse, description)->type_name("TIME");
+void confirm(const std::string& warning, const std::string& name) {
+  if (!::isatty(STDIN_FILENO)) throw CommandError{Exit::kUsage, "this can't be undone: add --yes"};
+  fmt::print(stderr, "{}Type its name to go on: ", wrapped(warning));
+  std::string typed;
+  std::getline(std::cin, typed);
+  if (typed == name) return;
+  throw CommandError{Exit::kUsage, "the name did not match, so nothing was done"};
 }
 
 CLI::Validator at_least(double least) {
@@ -80,19 +64,99 @@ CLI::Validator at_least(double least) {
   return CLI::Validator(check, "");
 }
 
-Exit run(CLI::App& program, int argc, char** argv) {
+Command Command::add_command(const std::string& name, const std::string& description,
+                             Action action) {
+  Command command(*app.add_subcommand(name, description), client_);
+  if (action) actions()[&command.app] = [=] { return action(command.client_, *command.given_); };
+  return command;
+}
+
+Command Command::add_command_on(const std::string& kind, const std::string& name,
+                                const std::string& description, Action action) {
+  Command command = add_command(name, description, std::move(action));
+  command.add(kind, "", "id")->required()->check([](const std::string& given) {
+    return given.empty() ? "must not be empty" : "";
+  });
+  return command;
+}
+
+Command Command::add_collection(const Collection& collection) {
+  const std::string plural = collection.name + "s";
+  const auto list = [=](Client& client, const Json& filters) {
+    client.print_list(client.api().list("/v1/" + plural, filters.as_object()), collection.heading,
+                      collection.row);
+    return Exit::kOk;
+  };
+  const auto show = [=](Client& client, const Json& given) {
+    const Json one = client.api().get(path_of(plural, text(given, "id")));
+    client.print(one, collection.show(one));
+    return Exit::kOk;
+  };
+  Command group = add_command(plural, collection.description, list);
+  group.app.alias(collection.name);
+  // The filters may come before or after the word "list".
+  Command twin = group.add_command("list", "List them; the default");
+  twin.given_ = group.given_;
+  actions()[&twin.app] = actions()[&group.app];
+  for (const std::string& filter : collection.filters) {
+    const std::string help = filter == "state" ? "Only those in these states, joined by commas"
+                                               : "Only those of this " + filter;
+    const std::string usage = "--" + filter + " " + in_capitals(filter);
+    for (Command* each : {&group, &twin}) each->add(usage, help);
+  }
+  group.add_command_on(in_capitals(collection.name), "show", "Show one in full", show);
+  return group;
+}
+
+std::function<void(Json)> Command::setter(const std::string& name, std::string key) const {
+  if (key.empty()) key = lower_case(name.substr(name.find_first_not_of('-', name.find(',') + 1)));
+  std::ranges::replace(key, '-', '_');
+  return [given = given_, key](Json value) { given->as_object()[key] = std::move(value); };
+}
+
+void Command::add_count(const std::string& name, const std::string& help, int least) {
+  add<int64_t>(name + " N", help)->check(at_least(least));
+}
+
+void Command::add_flag(const std::string& name, const std::string& help, const std::string& key,
+                       bool value) {
+  app.add_flag_callback(name, std::bind_front(setter(name, key), value), help);
+}
+
+void Command::add_time(const std::string& name, const std::string& help) {
+  const auto parse = [name, set = setter(name, "")](const std::string& text) {
+    if (text == "0") return set(0);
+    std::tm time{};
+    const char* end = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &time);
+    if (end == nullptr || *end != '\0') {
+      throw CLI::ValidationError(name, "must be a time such as 2027-01-09T22:00:00Z");
+    }
+    const long offset_s = time.tm_gmtoff;
+    set(::timegm(&time) - offset_s);
+  };
+  app.add_option_function<std::string>(name, parse, help)->type_name("TIME");
+}
+
+void Command::add_timeout() {
+  app.add_option("--timeout", client_.options.timeout_s,
+                 "Stop waiting after this, with exit code 5")
+      ->type_name("SECONDS")
+      ->check(at_least(0));
+}
+
+Exit Command::run(int argc, char** argv) {
   try {
-    program.parse(argc, argv);
+    app.parse(argc, argv);
   } catch (const CLI::Success& help_or_version) {
-    program.exit(help_or_version);
+    app.exit(help_or_version);
     return Exit::kOk;
   } catch (const CLI::ParseError& error) {
-    return complain(Exit::kUsage, fmt::format("{} (see '{} --help')", mistake(program, error),
-                                              full_name(chosen(program))));
+    return complain(Exit::kUsage, fmt::format("{} (see '{} --help')", mistake(app, error),
+                                              full_name(chosen(app))));
   }
-  const auto action = actions().find(&chosen(program));
+  const auto action = actions().find(&chosen(app));
   if (action == actions().end()) {
-    fmt::print(stderr, "{}", program.help());
+    fmt::print(stderr, "{}", app.help());
     return Exit::kUsage;
   }
   try {

@@ -62,17 +62,18 @@ std::vector<std::string> candidates(const CLI::App& program, Client& client,
 
 // For the shells' scripts in deploy/completion: `ferry complete -- WORD...` prints what the last
 // word could become.
-void add_complete_command(CLI::App& program, Client& client) {
-  auto& command = *program.add_subcommand("complete")->group("");
-  const auto words = std::make_shared<std::vector<std::string>>();
-  command.add_option("words", *words)->required();
-  on_run(command, [&program, &client, words] {
-    const auto all = candidates(program, client, *words);
-    for (const auto& candidate : std::set(all.begin(), all.end())) {
-      if (candidate.starts_with(words->back())) fmt::print("{}\n", candidate);
-    }
-    return Exit::kOk;
-  });
+void add_complete_command(Command& program) {
+  Command command =
+      program.add_command("complete", "", [&program](Client& client, const Json& given) {
+        const Words words = texts(given, "words");
+        const auto all = candidates(program.app, client, words);
+        for (const auto& candidate : std::set(all.begin(), all.end())) {
+          if (candidate.starts_with(words.back())) fmt::print("{}\n", candidate);
+        }
+        return Exit::kOk;
+      });
+  command.app.group("");
+  command.add<Words>("words", "")->required();
 }
 
 }  // namespace ferry::cli

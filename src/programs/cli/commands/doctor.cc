@@ -10,24 +10,18 @@
 namespace ferry::cli {
 namespace {
 
-struct DoctorOptions {
-  std::string agent_config;
-  std::vector<std::string> tls_dirs;
-  std::vector<std::string> peers;
-};
-
 constexpr const char* kUsualAgentConfig = "/etc/ferry/agent.toml";
 
 // The peers' addresses, by name. Unless the operator chose them, there is one from each rack of our
 // cell.
-std::map<std::string, std::string> peer_addresses(Client& client, const DoctorOptions& options,
+std::map<std::string, std::string> peer_addresses(Client& client, const Words& peers,
                                                   const ConfigFile& agent) {
   std::map<std::string, std::string> addresses;
-  for (const std::string& peer : options.peers) {
+  for (const std::string& peer : peers) {
     const bool is_address = peer.find(':') != std::string::npos;
     addresses[peer] = is_address ? peer : text(client.api().get(path_of("hosts", peer)), "address");
   }
-  if (!options.peers.empty() || !client.is_configured()) return addresses;
+  if (!peers.empty() || !client.is_configured()) return addresses;
   const std::string cell = agent.text("cell").empty() ? "default" : agent.text("cell");
   std::set<std::string> racks;
   for (const Json& host : client.api().list("/v1/hosts", {{"cell", cell}})) {
@@ -38,33 +32,29 @@ std::map<std::string, std::string> peer_addresses(Client& client, const DoctorOp
   return addresses;
 }
 
-void check_peers(Client& client, const DoctorOptions& options, const ConfigFile& agent,
+void check_peers(Client& client, const Words& peers, const ConfigFile& agent,
                  std::vector<Finding>& findings) try {
-  for (const auto& [name, address] : peer_addresses(client, options, agent)) {
+  for (const auto& [name, address] : peer_addresses(client, peers, agent)) {
     findings.push_back(check_peer(name, address, agent.text("tls-dir")));
   }
 } catch (const CommandError& error) {
-  const auto verdict = options.peers.empty() ? Finding::kWarning : Finding::kFailed;
+  const auto verdict = peers.empty() ? Finding::kWarning : Finding::kFailed;
   findings.push_back({verdict, "peer", "can't look up other hosts: " + error.why});
 }
 
-std::vector<Finding> examine(Client& client, DoctorOptions options) {
-  if (options.agent_config.empty() && std::filesystem::exists(kUsualAgentConfig)) {
-    options.agent_config = kUsualAgentConfig;
-  }
-  ConfigFile agent;
-  if (!options.agent_config.empty()) {
-    const auto loaded = ConfigFile::load(options.agent_config);
-    if (!loaded) throw CommandError{Exit::kUsage, loaded.error()};
-    agent = *loaded;
-  }
+std::vector<Finding> examine(Client& client, const Json& given) {
+  std::string config = text(given, "agent_config");
+  if (config.empty() && std::filesystem::exists(kUsualAgentConfig)) config = kUsualAgentConfig;
+  const ConfigFile agent = config.empty() ? ConfigFile() : ConfigFile::load(config);
+  const Words peers = texts(given, "peer");
+  Words tls_dirs = texts(given, "tls_dir");
 
   std::vector findings{check_userfaultfd(), check_huge_pages(agent.text("huge-dir")),
                        check_open_files(), check_tasks()};
   if (!agent.text("memory-mib").empty()) findings.push_back(check_memory(agent.text("memory-mib")));
   if (!agent.list("vm-folders").empty()) findings.push_back(check_real_vms(agent));
-  if (!agent.text("tls-dir").empty()) options.tls_dirs.push_back(agent.text("tls-dir"));
-  for (const auto& folder : options.tls_dirs) findings.push_back(check_certificate(folder));
+  if (!agent.text("tls-dir").empty()) tls_dirs.push_back(agent.text("tls-dir"));
+  for (const auto& folder : tls_dirs) findings.push_back(check_certificate(folder));
   for (const auto& addresses : agent.list("controllers")) {
     for (const auto& address : CLI::detail::split(addresses, ',')) {
       findings.push_back(check_agent_port(address, agent.text("tls-dir")));
@@ -76,14 +66,15 @@ std::vector<Finding> examine(Client& client, DoctorOptions options) {
     }
   }
   if (!agent.text("tls-dir").empty()) {
-    check_peers(client, options, agent, findings);
-  } else if (!options.peers.empty()) {
+    check_peers(client, peers, agent, findings);
+  } else if (!peers.empty()) {
     throw CommandError{Exit::kUsage, "--peer needs a host's certificate: give --agent-config"};
   }
   return findings;
 }
 
-Exit report(Client& client, const std::vector<Finding>& findings) {
+Exit report(Client& client, const Json& given) {
+  const std::vector<Finding> findings = examine(client, given);
   constexpr std::array kWords{"ok", "warning", "FAILED"};
   constexpr std::array kKeys{"ok", "warning", "failed"};
   std::vector<Row> rows;
@@ -99,21 +90,15 @@ Exit report(Client& client, const std::vector<Finding>& findings) {
 
 }  // namespace
 
-void add_doctor_command(CLI::App& program, Client& client) {
-  auto& command = *program.add_subcommand("doctor", "Check that this machine is fit to take part");
-  const auto options = std::make_shared<DoctorOptions>();
-  command
-      .add_option(
-          "--agent-config", options->agent_config,
-          fmt::format("An agent's configuration; by default {}, if it exists", kUsualAgentConfig))
-      ->type_name("FILE");
-  command.add_option("--tls-dir", options->tls_dirs, "More certificates to check")
-      ->type_name("DIR");
-  command
-      .add_option("--peer", options->peers,
-                  "Hosts to test the path to; by default one in each rack")
-      ->type_name("HOST|IP:PORT");
-  on_run(command, [&client, options] { return report(client, examine(client, *options)); });
+void add_doctor_command(Command& program) {
+  Command doctor =
+      program.add_command("doctor", "Check that this machine is fit to take part", report);
+  doctor.add(
+      "--agent-config FILE",
+      fmt::format("An agent's configuration; by default {}, if it exists", kUsualAgentConfig));
+  doctor.add<Words>("--tls-dir DIR", "More certificates to check");
+  doctor.add<Words>("--peer HOST|IP:PORT",
+                    "Hosts to test the path to; by default one in each rack");
 }
 
 }  // namespace ferry::cli

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
-#include <unistd.h>
+
+#include <set>
 
 #include "programs/cli/commands/commands.h"
 #include "programs/cli/text/wording.h"
@@ -46,33 +47,76 @@ std::string host_details(const Json& host) {
   });
 }
 
-Exit change(Client& client, const std::string& id, const std::string& verb,
-            const Json& body = boost::json::object()) {
+Exit change(Client& client, const std::string& id, const std::string& verb, const Json& body) {
   const Json host = client.api().post(path_of("hosts", id, "/" + verb), body);
   client.print(host, fmt::format("{}: {}\n", id, with_reason(text(host, "state"), host)));
   return Exit::kOk;
 }
 
-void add_cordon_command(CLI::App& hosts, Client& client) {
-  const auto names = std::make_shared<std::vector<std::string>>();
-  const auto reason = std::make_shared<std::string>();
-  auto& command =
-      *hosts.add_subcommand("cordon", "Place no new guests on these hosts, even after a reboot");
-  command.add_option("HOST", *names, "The hosts")->type_name("")->delimiter(',')->required();
-  command.add_option("--reason", *reason, "Shown with each of them")->type_name("TEXT");
-  on_run(command, [&client, names, reason] {
-    // Look every name up first, so that one mistyped name cordons no host.
-    for (const std::string& name : *names) client.api().get(path_of("hosts", name));
-    for (const std::string& name : *names) {
-      change(client, name, "cordon", boost::json::object{{"reason", *reason}});
-    }
-    return Exit::kOk;
-  });
+// The hosts that a command is for: those that are named, or else all; and of those, the selected.
+Words chosen_hosts(Client& client, const Json& given, const std::string& verb) {
+  const Words names = texts(given, "host");
+  const bool has_filter = !text(given, "selector").empty() || !text(given, "state").empty();
+  if (!has_filter && names.empty()) {
+    throw CommandError{Exit::kUsage, "give hosts, --selector or --state"};
+  }
+  Api& api = client.api();
+  // Look every name up first, so that one mistyped name changes no host.
+  for (const std::string& name : names) api.get(path_of("hosts", name));
+  if (!has_filter) return names;
+
+  std::set<std::string> failed;
+  for (const Json& job : api.list("/v1/jobs", {})) {
+    if (!field(job, "ended_at").is_null()) continue;
+    for (const Json& failure : items(job, "failures")) failed.insert(text(failure, "host"));
+  }
+  std::vector<std::string> chosen;
+  for (const Json& host : api.list("/v1/hosts", without(given, {"host", "reason"}))) {
+    const std::string id = text(host, "id");
+    const bool is_named = names.empty() || std::ranges::count(names, id) > 0;
+    if (is_named && (verb != "retry" || failed.contains(id))) chosen.push_back(id);
+  }
+  if (chosen.empty()) throw CommandError{Exit::kRefused, "that selects no host to " + verb};
+  return chosen;
 }
 
-Exit check_safe_to_reboot(Client& client, const std::string& id, bool wait) {
+// One host's refusal does not hold up the others.
+Exit change_all(const std::string& verb, Client& client, const Json& given) {
+  const std::vector<std::string> hosts = chosen_hosts(client, given, verb);
+  size_t refusals = 0;
+  for (const std::string& host : hosts) {
+    try {
+      change(client, host, verb, without(given, {"host", "selector", "state"}));
+    } catch (const CommandError& error) {
+      if (error.code != Exit::kRefused) throw;
+      complain(error.code, error.why);
+      ++refusals;
+    }
+  }
+  if (refusals == 0) return Exit::kOk;
+  return refusals == hosts.size() ? Exit::kRefused : Exit::kFailed;
+}
+
+void add_change_commands(Command& hosts) {
+  const auto add = [&](const std::string& verb, const std::string& description) {
+    Command command = hosts.add_command(verb, description, std::bind_front(change_all, verb));
+    command.add<Words>("HOST", "The hosts")->delimiter(',');
+    command.add("--selector SELECTOR", "Such as rack=r1 or cell=east");
+    command.add("--state STATE", "Those in these states");
+    return command;
+  };
+  add("cordon", "Place no new guests on these hosts, even after a reboot")
+      .add("--reason TEXT", "Shown with each of them");
+  add("uncordon", "Put these hosts back in service");
+  add("retry", "Have the rolling job patch these failed hosts again");
+  add("skip", "Have the rolling job go on without these hosts");
+  add("patched", "Tell the rolling job that these hosts' patch is done");
+}
+
+Exit check_safe_to_reboot(Client& client, const Json& given) {
+  const std::string id = text(given, "id");
   Json host = client.api().get(path_of("hosts", id));
-  if (wait) host = client.wait_for(path_of("hosts", id), is_safe_to_reboot);
+  if (flag(given, "wait")) host = client.wait_for(path_of("hosts", id), is_safe_to_reboot);
   if (is_safe_to_reboot(host)) {
     client.print(host, id + " is safe to reboot.\n");
     return Exit::kOk;
@@ -88,22 +132,14 @@ Exit check_safe_to_reboot(Client& client, const std::string& id, bool wait) {
   return Exit::kNotYet;
 }
 
-Exit declare_dead(Client& client, const std::string& id, bool confirmed) {
+Exit declare_dead(Client& client, const Json& given) {
+  const std::string id = text(given, "id");
   const Json host = client.api().get(path_of("hosts", id));
-  if (!confirmed) {
-    if (::isatty(STDIN_FILENO) == 0) {
-      return complain(Exit::kUsage, "this can't be undone: add --yes");
-    }
-    fmt::print(
-        stderr, "{}Type the host's name to go on: ",
-        wrapped(fmt::format("{} is {}, with {}. Declaring it dead loses, for good, every "
-                            "guest that depends on its memory.",
-                            id, text(host, "state"), counted(number(host, "vms"), "guest"))));
-    std::string typed;
-    std::getline(std::cin, typed);
-    if (typed != id)
-      return complain(Exit::kUsage, "the name did not match, so the host was not declared dead");
-  }
+  const std::string warning = fmt::format(
+      "{} is {}, with {}. Declaring it dead loses, for good, every guest that depends on its "
+      "memory.",
+      id, text(host, "state"), counted(number(host, "vms"), "guest"));
+  if (!flag(given, "yes")) confirm(warning, id);
   // Name the boot that the operator looked at, so that a retry can't declare a later boot dead.
   boost::json::object body;
   if (const auto boot = text(host, "incarnation"); !boot.empty()) body["incarnation"] = boot;
@@ -112,37 +148,22 @@ Exit declare_dead(Client& client, const std::string& id, bool confirmed) {
 
 }  // namespace
 
-void add_host_commands(CLI::App& program, Client& client) {
-  auto& hosts =
-      add_collection(program, client,
-                     {"host",
-                      "List hosts, and take them in and out of service",
-                      {"state", "rack", "cell", "selector"},
-                      {"HOST", "RACK", "STATE", "GUESTS", "USED", "MEMORY", "IN", "OUT", "PATCH"},
-                      host_row,
-                      host_details});
-  const auto add_change = [&](const std::string& verb, const std::string& description) {
-    add_command_on("HOST", hosts, verb, description,
-                   [&client, verb](const auto& id) { return change(client, id, verb); });
-  };
-  add_cordon_command(hosts, client);
-  add_change("retry", "Have the rolling job patch this failed host again");
-  add_change("skip", "Have its rolling job go on without it");
-  add_change("uncordon", "Put it back in service");
-  add_change("patched", "Tell the rolling job that this host's patch is done");
-
-  const auto wait = std::make_shared<bool>();
-  auto& safe = add_command_on(
-      "HOST", hosts, "safe-to-reboot",
-      "Succeed only if the host's agent says that no guest needs the host",
-      [&client, wait](const auto& id) { return check_safe_to_reboot(client, id, *wait); });
-  safe.add_flag("--wait", *wait, "Wait until it is");
-  add_timeout_flag(safe, client);
-
-  const auto yes = std::make_shared<bool>();
-  add_command_on("HOST", hosts, "declare-dead", "Swear that its memory is gone",
-                 [&client, yes](const auto& id) { return declare_dead(client, id, *yes); })
-      .add_flag("--yes", *yes, "Don't ask first");
+void add_host_commands(Command& program) {
+  Command hosts = program.add_collection(
+      {"host",
+       "List hosts, and take them in and out of service",
+       {"state", "rack", "cell", "selector"},
+       {"HOST", "RACK", "STATE", "GUESTS", "USED", "MEMORY", "IN", "OUT", "PATCH"},
+       host_row,
+       host_details});
+  add_change_commands(hosts);
+  Command safe = hosts.add_command_on(
+      "HOST", "safe-to-reboot",
+      "Succeed only if the host's agent says that no guest needs the host", check_safe_to_reboot);
+  safe.add_flag("--wait", "Wait until it is");
+  safe.add_timeout();
+  hosts.add_command_on("HOST", "declare-dead", "Swear that its memory is gone", declare_dead)
+      .add_flag("--yes", "Don't ask first");
 }
 
 }  // namespace ferry::cli

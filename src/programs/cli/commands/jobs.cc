@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "programs/cli/commands/commands.h"
-#include "programs/cli/commands/watch.h"
 #include "programs/cli/text/wording.h"
 
 namespace ferry::cli {
@@ -10,9 +9,10 @@ namespace {
 Row job_row(const Json& job) {
   const Json& vms = field(job, "vms");
   return {text(job, "id"),
-          job_state(job),
+          text(job, "state"),
           fmt::format("{}/{}", number(vms, "moved"), number(vms, "total")),
           text(vms, "lost"),
+          text(vms, "sick"),
           text(job, "created_by"),
           time_text(number(job, "created_at")),
           job_target(job)};
@@ -27,38 +27,13 @@ std::string failures_table(const Json& job) {
   return rows.size() > 1 ? "\n" + table(rows) : "";
 }
 
-void add_change_command(CLI::App& jobs, Client& client) {
-  const auto change = std::make_shared<boost::json::object>();
-  auto& command = add_command_on(
-      "JOB", jobs, "change", "Change its limits; 0 lifts one", [&client, change](const auto& id) {
-        const Json job = client.api().post(path_of("jobs", id, "/change"), *change);
-        client.print(job, fmt::format("{}: changed\n", id));
-        return Exit::kOk;
-      });
-  const auto setter = [change](std::string flag) {
-    std::ranges::replace(flag, '-', '_');
-    return [change, key = flag.substr(2)](auto value) { (*change)[key] = value; };
-  };
-  for (const char* flag :
-       {"--max-in-flight", "--max-per-host", "--max-per-rack", "--max-hosts-down", "--soak-s"}) {
-    command.add_option_function<uint32_t>(flag, setter(flag), "As when it was submitted")
-        ->type_name("N");
-  }
-  command
-      .add_option_function<uint32_t>("--bandwidth-mbit", setter("--bandwidth-mbit"),
-                                     "Also for the moves in flight")
-      ->type_name("N");
-  add_time_option(command, "--not-before", setter("--not-before"), "Start nothing before then");
-  add_time_option(command, "--not-after", setter("--not-after"), "Halt then");
-}
-
 std::string job_details(const Json& job) {
   const std::string waiting = guests_by_reason("WAITING", items(job, "waiting"));
   return details({
              {"Job", text(job, "id")},
              {"Request", job_target(job)},
-             {"State", with_reason(job_state(job), job)},
-             {"Canary", canary_text(job)},
+             {"State", with_reason(text(job, "state"), job)},
+             {"Canary", flag(job, "halted") ? "" : canary_text(job)},
              {"Progress", bar(fraction_done(job), 20) + " " + job_progress(job)},
              {"Moving now", text(field(job, "vms"), "moving")},
              {"Moved", bytes_text(number(job, "bytes_done")) + " of " +
@@ -71,34 +46,44 @@ std::string job_details(const Json& job) {
          failures_table(job) + (waiting.empty() ? "" : "\n" + waiting);
 }
 
+Exit watch(Client& client, const Json& given) {
+  client.api().get(path_of("jobs", text(given, "id")));
+  return watch_job(client, text(given, "id"));
+}
+
+Exit steer(const std::string& verb, Client& client, const Json& given) {
+  const std::string id = text(given, "id");
+  const Json job = client.api().post(path_of("jobs", id, "/" + verb), without(given, {"id"}));
+  client.print(job, fmt::format("{}: {}\n", id, verb == "change" ? "changed" : text(job, "state")));
+  return Exit::kOk;
+}
+
 }  // namespace
 
-void add_job_commands(CLI::App& program, Client& client) {
-  auto& jobs = add_collection(program, client,
-                              {"job",
-                               "List, watch, pause and cancel jobs",
-                               {"state"},
-                               {"JOB", "STATE", "MOVED", "LOST", "BY", "STARTED", "REQUEST"},
-                               job_row,
-                               job_details});
-  auto& watch = add_command_on("JOB", jobs, "watch", "Show its progress until it ends",
-                               [&client](const auto& id) {
-                                 client.api().get(path_of("jobs", id));
-                                 return watch_job(client, id);
-                               });
-  add_timeout_flag(watch, client);
-
-  const auto add_change = [&](const std::string& verb, const std::string& description) {
-    add_command_on("JOB", jobs, verb, description, [&client, verb](const auto& id) {
-      const Json job = client.api().post(path_of("jobs", id, "/" + verb));
-      client.print(job, fmt::format("{}: {}\n", id, text(job, "state")));
-      return Exit::kOk;
-    });
+void add_job_commands(Command& program) {
+  Command jobs =
+      program.add_collection({"job",
+                              "List, watch, pause and cancel jobs",
+                              {"state"},
+                              {"JOB", "STATE", "MOVED", "LOST", "SICK", "BY", "STARTED", "REQUEST"},
+                              job_row,
+                              job_details});
+  jobs.add_command_on("JOB", "watch", "Show its progress until it ends", watch).add_timeout();
+  const auto add = [&](const std::string& verb, const std::string& description) {
+    return jobs.add_command_on("JOB", verb, description, std::bind_front(steer, verb));
   };
-  add_change("pause", "Start no more moves");
-  add_change("resume", "Undo a pause or a halt");
-  add_change_command(jobs, client);
-  add_change("cancel", "Abort moves before handover, let the others finish, and end");
+  add("pause", "Start no more moves");
+  add("resume", "Undo a pause or a halt");
+  Command change = add("change", "Change its limits; 0 lifts a ceiling or a time");
+  for (const std::string name :
+       {"--max-in-flight", "--max-per-host", "--max-per-rack", "--max-hosts-down", "--soak-s",
+        "--patch-deadline-s", "--max-failed-hosts"}) {
+    change.add<int64_t>(name + " N", "As when it was submitted");
+  }
+  change.add_count("--bandwidth-mbit", "Also for the moves in flight", 0);
+  change.add_time("--not-before", "Start nothing before then");
+  change.add_time("--not-after", "Halt then");
+  add("cancel", "Abort moves before handover, let the others finish, and end");
 }
 
 }  // namespace ferry::cli

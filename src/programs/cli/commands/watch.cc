@@ -1,10 +1,9 @@
-#include "programs/cli/commands/watch.h"
-
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <sstream>
 
+#include "programs/cli/commands/commands.h"
 #include "programs/cli/text/live_view.h"
 #include "programs/cli/text/wording.h"
 
@@ -47,7 +46,7 @@ std::string why_waiting(const Json& job) {
 
 void show_progress(LiveView& view, Api& api, const Json& job) {
   const Json& vms = field(job, "vms");
-  const std::string state = job_state(job);
+  const std::string state = text(job, "state");
   std::vector lines{job_progress(job) + (state == "running" ? "" : "  job " + state)};
   const std::string waiting = why_waiting(job);
   if (view.is_terminal()) {
@@ -78,7 +77,7 @@ Exit watch_job(Client& client, const std::string& id) {
       [&](const Json& now) {
         if (now.is_null()) return true;
         show_progress(view, glance, now);
-        return has_ended(now) || job_state(now) == "halted";
+        return has_ended(now) || text(now, "state") == "halted";
       },
       [&](const std::string& why) {
         view.show({"No controller answers; still trying. Moves under way carry on.", "  " + why},
@@ -96,11 +95,6 @@ Exit watch_job(Client& client, const std::string& id) {
                                    text(job, "reason"), id)};
   }
   client.print(job, summary(job));
-  if (const double lost = number(field(job, "vms"), "lost"); lost > 0) {
-    throw CommandError{Exit::kFailed,
-                       fmt::format("{} lost; see 'ferry migrations --state lost --job {}'",
-                                   counted(lost, "guest"), id)};
-  }
   if (text(job, "state") == "completed") return Exit::kOk;
   throw CommandError{Exit::kFailed, with_reason("job " + id + " " + text(job, "state"), job)};
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <linux/userfaultfd.h>
 #include <mntent.h>
+#include <net/if.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -14,9 +15,9 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
-#include "core/migration/path.h"
+#include "core/transport/path.h"
 #include "io/net/certificates.h"
-#include "programs/cli/setup/ferry_qemu.h"
+#include "programs/cli/child.h"
 #include "programs/cli/text/format.h"
 #include "wire/frame.h"
 
@@ -94,36 +95,34 @@ Finding check_huge_pages(const std::string& huge_dir) {
 Finding check_real_vms(const ConfigFile& agent) {
   const std::string check = "real VMs";
   std::vector<std::string> arguments{"describe-host"};
-  for (const char* key : {"vm-folders", "vm-bridges", "vm-user", "accelerator", "qemu"}) {
+  for (const char* key : {"vm-folders", "vm-bridges", "libvirt", "hybrid-under-kvm"}) {
     for (const auto& value : agent.list(key))
       arguments.push_back(fmt::format("--{}={}", key, value));
   }
-  const Result<Json> host = ask_ferry_qemu(arguments);
+  const Result<std::string> said = ask_ferry_qemu(arguments);
+  const Result<Json> host = said ? parse_json(*said) : fail(said.error());
   if (!host) return {Finding::kFailed, check, host.error()};
   if (std::string why = text(*host, "unavailable"); !why.empty()) {
     if (why.find("read and write") != std::string::npos) {
       why += ", as with 'setfacl -m u:USER:rw DEVICE'";
-    } else if (why.ends_with("CAP_NET_ADMIN")) {
-      why += ", as the package's unit does with 'AmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW'";
     }
     return {Finding::kFailed, check, why};
   }
-  for (const auto& folder : items(*host, "folders")) {
-    if (::access(folder.as_string().c_str(), X_OK) == 0) continue;
-    return {Finding::kFailed, check,
-            fail_with_errno("can't use " + std::string(folder.as_string())).value()};
+  for (const std::string& folder : agent.list("vm-folders")) {
+    if (::access(folder.c_str(), X_OK) == 0) continue;
+    return {Finding::kFailed, check, fail_with_errno("can't use " + folder).value()};
   }
-  const auto detail =
-      fmt::format("QEMU {} under {}", text(*host, "qemu_version"), text(*host, "accelerator"));
-  if (items(*host, "bridges").size() < agent.list("vm-bridges").size()) {
+  const auto detail = fmt::format("QEMU {} under {}", text(*host, "qemu_version"),
+                                  flag(*host, "kvm") ? "KVM" : "TCG");
+  for (const std::string& bridge : agent.list("vm-bridges")) {
+    if (::if_nametoindex(bridge.c_str()) != 0) continue;
     return {Finding::kWarning, check, detail + ", but a bridge in vm-bridges does not exist"};
   }
   if (const std::string why = text(*host, "no_hybrid"); !why.empty()) {
     return {Finding::kWarning, check, detail + ", in post-copy only: " + why};
   }
-  if (text(*host, "accelerator") == "TCG" && agent.text("accelerator") != "tcg") {
-    return {Finding::kWarning, check,
-            detail + ", which is slow; KVM needs VT-x or AMD-V, and a user in the group kvm"};
+  if (!flag(*host, "kvm")) {
+    return {Finding::kWarning, check, detail + ", which is slow; KVM needs VT-x or AMD-V"};
   }
   return {Finding::kOk, check, detail};
 }
@@ -149,10 +148,10 @@ Finding check_certificate(const std::filesystem::path& tls_dir) {
   if (const auto trusted = net::verify_chain(tls_dir); !trusted) {
     return {Finding::kFailed, check, fmt::format("{}: {}", tls_dir.string(), trusted.error())};
   }
-  const auto detail = fmt::format("{}: good for {}", tls_dir.string(),
-                                  counted(certificate->days_left().count(), "day"));
-  if (certificate->days_left() < kRenewalNotice) {
-    return {Finding::kWarning, check, detail + "; see 'ferry init --renew'"};
+  const Duration left = certificate->validity().until - unix_time();
+  const auto detail = fmt::format("{}: good for {}", tls_dir.string(), counted(left / 24h, "day"));
+  if (left < kRenewalNotice) {
+    return {Finding::kWarning, check, detail + "; renew it as security.md says"};
   }
   using std::filesystem::perms;
   if ((std::filesystem::status(tls_dir / "key.pem").permissions() & perms::others_read) !=
@@ -175,7 +174,7 @@ Finding check_peer(const std::string& name, const std::string& address,
                    fmt::format("{}: {}", name == address ? name : name + " at " + address, detail)};
   };
   for (const bool padded : {false, true}) {
-    const size_t padding = padded ? migration::kMostPaddingBytes : 0;
+    const size_t padding = padded ? transport::kMostPaddingBytes : 0;
     wire::LaneMessage message;
     message.mutable_ping()->set_answer_padding(padding);
     message.mutable_ping()->mutable_padding()->resize(padding);

@@ -6,14 +6,12 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 #include <sstream>
-#include <thread>
 
 #include "base/clock.h"
 #include "base/fd.h"
 #include "base/files.h"
+#include "base/ids.h"
 
 namespace ferry::cli {
 namespace {
@@ -34,46 +32,37 @@ struct FirstToken {
 const std::array<FirstToken, 2> kFirstTokens{{{"admin", "admin"}, {"read-only", "viewer"}}};
 
 // Two commands at once would otherwise each make an authority, or lose each other's lines.
-Result<Fd> lock_folder(const fs::path& folder) {
+Fd lock_folder(const fs::path& folder) {
   Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0)
-    return fail_with_errno("can't use " + folder.string());
-  return lock;
+  if (lock && ::flock(lock.get(), LOCK_EX) == 0) return lock;
+  throw CommandError{Exit::kFailed, fail_with_errno("can't use " + folder.string()).value()};
 }
 
-Result<Fd> lock_existing(const fs::path& folder) {
-  if (!fs::exists(folder / "ca.pem"))
-    return fail(folder.string() + " was not made by 'ferry init'");
-  return lock_folder(folder);
+Fd lock_existing(const fs::path& folder) {
+  if (fs::exists(folder / "ca.pem")) return lock_folder(folder);
+  throw CommandError{Exit::kFailed, folder.string() + " was not made by 'ferry init'"};
 }
 
-Result<> append(const fs::path& file, const std::string& lines, Readers readers) {
-  auto text = fs::exists(file) ? read_file(file) : Result<std::string>("");
-  if (!text) return fail(text.error());
-  if (!text->empty() && !text->ends_with('\n')) *text += '\n';
-  return write_file_durably(file, *text + lines, readers);
+void append(const fs::path& file, const std::string& lines, Readers readers) {
+  std::string text = fs::exists(file) ? must(read_file(file)) : "";
+  if (!text.empty() && !text.ends_with('\n')) text += '\n';
+  must(write_file_durably(file, text + lines, readers));
 }
 
 // Makes the token list only if there is none, since the operator may have edited it.
-Result<> make_tokens(const fs::path& folder) {
-  if (fs::exists(folder / "tokens")) return {};
+void make_tokens(const fs::path& folder) {
+  if (fs::exists(folder / "tokens")) return;
   std::string list = "# For the controllers: role, name in the audit trail, secret, last day.\n";
   for (const auto& [name, role] : kFirstTokens) {
     const std::string secret = net::random_hex(kTokenBytes) + "\n";
-    if (auto made = write_file(folder / (name + ".token"), secret, Readers::kOwner); !made) {
-      return made;
-    }
+    must(write_file(folder / (name + ".token"), secret, Readers::kOwner));
     list += fmt::format("{:9} {:9} {}", role, name, secret);
   }
-  return write_file(folder / "tokens", list, Readers::kOwner);
+  must(write_file(folder / "tokens", list, Readers::kOwner));
 }
 
 // Lists every controller that the folder has ever been told of.
-Result<> write_client_files(const fs::path& folder, const std::vector<Server>& controllers) {
-  for (const auto& controller : controllers) {
-    const auto file = folder / "controllers" / controller.name / "url";
-    if (auto noted = write_file(file, controller.url(), Readers::kEveryone); !noted) return noted;
-  }
+void write_client_files(const fs::path& folder) {
   std::vector<std::string> urls;
   std::error_code none_yet;
   for (const auto& entry : fs::directory_iterator(folder / "controllers", none_yet)) {
@@ -85,167 +74,151 @@ Result<> write_client_files(const fs::path& folder, const std::vector<Server>& c
         "# For `ferry --config`. Paths are relative to this file.\n"
         "controllers = [{}]\nca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
         fmt::join(urls, ", "), name);
-    auto written = write_file(folder / (name + ".toml"), text, Readers::kEveryone);
-    if (!written) return written;
+    must(write_file(folder / (name + ".toml"), text, Readers::kEveryone));
   }
-  return {};
 }
 
-// What one member's folder is made from.
-struct Request {
-  fs::path folder;
-  const Certificate* issuer;
-  std::string chain;
-  std::string trusted;
-  const Certificate* renewals = nullptr;  // for a controller
-  std::optional<Subject> subject;         // for a new key; otherwise the member keeps its own
-  bool sign_again = false;
-};
-
-Request request_for(const fs::path& folder, const Authorities& authorities) {
-  const fs::path kind = folder.parent_path().filename();
-  if (kind == "hosts") return {folder, &authorities.root, "", authorities.trusted_roots};
-  const std::string chain = authorities.control.certificate_pem();
-  if (kind == "store") return {folder, &authorities.control, chain, authorities.trusted_controls};
-  return {folder, &authorities.control, chain, authorities.trusted_roots, &authorities.renewals};
+// Gives a member's folder, such as hosts/h1, all that follows from the authorities. With a
+// `certificate` it replaces the member's own.
+void equip(const fs::path& member, const Authorities& authorities,
+           const std::optional<Certificate>& certificate) {
+  const fs::path kind = member.parent_path().filename();
+  const auto& trusted = kind == "store" ? authorities.trusted_controls : authorities.trusted_roots;
+  must(write_file(member / "ca.pem", trusted, Readers::kEveryone));
+  if (kind == "controllers" && authorities.signs_hosts) {
+    save_certificate(member, authorities.renewals, "issuer-");
+  }
+  if (!certificate) return;
+  const std::string chain = kind == "hosts" ? "" : authorities.control.certificate_pem();
+  must(write_file(member / "cert.pem", certificate->certificate_pem() + chain, Readers::kEveryone));
 }
 
-bool is_met(const Request& request) {
-  if (!fs::exists(request.folder / "cert.pem")) return false;
-  if (request.subject->addresses.empty()) return true;
-  const auto held = Certificate::load(request.folder);
-  return held && std::ranges::all_of(request.subject->addresses,
-                                     [&](const auto& address) { return held->serves(address); });
+// Returns whether it got a new certificate.
+bool add_server(const fs::path& member, const std::string& kind, const Server& server,
+                const FleetMembers& wanted, const Authorities& authorities) {
+  must(write_file(member / "url", server.url(), Readers::kEveryone));
+  const auto held = Certificate::load(member);
+  const auto is_served = [&](const std::string& address) { return held->serves(address); };
+  if (!wanted.renew && held && std::ranges::all_of(server.addresses, is_served)) return false;
+
+  Subject subject{kind + ":" + server.name, server.addresses, false, wanted.lifetime};
+  subject.addresses.insert(subject.addresses.end(), {"127.0.0.1", "localhost"});
+  const Certificate made = authorities.control.issue(subject);
+  must(write_file(member / "key.pem", made.key_pem(), Readers::kOwner));
+  equip(member, authorities, made);
+  return true;
 }
 
-std::vector<Request> unmet_requests(const fs::path& folder, const FleetMembers& members,
-                                    const Authorities& authorities) {
-  const std::chrono::days lifetime(members.lifetime_days);
-  const auto subject_of = [&](const std::string& kind, const Server& server) {
-    Subject subject{kind + ":" + server.name, server.addresses, false, lifetime};
-    subject.addresses.insert(subject.addresses.end(), {"127.0.0.1", "localhost"});
-    return subject;
+Result<std::string> key_of(const fs::path& member) {
+  const auto chain = Certificate::read_all(member / "cert.pem");
+  if (chain.empty()) return fail("there is no certificate in " + member.string());
+  return chain[0].key_id();
+}
+
+// The file's name says which host it is for, so no host can ask for another's certificate.
+void sign_host(const fs::path& folder, const Authorities& authorities, const fs::path& request,
+               std::chrono::days lifetime) {
+  const auto refusal = [&](const std::string& why) {
+    return CommandError{Exit::kFailed, request.string() + ": " + why};
   };
-
-  std::vector<Request> requests;
-  const auto add = [&](const fs::path& member, Subject subject) {
-    requests.emplace_back(request_for(folder / member, authorities)).subject = std::move(subject);
-  };
+  const std::string host = request.stem();
+  if (!is_valid_name(host)) throw refusal("'" + host + "' is not a name");
+  const std::string pem = must(read_file(request));
   // Hosts get no addresses, so no client can take one for a controller or a store member.
-  for (const auto& host : members.hosts)
-    add("hosts/" + host, {"host:" + host, {}, false, lifetime});
-  for (const auto& server : members.controllers) {
-    add("controllers/" + server.name, subject_of("controller", server));
-  }
-  for (const auto& server : members.store_members) {
-    add("store/" + server.name, subject_of("store", server));
-  }
-  if (!members.renew) std::erase_if(requests, is_met);
-  return requests;
-}
-
-Result<> meet(const Request& request) {
-  const fs::path& folder = request.folder;
-  Result<> done = write_file(folder / "ca.pem", request.trusted, Readers::kEveryone);
-  if (done && request.renewals) done = save_certificate(folder, *request.renewals, "", "issuer-");
-  if (!done || !(request.subject || request.sign_again)) return done;
-
-  const auto held = Certificate::load(folder);
-  if (request.sign_again) {
-    if (!held) return fail(held.error());
-    return save_certificate(folder, request.issuer->renew(*held), request.chain);
+  const auto made = authorities.root.issue({"host:" + host, {}, false, lifetime}, pem);
+  if (!made) throw refusal(made.error());
+  if (read_file(folder / kRevoked).value_or("").find(made->key_id()) != std::string::npos) {
+    throw refusal("its key is revoked, so make the request in an empty folder");
   }
   // A replaced key stays valid wherever a copy of it exists, so record it for a later revocation.
-  if (held) done = append(folder / kFormerKeys, held->key_id() + "\n", Readers::kEveryone);
-  if (!done) return done;
-  return save_certificate(folder, request.issuer->issue(*request.subject), request.chain);
-}
-
-Result<> meet_all(const std::vector<Request>& requests) {
-  constexpr unsigned kMostThreads = 4;  // beyond this, OpenSSL 3.0 only contends for its locks
-  std::atomic<size_t> next = 0;
-  const auto work = [&]() -> Result<> {
-    for (size_t index = next++; index < requests.size(); index = next++) {
-      if (auto met = meet(requests[index]); !met) return met;
-    }
-    return {};
-  };
-  std::vector<std::future<Result<>>> workers(
-      std::clamp(std::thread::hardware_concurrency(), 1u, kMostThreads));
-  for (auto& worker : workers) worker = std::async(std::launch::async, work);
-  for (auto& worker : workers) {
-    if (auto done = worker.get(); !done) return done;
+  const fs::path member = folder / "hosts" / host;
+  if (const auto held = key_of(member); held && *held != made->key_id()) {
+    append(member / kFormerKeys, *held + "\n", Readers::kEveryone);
   }
-  return {};
+  equip(member, authorities, *made);
 }
 
 }  // namespace
 
-Result<size_t> fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
-  std::error_code reported_by_open;
-  fs::create_directories(folder, reported_by_open);
-  const auto lock = lock_folder(folder);
-  if (!lock) return fail(lock.error());
-  const auto authorities = open_authorities(folder);
-  if (!authorities) return fail(authorities.error());
-  const auto requests = unmet_requests(folder, members, *authorities);
-  if (auto made = make_tokens(folder); !made) return fail(made.error());
+size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
+  fs::create_directories(folder);
+  const Fd lock = lock_folder(folder);
+  const Authorities authorities = open_authorities(folder);
+  make_tokens(folder);
   if (!fs::exists(folder / kRevoked)) {
-    const auto made =
-        write_file(folder / kRevoked, "# For the controllers: hosts' keys that are revoked.\n",
-                   Readers::kEveryone);
-    if (!made) return fail(made.error());
+    append(folder / kRevoked, "# For the controllers: hosts' keys that are revoked.\n",
+           Readers::kEveryone);
   }
-  if (auto met = meet_all(requests); !met) return fail(met.error());
-  if (auto listed = write_client_files(folder, members.controllers); !listed) {
-    return fail(listed.error());
+  size_t issued = 0;
+  for (const Server& one : members.controllers) {
+    issued +=
+        add_server(folder / "controllers" / one.name, "controller", one, members, authorities);
   }
-  return requests.size();
+  for (const Server& one : members.store_members) {
+    issued += add_server(folder / "store" / one.name, "store", one, members, authorities);
+  }
+  write_client_files(folder);
+  return issued;
 }
 
-Result<> rotate_fleet_folder(const fs::path& folder, RotationStep step) {
-  const auto lock = lock_existing(folder);
-  if (!lock) return fail(lock.error());
-  if (auto rotated = rotate_authorities(folder, step); !rotated) return rotated;
-  const auto authorities = open_authorities(folder);
-  if (!authorities) return fail(authorities.error());
-  std::vector<Request> requests;
-  for (const char* kind : {"hosts", "controllers", "store"}) {
+void sign_hosts(const fs::path& folder, const std::vector<std::string>& requests,
+                std::chrono::days lifetime) {
+  const Fd lock = lock_existing(folder);
+  const Authorities authorities = open_authorities(folder);
+  if (!authorities.signs_hosts) {
+    throw CommandError{Exit::kFailed, "this fleet's own authority signs its hosts"};
+  }
+  for (const std::string& request : requests) sign_host(folder, authorities, request, lifetime);
+}
+
+void rotate_fleet_folder(const fs::path& folder, RotationStep step) {
+  const Fd lock = lock_existing(folder);
+  rotate_authorities(folder, step);
+  const Authorities authorities = open_authorities(folder);
+  for (const std::string_view kind : {"hosts", "controllers", "store"}) {
+    const bool signs =
+        step == RotationStep::kSwitch && (kind != "hosts" || authorities.signs_hosts);
+    const Certificate& issuer = kind == "hosts" ? authorities.root : authorities.control;
     std::error_code none;
     for (const auto& member : fs::directory_iterator(folder / kind, none)) {
-      requests.emplace_back(request_for(member.path(), *authorities)).sign_again =
-          step == RotationStep::kSwitch;
+      const auto held = Certificate::read_all(member.path() / "cert.pem");
+      equip(member, authorities,
+            signs && !held.empty() ? std::optional(issuer.renew(held[0])) : std::nullopt);
     }
   }
-  return meet_all(requests);
 }
 
-Result<size_t> revoke_host(const fs::path& folder, const std::string& host) {
-  const auto lock = lock_existing(folder);
-  if (!lock) return fail(lock.error());
-  const auto held = Certificate::load(folder / "hosts" / host);
-  if (!held) return fail(held.error());
+size_t revoke_host(const fs::path& folder, const std::string& host) {
+  const Fd lock = lock_existing(folder);
+  const std::string held = must(key_of(folder / "hosts" / host));
   const std::string listed = read_file(folder / kRevoked).value_or("");
-  std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") +
-                          held->key_id());
+  std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") + held);
   std::string lines;
   for (std::string key; keys >> key;) {
     if (listed.find(key) == std::string::npos) lines += fmt::format("{}  # {}\n", key, host);
   }
-  if (auto saved = append(folder / kRevoked, lines, Readers::kEveryone); !saved)
-    return fail(saved.error());
+  append(folder / kRevoked, lines, Readers::kEveryone);
   return std::ranges::count(lines, '\n');
 }
 
-Result<std::string> add_token(const fs::path& folder, const std::string& name,
-                              const std::string& role, std::optional<std::chrono::days> lifetime) {
-  const auto lock = lock_existing(folder);
-  if (!lock) return fail(lock.error());
+void restore_host(const fs::path& folder, const std::string& host) {
+  const Fd lock = lock_existing(folder);
+  const std::string held = must(key_of(folder / "hosts" / host));
+  std::istringstream lines(must(read_file(folder / kRevoked)));
+  std::string kept;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(held) == std::string::npos) kept += line + "\n";
+  }
+  must(write_file_durably(folder / kRevoked, kept, Readers::kEveryone));
+}
+
+std::string add_token(const fs::path& folder, const std::string& name, const std::string& role,
+                      std::optional<std::chrono::days> lifetime) {
+  const Fd lock = lock_existing(folder);
   const std::string secret = net::random_hex(kTokenBytes);
   std::string line = fmt::format("{:9} {:9} {}", role, name, secret);
   if (lifetime) line += fmt::format(" {:%F}", fmt::gmtime((unix_time() + *lifetime) / 1s));
-  if (auto saved = append(folder / "tokens", line + "\n", Readers::kOwner); !saved)
-    return fail(saved.error());
+  append(folder / "tokens", line + "\n", Readers::kOwner);
   return secret;
 }
 

@@ -70,30 +70,9 @@ std::string bytes_text(double bytes) {
   return fmt::format("{:.{}f} {}", bytes, whole ? 0 : 1, kUnits[unit]);
 }
 
-std::string duration_text(double seconds) {
-  const long whole = std::lround(seconds);
-  if (seconds <= 0) return "0 s";
-  if (seconds < 1) return fmt::format("{:.0f} ms", seconds * 1000);
-  if (seconds < 10) return fmt::format("{:.1f} s", seconds);
-  if (whole < 60) return fmt::format("{} s", whole);
-  if (whole < 3600) return fmt::format("{}m{:02}s", whole / 60, whole % 60);
-  return fmt::format("{}h{:02}m", whole / 3600, whole / 60 % 60);
-}
-
 std::string time_text(double unix_seconds) {
   if (unix_seconds <= 0) return "";
   return fmt::format("{:%F %T}", fmt::localtime(static_cast<time_t>(unix_seconds)));
-}
-
-std::string counted(double count, const std::string& noun) {
-  return fmt::format("{:.0f} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-std::string some_of(const std::vector<std::string>& names) {
-  constexpr size_t kMostNamed = 5;
-  const size_t shown = std::min(names.size(), kMostNamed);
-  const auto named = fmt::format("{}", fmt::join(names.begin(), names.begin() + shown, ", "));
-  return shown == names.size() ? named : fmt::format("{} and {} more", named, names.size() - shown);
 }
 
 std::string bar(double fraction, int width) {

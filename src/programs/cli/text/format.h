@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "base/text.h"
+
 namespace ferry::cli {
 
 using Row = std::vector<std::string>;
@@ -17,11 +19,8 @@ std::string details(const std::vector<std::pair<std::string, std::string>>& line
 std::string wrapped(const std::string& paragraph);
 
 std::string in_capitals(std::string word);
-std::string bytes_text(double bytes);                        // "1.5 GiB"
-std::string duration_text(double seconds);                   // "250 ms", "4.2 s", "3m05s", "2h10m"
-std::string time_text(double unix_seconds);                  // "2027-01-04 14:27:15", local
-std::string counted(double count, const std::string& noun);  // "1 guest", "2 guests"
-std::string some_of(const std::vector<std::string>& names);  // "a, b, c, d, e and 7 more"
-std::string bar(double fraction, int width);                 // "[####------]"
+std::string bytes_text(double bytes);         // "1.5 GiB"
+std::string time_text(double unix_seconds);   // "2027-01-04 14:27:15", local
+std::string bar(double fraction, int width);  // "[####------]"
 
 }  // namespace ferry::cli

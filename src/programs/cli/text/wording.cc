@@ -32,9 +32,7 @@ std::string with_reason(const std::string& state, const Json& object) {
 }
 
 std::string list_text(const Json& object, std::string_view key) {
-  std::vector<std::string> words;
-  for (const auto& word : items(object, key)) words.emplace_back(word.as_string());
-  return fmt::format("{}", fmt::join(words, ", "));
+  return fmt::format("{}", fmt::join(texts(object, key), ", "));
 }
 
 std::string route(const Json& migration) {
@@ -64,15 +62,9 @@ bool has_ended(const Json& job) {
   return state == "completed" || state == "cancelled" || state == "failed";
 }
 
-std::string job_state(const Json& job) {
-  if (text(job, "state") == "paused" && flag(job, "halted")) return "halted";
-  return flag(job, "stuck") ? "stuck" : text(job, "state");
-}
-
 std::string canary_text(const Json& job) {
   const Json& canary = field(job, "canary");
-  std::vector<std::string> hosts;
-  for (const auto& host : items(canary, "hosts")) hosts.emplace_back(host.as_string());
+  const std::vector<std::string> hosts = texts(canary, "hosts");
   const std::string state = text(canary, "state");
   const std::string left = ", " + duration_text(number(canary, "soak_left_s")) + " left";
   return (hosts.empty() ? "" : some_of(hosts) + " ") + state + (state == "soaking" ? left : "");
@@ -80,9 +72,7 @@ std::string canary_text(const Json& job) {
 
 std::string job_target(const Json& job) {
   const Json& request = field(job, "request");
-  std::vector<std::string> hosts;
-  for (const auto& host : items(request, "hosts")) hosts.emplace_back(host.as_string());
-  return text(job, "kind") + " " + text(request, "vm") + some_of(hosts);
+  return text(job, "kind") + " " + text(request, "vm") + some_of(texts(request, "hosts"));
 }
 
 std::string job_progress(const Json& job) {
@@ -94,13 +84,18 @@ std::string job_progress(const Json& job) {
     parts.push_back(fmt::format("{}/{} hosts", number(hosts, "done"), number(hosts, "total")));
   }
   if (number(vms, "lost") > 0) parts.push_back(text(vms, "lost") + " LOST");
+  if (number(vms, "sick") > 0) parts.push_back(text(vms, "sick") + " SICK");
   if (number(vms, "paused") > 0) parts.push_back(text(vms, "paused") + " paused");
+  if (!text(job, "held").empty()) parts.emplace_back("held");
+  if (flag(job, "stuck")) parts.emplace_back("stuck");
   if (!has_ended(job)) {
     const std::string canary = text(field(job, "canary"), "state");
-    if (!canary.empty() && canary != "passed") parts.push_back("canary " + canary);
+    if (!canary.empty() && canary != "passed" && !flag(job, "halted"))
+      parts.push_back("canary " + canary);
     parts.push_back(bytes_text(std::round(number(job, "bytes_per_s"))) + "/s");
     if (const double left = number(job, "time_left_s"); left > 0) {
-      parts.push_back(duration_text(std::max(left, 1.0)) + " left");
+      parts.push_back(duration_text(std::max(left, 1.0)) + " left" +
+                      (flag(job, "late") ? ", more than its window has" : ""));
     }
   }
   return fmt::format("{}", fmt::join(parts, "  "));

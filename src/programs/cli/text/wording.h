@@ -21,8 +21,6 @@ std::string migration_state(const Json& migration);  // "paused for 12 s"
 std::string stall_text(const Json& job_or_migration);  // "238 ms", or "238 ms to 68 s"
 
 bool has_ended(const Json& job);
-// "halted" and "stuck" are told apart from "paused" and "running".
-std::string job_state(const Json& job);
 std::string canary_text(const Json& job);
 std::string job_target(const Json& job);    // "evacuate r0, r1"
 std::string job_progress(const Json& job);  // "42%  5/12 guests  310 MiB/s  18 s left  1 paused"

@@ -3,16 +3,15 @@
 #include <algorithm>
 #include <map>
 
+#include "base/text.h"
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
-#include "programs/controller/cells/paging.h"
 #include "programs/controller/jobs/job_parts.h"
 
 namespace ferry::controller {
 namespace {
 
-using OnParts =
-    std::function<void(const std::vector<Answer>&, api::Job whole, const std::string& through)>;
+using OnParts = std::function<void(const std::vector<Answer>&, api::Job whole)>;
 
 size_t waiting_wanted(const Call& call) {
   return call.parameter("limit").empty() ? UINT32_MAX : call.limit();
@@ -23,15 +22,14 @@ void find_job(const CallPtr& call, OnParts on_parts) {
   question.set_job(call->id);
   question.mutable_waiting()->set_after(call->parameter("after"));
   question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
-  const auto join = [=](const std::vector<Answer>& answers, const std::string& through) {
+  call->parts.leaders.ask_all(question, [=](const std::vector<Answer>& answers) {
     const std::vector<api::Job> parts = job_parts_in(answers);
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
     if (!whole && call->failed(answers)) return;
     auto job = join_job(parts);
     if (!job) return call->refuse(404, "there is no job " + call->id);
-    on_parts(answers, std::move(*job), through);
-  };
-  ask_for_page(call->parts.leaders, question, &Question::mutable_waiting, join);
+    on_parts(answers, std::move(*job));
+  });
 }
 
 // Gives the command for one cell's part.
@@ -55,11 +53,10 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
   });
 }
 
-void steer(const CallPtr& call, std::string* (api::Command::*kind)()) {
+void steer_job(api::Command::CommandCase kind, const CallPtr& call) {
   if (!call->may_change()) return;
-  api::Command command;
-  *(command.*kind)() = call->id;
-  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
+  const api::Command command = *parse_command(kind, call->id, "");
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
     // Resume no cell if any cell would refuse, or the job would run on in only some of them.
     if (command.has_resume_job() && !job.resume_after().empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
@@ -78,32 +75,27 @@ std::string cursor_of(const api::Job& job) {
 void list_jobs(const CallPtr& call) {
   Question question;
   question.mutable_jobs();
-  call->parts.leaders.ask_all(question, [call](const std::vector<Answer>& answers) {
-    if (call->failed(answers)) return;
-    const std::vector<std::string> states = states_asked_for(*call);
-    std::map<std::string, api::Job> jobs;
-    for (const api::Job& job : join_jobs(job_parts_in(answers))) {
-      if (states.empty() || std::ranges::count(states, api::Job::State_Name(job.state())) > 0) {
-        jobs.emplace(cursor_of(job), job);
-      }
+  call->parts.leaders.ask_all(question, [call](std::vector<Answer> answers) {
+    call->parts.watch.fill_in_jobs(answers);
+    const bool is_whole = std::ranges::none_of(answers, &Answer::has_error);
+    const std::vector<std::string> states = call->states();
+    std::vector<api::Job> jobs = join_jobs(job_parts_in(answers));
+    Call::Page items;
+    for (api::Job& job : jobs) {
+      const std::string state = lower_case(api::Job::State_Name(job.state()));
+      if (!states.empty() && std::ranges::count(states, state) == 0) continue;
+      if (is_whole) call->parts.watch.add_outlook(job);
+      if (cursor_of(job) > call->parameter("after")) items.emplace(cursor_of(job), &job);
     }
-
-    json::array items;
-    auto next = jobs.upper_bound(call->parameter("after"));
-    for (; next != jobs.end() && items.size() < call->limit(); ++next) {
-      items.push_back(to_json(next->second));
-    }
-    json::object page{{"items", std::move(items)}};
-    if (next != jobs.end()) page["next"] = std::prev(next)->first;
-    call->respond(200, page);
+    call->respond_with_page(items, answers);
   });
 }
 
 void show_job(const CallPtr& call) {
-  find_job(call, [call](const auto&, api::Job job, const std::string& through) {
-    const bool more = page_waiting(job, {.through = through, .limit = waiting_wanted(*call)});
+  find_job(call, [call](const auto&, api::Job job) {
+    const bool more = page_waiting(job, {.limit = waiting_wanted(*call)});
+    call->parts.watch.add_outlook(job);
     json::object body = to_json(job);
-    if (!through.empty()) body["next"] = through;
     if (more) body["next"] = job.waiting().rbegin()->vm();
     call->respond(200, body);
   });
@@ -111,25 +103,24 @@ void show_job(const CallPtr& call) {
 
 void show_job_history(const CallPtr& call) {
   json::array items;
-  for (const auto& [time, bytes_done, stall_s, paused] : call->parts.job_history.of(call->id)) {
-    items.push_back(
-        {{"time", time}, {"bytes_done", bytes_done}, {"stall_s", stall_s}, {"paused", paused}});
+  for (const JobHistory::Sample& sample : call->parts.watch.history().of(call->id)) {
+    items.push_back({{"time", sample.time},
+                     {"bytes_done", sample.bytes_done},
+                     {"stall_s", sample.stall_s},
+                     {"paused", sample.paused}});
   }
   call->respond(200, {{"items", std::move(items)}});
 }
-
-void pause_job(const CallPtr& call) { steer(call, &api::Command::mutable_pause_job); }
-
-void resume_job(const CallPtr& call) { steer(call, &api::Command::mutable_resume_job); }
 
 void change_job(const CallPtr& call) {
   if (!call->may_change()) return;
   const auto change = parse_job_change(call->request.body);
   if (!change) return call->refuse(400, change.error());
-  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job, const auto&) {
+  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
     if (job.kind() != api::JobRequest::rolling &&
-        (change->has_max_hosts_down() || change->has_soak_s())) {
-      return call->refuse(400, "only a rolling job takes 'max_hosts_down' and 'soak_s'");
+        (change->has_max_hosts_down() || change->has_soak_s() || change->has_patch_deadline_s() ||
+         change->has_max_failed_hosts())) {
+      return call->refuse(400, "only a rolling job has limits on its hosts and their patches");
     }
     std::map<std::string, api::Job> parts;
     for (const Answer& answer : found) {
@@ -145,6 +136,6 @@ void change_job(const CallPtr& call) {
   });
 }
 
-void cancel_job(const CallPtr& call) { steer(call, &api::Command::mutable_cancel_job); }
+Handler steer(api::Command::CommandCase kind) { return std::bind_front(steer_job, kind); }
 
 }  // namespace ferry::controller

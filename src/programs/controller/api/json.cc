@@ -134,33 +134,16 @@ Result<> set_field(Message& message, const Field* field, const json::value& valu
       return {};
     case Field::CPPTYPE_ENUM: {
       const auto& values = *field->enum_type();
-      for (int index = 0; text != nullptr && index < values.value_count(); ++index) {
-        if (lower_case(values.value(index)->name()) != std::string_view(*text)) continue;
-        reflection.SetEnum(&message, field, values.value(index));
-        return {};
-      }
-      return fail(names_of(values));
+      const auto* named = text != nullptr ? find_value(values, *text) : nullptr;
+      if (named == nullptr) return fail(names_of(values));
+      reflection.SetEnum(&message, field, named);
+      return {};
     }
     default:
       if (text == nullptr) return fail("a string");
       reflection.SetString(&message, field, std::string(*text));
       return {};
   }
-}
-
-Result<> set_messages(Message& message, const Field* field, const json::value& value) {
-  const auto& reflection = *message.GetReflection();
-  const auto read = [&](const json::value& item, Message& into) -> Result<> {
-    if (!item.is_object()) return fail("'" + field->name() + "' must hold an object");
-    const Result<> done = from_json(item.get_object(), into);
-    return done ? done : fail("in '" + field->name() + "', " + done.error());
-  };
-  if (!field->is_repeated()) return read(value, *reflection.MutableMessage(&message, field));
-  if (!value.is_array()) return fail("'" + field->name() + "' must be a list");
-  for (const json::value& item : value.get_array()) {
-    if (auto done = read(item, *reflection.AddMessage(&message, field)); !done) return done;
-  }
-  return {};
 }
 
 }  // namespace
@@ -193,14 +176,22 @@ Result<> from_json(const json::object& object, Message& message) {
   for (const auto& entry : object) {
     const std::string key(entry.key());
     const Field* field = message.GetDescriptor()->FindFieldByName(key);
-    if (field == nullptr) return fail("unknown key '" + key + "'");
-    if (field->cpp_type() == Field::CPPTYPE_MESSAGE) {
-      if (auto set = set_messages(message, field, entry.value()); !set) return set;
-    } else if (const auto set = set_field(message, field, entry.value()); !set) {
+    if (field == nullptr || field->cpp_type() == Field::CPPTYPE_MESSAGE) {
+      return fail("unknown key '" + key + "'");
+    }
+    if (const auto set = set_field(message, field, entry.value()); !set) {
       return fail("'" + key + "' must be " + set.error());
     }
   }
   return {};
+}
+
+const google::protobuf::EnumValueDescriptor* find_value(
+    const google::protobuf::EnumDescriptor& values, std::string_view name) {
+  for (int index = 0; index < values.value_count(); ++index) {
+    if (lower_case(values.value(index)->name()) == name) return values.value(index);
+  }
+  return nullptr;
 }
 
 std::string names_of(const google::protobuf::EnumDescriptor& values) {

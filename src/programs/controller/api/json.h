@@ -27,8 +27,12 @@ json::array to_json_array(const auto& messages) {
 Result<json::object> parse_object(std::string_view body);
 
 // Strict: an unknown key, or a value of the wrong kind, fails with a sentence that names it.
+// Requests are flat, so a field that holds a message counts as unknown.
 Result<> from_json(const json::object& object, google::protobuf::Message& message);
 
+// By its name in lower case; null if there is none.
+const google::protobuf::EnumValueDescriptor* find_value(
+    const google::protobuf::EnumDescriptor& values, std::string_view name);
 // "a, b or c".
 std::string names_of(const google::protobuf::EnumDescriptor& values);
 

@@ -4,9 +4,10 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "core/fleet/roll_policy.h"
+#include "core/fleet/settings.h"
 #include "programs/controller/api/json.h"
 #include "wire/labels.h"
+#include "wire/machine.h"
 
 namespace ferry::controller {
 namespace {
@@ -56,8 +57,7 @@ Result<> check_selector(const std::string& key, const std::string& selector) {
 }
 
 Result<> check_limits(const json::object& object, const api::JobRequest& request) {
-  for (const char* key : {"canary_hosts", "soak_s", "patch_deadline_s", "max_lost_guests",
-                          "max_failed_patches", "max_failed_moves"}) {
+  for (const char* key : {"canary_hosts", "soak_s", "patch_deadline_s", "max_failed_hosts"}) {
     if (request.kind() != api::JobRequest::rolling && object.contains(key)) {
       return fail("only a rolling job takes '" + std::string(key) + "'");
     }
@@ -78,6 +78,25 @@ Result<> check_limits(const json::object& object, const api::JobRequest& request
   return check_selector("destination_selector", request.destination_selector());
 }
 
+Result<> take_domain(const std::string& xml, api::VmRequest& request) {
+  const Result<wire::VmSpec> outline = wire::outline_domain(xml);
+  if (!outline) return fail(outline.error());
+  request.set_memory_mib(outline->pages() * kPageBytes / kMiB);
+  request.set_vcpus(outline->vcpus());
+  *request.mutable_machine() = outline->machine();
+  request.set_workload(xml);
+  return {};
+}
+
+void add_default_limits(api::JobRequest& request) {
+  if (request.kind() == api::JobRequest::migrate) return;
+  if (!request.has_must_fit()) request.set_must_fit(true);
+  if (request.kind() != api::JobRequest::rolling) return;
+  if (!request.has_canary_hosts()) request.set_canary_hosts(fleet::kDefaultCanaryHosts);
+  if (!request.has_soak_s() && request.canary_hosts() > 0) request.set_soak_s(fleet::kDefaultSoakS);
+  if (!request.has_patch_deadline_s()) request.set_patch_deadline_s(3600);
+}
+
 }  // namespace
 
 Result<NewVm> parse_vm_request(std::string_view body) {
@@ -89,6 +108,14 @@ Result<NewVm> parse_vm_request(std::string_view body) {
     vm.cell = cell->get_string();
     object->erase("cell");
   }
+  if (object->contains("machine")) return fail("'machine' is unknown: give a 'domain'");
+  std::optional<json::value> domain;
+  if (const json::value* given = object->if_contains("domain")) domain = *given;
+  if (domain && (object->contains("memory_mib") || object->contains("vcpus") ||
+                 object->contains("workload") || !domain->is_string())) {
+    return fail("'domain' is libvirt's XML, and replaces 'memory_mib', 'vcpus' and 'workload'");
+  }
+  object->erase("domain");
   json::value& workload = object->emplace("workload", json::object()).first->value();
   if (!workload.is_object()) return fail("'workload' must be an object");
   workload = json::serialize(workload);
@@ -98,9 +125,13 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   const api::VmRequest& request = vm.request;
   if (!is_valid_name(request.id())) return not_a_name("id");
   if (!request.host().empty() && !is_valid_name(request.host())) return not_a_name("host");
-  if (request.memory_mib() == 0) return fail("'memory_mib' must be at least 1");
   if (request.anti_affinity().size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
   if (request.workload().size() > kLongestWorkload) return fail("'workload' is too long");
+  if (auto taken = domain ? take_domain(domain->get_string().c_str(), vm.request) : Result<>();
+      !taken) {
+    return fail(taken.error());
+  }
+  if (request.memory_mib() == 0) return fail("'memory_mib' must be at least 1");
   if (auto checked = wire::check_labels(request.labels()); !checked) return fail(checked.error());
   if (auto checked = check_selector("host_selector", request.host_selector()); !checked) {
     return fail(checked.error());
@@ -108,7 +139,7 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   return vm;
 }
 
-Result<api::JobRequest> parse_job_request(std::string_view body, api::Mode default_mode) {
+Result<api::JobRequest> parse_job_request(std::string_view body) {
   const auto object = parse_object(body);
   if (!object) return fail(object.error());
   api::JobRequest request;
@@ -116,7 +147,6 @@ Result<api::JobRequest> parse_job_request(std::string_view body, api::Mode defau
   if (!object->contains("kind")) {
     return fail("'kind' must be " + names_of(*api::JobRequest::Kind_descriptor()));
   }
-  if (!object->contains("mode")) request.set_mode(default_mode);
   if (auto checked = check_subject(request); !checked) return fail(checked.error());
   const auto positive = refuse_zeros(*object, {"max_in_flight", "max_per_host", "max_per_rack",
                                                "max_hosts_down", "bandwidth_mbit"});
@@ -127,7 +157,7 @@ Result<api::JobRequest> parse_job_request(std::string_view body, api::Mode defau
   }
   if (request.patch_level().size() > kLongestPatchLevel) return fail("'patch_level' is too long");
   if (auto checked = check_limits(*object, request); !checked) return fail(checked.error());
-  fleet::add_default_limits(request);
+  add_default_limits(request);
   return request;
 }
 
@@ -140,26 +170,26 @@ Result<api::JobChange> parse_job_change(std::string_view body) {
   return change;
 }
 
-Result<api::Command::Cordon> parse_cordon(std::string_view body) {
-  const auto object = parse_object(body);
+Result<api::Command> parse_command(api::Command::CommandCase kind, const std::string& subject,
+                                   std::string_view body) {
+  api::Command command;
+  const auto* field = command.GetDescriptor()->FindFieldByNumber(kind);
+  if (field->message_type() == nullptr) {
+    command.GetReflection()->SetString(&command, field, subject);
+    return command;
+  }
+  // A command with details has its subject as its first field.
+  auto object = parse_object(body);
   if (!object) return fail(object.error());
-  if (object->contains("host")) return fail("unknown key 'host'");
-  api::Command::Cordon command;
-  if (auto read = from_json(*object, command); !read) return fail(read.error());
-  const auto is_control = [](unsigned char c) { return c < ' '; };
-  if (command.reason().size() > kLongestReason ||
-      std::ranges::any_of(command.reason(), is_control)) {
+  const std::string& key = field->message_type()->FindFieldByNumber(1)->name();
+  if (!object->emplace(key, subject).second) return fail("unknown key '" + key + "'");
+  const auto read = from_json(*object, *command.GetReflection()->MutableMessage(&command, field));
+  if (!read) return fail(read.error());
+  const std::string& reason = command.cordon_host().reason();
+  if (reason.size() > kLongestReason ||
+      std::ranges::any_of(reason, [](uint8_t c) { return c < ' '; })) {
     return fail("'reason' must be one line of at most 200 bytes");
   }
-  return command;
-}
-
-Result<api::Command::DeclareDead> parse_declare_dead(std::string_view body) {
-  const auto object = parse_object(body);
-  if (!object) return fail(object.error());
-  if (object->contains("host")) return fail("unknown key 'host'");
-  api::Command::DeclareDead command;
-  if (auto read = from_json(*object, command); !read) return fail(read.error());
   return command;
 }
 

@@ -15,10 +15,10 @@ struct NewVm {
 };
 
 Result<NewVm> parse_vm_request(std::string_view body);
-Result<api::JobRequest> parse_job_request(std::string_view body,
-                                          api::Mode default_mode = api::postcopy);
+Result<api::JobRequest> parse_job_request(std::string_view body);
 Result<api::JobChange> parse_job_change(std::string_view body);
-Result<api::Command::Cordon> parse_cordon(std::string_view body);
-Result<api::Command::DeclareDead> parse_declare_dead(std::string_view body);
+// A command about one host, guest, migration or job, which the path names and the body may not.
+Result<api::Command> parse_command(api::Command::CommandCase kind, const std::string& subject,
+                                   std::string_view body);
 
 }  // namespace ferry::controller

@@ -17,50 +17,57 @@ constexpr size_t kLargestLimit = 10'000;
 struct Route {
   std::string_view method;
   std::string_view path;
-  void (*handler)(const CallPtr&);
+  Handler handler;
   std::vector<std::string_view> parameters;
   const google::protobuf::EnumDescriptor* states = nullptr;
 };
 
 const std::vector<Route>& routes() {
+  using api::Command;
   static const std::vector<Route> table{
       {"GET", "/v1/status", show_status},
+      {"GET", "/v1/keys", list_keys},
       {"GET",
        "/v1/hosts",
-       list_hosts,
+       list(&Question::mutable_hosts),
        {"limit", "after", "partial", "cell", "state", "rack", "selector"},
        api::HostState_descriptor()},
-      {"GET", "/v1/hosts/{id}", show_host},
-      {"POST", "/v1/hosts/{id}/cordon", cordon_host},
-      {"POST", "/v1/hosts/{id}/uncordon", uncordon_host},
-      {"POST", "/v1/hosts/{id}/patched", mark_host_patched},
-      {"POST", "/v1/hosts/{id}/retry", retry_host},
-      {"POST", "/v1/hosts/{id}/skip", skip_host},
-      {"POST", "/v1/hosts/{id}/declare-dead", declare_host_dead},
+      {"GET", "/v1/hosts/{id}", show_subject},
+      {"POST", "/v1/hosts/{id}/cordon", order(Command::kCordonHost)},
+      {"POST", "/v1/hosts/{id}/uncordon", order(Command::kUncordonHost)},
+      {"POST", "/v1/hosts/{id}/patched", order(Command::kHostPatched)},
+      {"POST", "/v1/hosts/{id}/retry", order(Command::kRetryHost)},
+      {"POST", "/v1/hosts/{id}/skip", order(Command::kSkipHost)},
+      {"POST", "/v1/hosts/{id}/declare-dead", order(Command::kDeclareDead, 200, Role::kAdmin)},
       {"GET",
        "/v1/vms",
-       list_vms,
+       list(&Question::mutable_vms),
        {"limit", "after", "partial", "cell", "state", "host", "vm", "selector"},
        api::Vm::State_descriptor()},
       {"POST", "/v1/vms", create_vm},
-      {"GET", "/v1/vms/{id}", show_vm},
-      {"DELETE", "/v1/vms/{id}", delete_vm},
-      {"GET", "/v1/vms/{id}/console", show_console},
-      {"POST", "/v1/vms/{id}/verify", verify_vm},
+      {"GET", "/v1/vms/{id}", show_subject},
+      {"DELETE", "/v1/vms/{id}", order(Command::kDeleteVm, 202, Role::kAdmin)},
+      {"POST", "/v1/vms/{id}/settle", order(Command::kSettleVm, 200, Role::kAdmin)},
+      {"POST", "/v1/vms/{id}/labels", order(Command::kLabelVm)},
+      {"POST", "/v1/vms/{id}/verify", order(Command::kVerifyVm, 202)},
       {"GET",
        "/v1/migrations",
-       list_migrations,
+       list(&Question::mutable_migrations),
        {"limit", "after", "partial", "cell", "state", "active", "job", "vm", "host"},
        api::Migration::State_descriptor()},
-      {"GET", "/v1/migrations/{id}", show_migration},
-      {"POST", "/v1/migrations/{id}/abort", abort_migration},
-      {"GET", "/v1/jobs", list_jobs, {"limit", "after", "state"}, api::Job::State_descriptor()},
+      {"GET", "/v1/migrations/{id}", show_subject},
+      {"POST", "/v1/migrations/{id}/abort", order(Command::kAbortMigration, 202)},
+      {"GET",
+       "/v1/jobs",
+       list_jobs,
+       {"limit", "after", "partial", "state"},
+       api::Job::State_descriptor()},
       {"POST", "/v1/jobs", submit_job},
       {"GET", "/v1/jobs/{id}", show_job, {"limit", "after"}},
       {"GET", "/v1/jobs/{id}/history", show_job_history},
-      {"POST", "/v1/jobs/{id}/pause", pause_job},
-      {"POST", "/v1/jobs/{id}/resume", resume_job},
-      {"POST", "/v1/jobs/{id}/cancel", cancel_job},
+      {"POST", "/v1/jobs/{id}/pause", steer(Command::kPauseJob)},
+      {"POST", "/v1/jobs/{id}/resume", steer(Command::kResumeJob)},
+      {"POST", "/v1/jobs/{id}/cancel", steer(Command::kCancelJob)},
       {"POST", "/v1/jobs/{id}/change", change_job},
       {"GET",
        "/v1/events",
@@ -103,8 +110,8 @@ Result<> check_parameters(const Route& route, const Call& call) {
       return fail(fmt::format("'limit' must be from 1 to {}", kLargestLimit));
     }
   }
-  for (const std::string& state : states_asked_for(call)) {
-    if (route.states != nullptr && route.states->FindValueByName(state) == nullptr) {
+  for (const std::string& state : call.states()) {
+    if (route.states != nullptr && find_value(*route.states, state) == nullptr) {
       return fail("'state' must be " + names_of(*route.states));
     }
   }
@@ -117,7 +124,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   const std::string path = request.target.path;
   if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
 
-  const Result<User> user = authenticate(parts_.tokens, request);
+  const Result<User> user = authenticate(*parts_.tokens.get(), request);
   if (!user && path != "/healthz" && path != "/readyz") {
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
     return reply->send(error_response(401, user.error()));

@@ -157,8 +157,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
 }  // namespace
 
 void submit_job(const CallPtr& call) {
-  const auto request =
-      parse_job_request(call->request.body, call->parts.services.options.default_mode);
+  const auto request = parse_job_request(call->request.body);
   const bool dry_run = request && request->dry_run();
   if (!dry_run && !call->may_change()) return;
   if (!request) return call->refuse(400, request.error());

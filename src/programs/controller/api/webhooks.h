@@ -8,8 +8,9 @@
 
 namespace ferry::controller {
 
-// Posts the fleet's events to the operator's URLs, in order, each at least once. The first cell's
-// leader does it for all, and the store remembers how far each URL has got.
+// Posts the fleet's events to the operator's URLs, in order, each at least once. The first live
+// controller does it for all, and the store remembers how far each URL has got. Only the store's
+// own outage is posted by every controller that it cuts off.
 class Webhooks {
  public:
   explicit Webhooks(const Services& services);

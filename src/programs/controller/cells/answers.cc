@@ -13,9 +13,7 @@ using Items = google::protobuf::RepeatedPtrField<Item>;
 
 fleet::Query to_query(const Question::List& list) {
   return {.after = list.after(),
-          .through = list.through(),
           .limit = list.limit() == 0 ? SIZE_MAX : list.limit(),
-          .names_only = list.names_only(),
           .states = {list.states().begin(), list.states().end()},
           .active = list.active(),
           .host = list.host(),
@@ -28,12 +26,6 @@ fleet::Query to_query(const Question::List& list) {
 template <typename Item>
 void add(Items<Item>* items, std::vector<Item> found) {
   for (Item& item : found) items->Add(std::move(item));
-}
-
-template <typename Item>
-void add(Answer& answer, Items<Item>* items, const Question::List& list, std::vector<Item> found) {
-  if (!list.names_only()) return add(items, std::move(found));
-  for (Item& item : found) answer.add_names(std::move(*item.mutable_id()));
 }
 
 // Returns whether anything was found.
@@ -49,8 +41,7 @@ void find_job(const fleet::Cell& cell, const Question& question, Answer& answer)
   std::optional<api::Job> job = cell.job(JobId(question.job()), page);
   if (!job) return;
   page_waiting(*job, page);
-  if (!page.names_only) return answer.mutable_jobs()->Add(std::move(*job));
-  for (const api::Waiting& guest : job->waiting()) answer.add_names(guest.vm());
+  answer.mutable_jobs()->Add(std::move(*job));
 }
 
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
@@ -71,7 +62,7 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
       named = true;
     }
     const bool selected =
-        wire::selects(request.selector(), {host.labels(), host.id(), host.rack()}) &&
+        wire::selects(request.selector(), {host.labels(), host.id(), host.rack(), host.cell()}) &&
         (request.selector().empty() || !host.address().empty());
     answer.set_named_hosts(answer.named_hosts() + (named && selected));
   }
@@ -89,14 +80,13 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       stands_alone = true;
       break;
     case Question::kHosts:
-      add(answer, answer.mutable_hosts(), question.hosts(), cell.hosts(to_query(question.hosts())));
+      add(answer.mutable_hosts(), cell.hosts(to_query(question.hosts())));
       break;
     case Question::kVms:
-      add(answer, answer.mutable_vms(), question.vms(), cell.vms(to_query(question.vms())));
+      add(answer.mutable_vms(), cell.vms(to_query(question.vms())));
       break;
     case Question::kMigrations:
-      add(answer, answer.mutable_migrations(), question.migrations(),
-          cell.migrations(to_query(question.migrations())));
+      add(answer.mutable_migrations(), cell.migrations(to_query(question.migrations())));
       break;
     case Question::kJobs:
       add(answer.mutable_jobs(), cell.jobs(to_query(question.jobs())));
@@ -126,7 +116,6 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::kClaimBudgets:
     case Question::kSettleBudgets:
     case Question::kCommand:
-    case Question::kConsole:
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
   }
@@ -134,11 +123,6 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     return unavailable("the new leader of cell " + question.cell() + " is waiting for its hosts");
   }
   return answer;
-}
-
-bool asks_only_names(const Question& question) {
-  return question.hosts().names_only() || question.vms().names_only() ||
-         question.migrations().names_only() || question.waiting().names_only();
 }
 
 Answer to_answer(api::Reply reply) {
@@ -164,6 +148,10 @@ Answer unavailable(const std::string& why) {
 
 bool is_unavailable(const Answer& answer) {
   return answer.has_error() && answer.error().code() == api::Reply::Error::unavailable;
+}
+
+bool has_subject(const Answer& answer) {
+  return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0;
 }
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {

@@ -14,13 +14,15 @@ using OnAnswer = std::function<void(Answer)>;
 // Answers a question that changes nothing in the cell.
 Answer look_up(const fleet::Cell& cell, const Question& question);
 
-bool asks_only_names(const Question& question);
 Answer to_answer(api::Reply reply);
 
 Answer unavailable(const std::string& why);
 
 // Whether the cell was unable to answer, so that asking again may help.
 bool is_unavailable(const Answer& answer);
+
+// Whether it has a host, a guest or a migration.
+bool has_subject(const Answer& answer);
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 

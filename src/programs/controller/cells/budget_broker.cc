@@ -18,7 +18,7 @@ BudgetBroker::BudgetBroker(const Services& services, Leaders& leaders, net::Even
 }
 
 void BudgetBroker::start_rounds() {
-  if (services_.rules_file.rules()->budgets().empty()) return;
+  if (services_.rules.get()->budgets().empty()) return;
   const auto leadership = services_.election.leadership();
   const uint64_t range = kDelayForEachCell.count() * leadership->cells.size();
   for (const auto& [cell, leader] : leadership->cells) {

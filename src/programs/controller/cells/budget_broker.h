@@ -8,7 +8,7 @@
 namespace ferry::controller {
 
 // Settles the claims to disruption budgets of the cells that are led here, by asking every other
-// cell what it holds (core/fleet/budget_claims.h). It lives on the loop of `leaders`.
+// cell what it holds (core/fleet/model/budget_claims.h). It lives on the loop of `leaders`.
 class BudgetBroker {
  public:
   BudgetBroker(const Services& services, Leaders& leaders, net::EventLoop& loop);

@@ -16,7 +16,6 @@ constexpr Duration kFollowInterval = 250ms;
 // long. It waits first because every controller may be missing the same store, and TLS handshakes
 // are costly.
 constexpr Duration kStayWithoutStore = 2s;
-constexpr size_t kMostConsoleReaders = 64;  // of one host
 constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
 
 uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const CellId& cell) {
@@ -43,7 +42,6 @@ void CellWorker::follow(std::shared_ptr<const Leadership> leadership) {
 
 void CellWorker::answer(Question question, OnAnswer on_answer) {
   loop_.post([this, question = std::move(question), on_answer = std::move(on_answer)] {
-    if (question.has_console()) return ask_for_console(question.console(), on_answer);
     if (!leader_) return on_answer(unavailable("cell " + cell_.value + " is changing its leader"));
     leader_->answer(question, on_answer);
   });
@@ -57,15 +55,19 @@ void CellWorker::attach(const Link& link, Term highest_term) {
     const auto caller = callers_.find(link->host);
     const uint64_t present = caller == callers_.end() ? 0 : caller->second.link->incarnation;
     if (present != 0 && link->incarnation != 0 && present != link->incarnation) {
-      const std::string reason = "another boot of this host is still connected";
-      services_.metrics.count_refusal(Metrics::Refusal::kIdentity);
-      log_warning("refused", {{"peer", link->host}, {"reason", reason}});
-      return link->channel->close(reason);
+      return refuse_clone(*link, "is still connected");
     }
     const Link old = std::exchange(callers_[link->host], {link, now()}).link;
     if (old) old->channel->close("the host has called again");
     greet(*link);
   });
+}
+
+void CellWorker::refuse_clone(const HostLink& link, const std::string& evidence) {
+  const std::string reason = "another boot of this host " + evidence;
+  services_.metrics.count_refusal(Metrics::Refusal::kIdentity);
+  log_warning("refused", {{"peer", link.host}, {"reason", reason}});
+  link.channel->close(reason);
 }
 
 void CellWorker::take_report(const Link& link, wire::Report report) {
@@ -74,30 +76,6 @@ void CellWorker::take_report(const Link& link, wire::Report report) {
   spent.Swap(&link->spent);
   if (!link->unread) loop_.post([this, link] { read_report(link); });
   link->unread = std::move(report);
-}
-
-// The caller has its own deadline, so a request that the agent never answers can just be dropped.
-void CellWorker::ask_for_console(const Question::Console& question, const OnAnswer& on_answer) {
-  const auto caller = callers_.find(HostId(question.host()));
-  if (caller == callers_.end()) return on_answer(unavailable(question.host() + " is unreachable"));
-  auto& readers = caller->second.console_readers;
-  if (readers.size() == kMostConsoleReaders) readers.erase(readers.begin());
-  readers[++console_requests_] = on_answer;
-  wire::ToAgent message;
-  *message.mutable_console() = question.request();
-  message.mutable_console()->set_id(console_requests_);
-  caller->second.link->channel->send(message.SerializeAsString());
-}
-
-void CellWorker::take_console(const Link& link, wire::ConsoleReply reply) {
-  loop_.post([this, link, reply = std::move(reply)] {
-    if (!is_current(link)) return;
-    const auto reader = callers_.at(link->host).console_readers.extract(reply.id());
-    if (!reader) return link->channel->close("it sent a console that nobody is waiting for");
-    Answer answer;
-    *answer.mutable_console() = reply;
-    reader.mapped()(std::move(answer));
-  });
 }
 
 void CellWorker::detach(const Link& link) {
@@ -173,6 +151,9 @@ void CellWorker::read_report(const Link& link) {
   lock.unlock();
   if (!is_leading() || !is_current(link)) return;
   services_.metrics.count_report();
+  if (leader_->may_be_a_clone(report)) {
+    return refuse_clone(*link, "has guests on another machine. If it is over, declare it dead");
+  }
   if (leader_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
   callers_.at(link->host).echoed = Term(report.highest_term());
   report = leader_->handle_report(std::move(report));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -40,7 +39,6 @@ class CellWorker {
   // A host's new link displaces its old one, if both are from the same boot.
   void attach(const Link& link, Term highest_term);
   void take_report(const Link& link, wire::Report report);
-  void take_console(const Link& link, wire::ConsoleReply reply);
   void detach(const Link& link);
 
  private:
@@ -48,16 +46,15 @@ class CellWorker {
     Link link;
     Time since;
     Term echoed;
-    std::map<uint64_t, OnAnswer> console_readers;  // by the id of their request
   };
 
-  void ask_for_console(const Question::Console& question, const OnAnswer& on_answer);
   void follow_leadership();
   void begin_leading(const Leadership::Leader& leader);
   void end_leading(Term spent, const std::string& reason);
   void greet(const HostLink& link);
   void greet_all();
   void read_report(const Link& link);
+  void refuse_clone(const HostLink& link, const std::string& evidence);
   void challenge(const HostLink& link, Term term);
   void send_orders(const HostId& host, wire::Orders orders);
   bool is_current(const Link& link) const;
@@ -74,7 +71,6 @@ class CellWorker {
   std::string leader_address_;  // empty unless another controller leads
   std::shared_ptr<CellLeader> leader_;
   Term spent_;
-  uint64_t console_requests_ = 0;
   std::unordered_map<HostId, Caller> callers_;
   wire::TermProof term_proof_;
   std::set<HostId> challengers_;  // of this term, without proof

@@ -30,7 +30,6 @@ class Leaders {
   // an error if any cell failed, and otherwise an empty answer.
   void find(const Question& question, OnAnswer on_answer);
 
-  std::vector<Question> for_each_cell(const Question& question) const;
   void later(Duration delay, net::EventLoop::Task task);
 
  private:
@@ -41,6 +40,7 @@ class Leaders {
     std::unique_ptr<net::Timer> deadline;
   };
 
+  std::vector<Question> for_each_cell(const Question& question) const;
   Result<net::ChannelPtr> channel_to(const std::string& address);
   void on_close(const std::string& address, const std::string& reason);
   void settle(uint64_t id, Answer answer);

@@ -6,7 +6,7 @@
 namespace ferry::controller {
 namespace {
 
-// Far longer than a cell takes to load, or a request to be answered.
+// Far longer than a request takes to be answered.
 constexpr Duration kInterval = 30s;
 
 }  // namespace
@@ -24,7 +24,7 @@ Housekeeping::Housekeeping(store::Client& store, const Election& election, std::
 Result<> Housekeeping::tidy() {
   const store::Revision old = std::exchange(last_round_, 0);
   const auto leadership = election_.leadership();
-  if (leadership->controllers.empty() || leadership->controllers[0] != controller_) return {};
+  if (!leadership->is_first(controller_)) return {};
 
   const auto reserved =
       store_.commit(store::Transaction().read(store::Keys::under(store::keys::kNewVms)));
@@ -38,7 +38,7 @@ Result<> Housekeeping::tidy() {
         store::Transaction().if_written_at(entry.key, entry.written_at).erase({entry.key}));
     if (!erased) return fail(erased.error());
   }
-  return store_.compact(old);
+  return {};
 }
 
 }  // namespace ferry::controller

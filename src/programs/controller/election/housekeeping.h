@@ -8,8 +8,8 @@
 
 namespace ferry::controller {
 
-// Keeps the store from growing. It compacts the history, and clears the reservations of guests'
-// names that dead controllers left. The first live controller does this for all of them.
+// Clears the reservations of guests' names that dead controllers left in the store. The first live
+// controller does this for all of them.
 class Housekeeping {
  public:
   Housekeeping(store::Client& store, const Election& election, std::string controller);

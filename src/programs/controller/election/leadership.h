@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "programs/controller/controller.pb.h"
 
 namespace ferry::controller {
 
@@ -22,8 +23,15 @@ struct Leadership {
   };
 
   std::map<CellId, Leader> cells;
-  std::vector<std::string> controllers;  // those alive
+  std::vector<std::string> controllers;         // those alive
+  std::map<std::string, Heartbeat> heartbeats;  // theirs
+  std::vector<std::string> dead;
   Time lease_end = Time::min();
+
+  // The first live controller does what is done once for the whole fleet.
+  bool is_first(const std::string& name) const {
+    return !controllers.empty() && controllers[0] == name;
+  }
 
   // The store gets 2 s beyond the lease, which is enough for etcd to elect a leader of its own.
   bool store_reachable(Time now) const { return now - 2s < lease_end; }

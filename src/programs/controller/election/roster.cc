@@ -15,7 +15,7 @@ constexpr Duration kSteadyAfter = 5s;
 
 }  // namespace
 
-bool Roster::Member::is_alive() const { return silent_for < kDeadAfter; }
+bool Roster::Member::is_alive() const { return silent_for < kDeadAfter && !heartbeat.stopped(); }
 
 void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   const Duration gap = std::min(now - last_reading_.value_or(now), kLongestCountedGap);

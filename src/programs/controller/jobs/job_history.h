@@ -8,8 +8,8 @@
 
 namespace ferry::controller {
 
-// The course of each job, for charts: a bounded series that grows coarser as the job goes on.
-// It does no I/O.
+// The course of each job, for charts and for its time left: a bounded series that grows coarser as
+// the job goes on. It does no I/O.
 class JobHistory {
  public:
   struct Sample {
@@ -17,6 +17,7 @@ class JobHistory {
     double bytes_done = 0;
     double stall_s = 0;
     uint32_t paused = 0;  // the most seen since the sample before
+    uint32_t hosts_done = 0;
   };
 
   static constexpr size_t kMostSamples = 600;
@@ -27,6 +28,8 @@ class JobHistory {
 
   // Oldest first, and empty if the job was never seen running.
   std::vector<Sample> of(const std::string& job) const;
+  // Gives the job its time left, by its speed of late. It gets none if it has not been advancing.
+  void add_time_left(api::Job& job) const;
 
  private:
   struct Series {
@@ -35,6 +38,8 @@ class JobHistory {
     std::vector<Sample> samples;
     double step_s = 0;
     bool ended = false;
+    std::string request;      // as it last was, serialized
+    double steady_since = 0;  // when it was last stopped, or its limits changed
   };
 
   std::map<std::string, Series> series_;

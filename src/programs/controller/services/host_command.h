@@ -26,7 +26,8 @@ class HostCommand {
 
     const std::string& subject() const { return vm.empty() ? host.value : vm; }
   };
-  // The first line that it printed, if it exited with 0. Runs on this object's thread.
+  // The first line that it printed, if it exited with 0, and otherwise its last lines. Runs on this
+  // object's thread.
   using Done = std::function<void(const Result<std::string>&)>;
 
   // A run is killed at the time limit, even if the controller has gone by then.

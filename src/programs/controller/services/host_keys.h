@@ -4,12 +4,11 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "base/ids.h"
 #include "base/mutex.h"
-#include "core/fleet/api.pb.h"
 #include "io/net/certificates.h"
+#include "programs/controller/services/own_concerns.h"
 #include "wire/link.pb.h"
 
 namespace ferry::controller {
@@ -23,7 +22,6 @@ class HostKeys {
  public:
   // What is known of the keys on one connection from a host.
   struct Session {
-    CellId cell;
     std::string host;
     net::Certificate certificate;  // that it called with
     std::string key = certificate.key_id();
@@ -36,7 +34,16 @@ class HostKeys {
     void set_held(const wire::HeldKeys& keys);
   };
 
-  explicit HostKeys(std::string controller) : controller_(std::move(controller)) {}
+  // What this controller, or a host that has called it, was last known to hold.
+  struct Member {
+    std::string name;  // as in its certificate
+    std::string key;
+    wire::HeldKeys held;
+    Time seen_at;
+  };
+
+  HostKeys(std::string controller, OwnConcerns& concerns)
+      : controller_(std::move(controller)), concerns_(concerns) {}
 
   // `revoked` may be empty, for no list. A failure changes nothing.
   Result<> load(const std::filesystem::path& tls_dir, const std::filesystem::path& revoked);
@@ -46,23 +53,20 @@ class HostKeys {
   // connected. It is cheap enough to call for every report.
   Result<std::optional<wire::KeyOffer>> check_session(Session& session);
 
-  void add_concerns(api::CellStatus& status);
+  void check_own_certificate();
+  std::map<std::string, Member> members() const;  // by name
 
  private:
-  struct Concern {
-    std::string detail;
-    Time seen_at;
-  };
-
   std::shared_ptr<const Files> files() const;
+  void remember(const Member& member);
   Result<> refuse(const Session& session, const std::string& reason);
-  void note(const Session& session, api::Concern::Kind kind, std::optional<std::string> detail);
+  void note(const Session& session, api::Concern::Kind kind, const std::string& detail);
 
   const std::string controller_;
+  OwnConcerns& concerns_;
   mutable Mutex mutex_;
   std::shared_ptr<const Files> files_ FERRY_GUARDED_BY(mutex_);
-  std::map<CellId, std::map<std::pair<api::Concern::Kind, std::string>, Concern>> concerns_
-      FERRY_GUARDED_BY(mutex_);
+  std::map<std::string, Member> members_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

@@ -10,7 +10,7 @@
 #include <map>
 
 #include "base/mutex.h"
-#include "core/fleet/concerns.h"
+#include "core/fleet/status/concerns.h"
 
 namespace ferry::controller {
 namespace {
@@ -43,21 +43,6 @@ void show_states(Family<Gauge>& gauges, const std::string& cell,
   }
 }
 
-void show_concerns(Family<Gauge>& gauges, const api::CellStatus& status) {
-  const auto gauge = [&](api::Concern::Kind kind) -> Gauge& {
-    const fleet::ConcernWords words = fleet::words_for(kind);
-    return gauges.Add({{"cell", status.id()},
-                       {"kind", api::Concern::Kind_Name(kind)},
-                       {"title", std::string(words.title)},
-                       {"severity", words.urgent ? "page" : "ticket"}});
-  };
-  const auto& kinds = *api::Concern::Kind_descriptor();
-  for (int index = 0; index < kinds.value_count(); ++index) {
-    gauge(static_cast<api::Concern::Kind>(kinds.value(index)->number()));
-  }
-  for (const api::Concern& concern : status.concerns()) gauge(concern.kind()).Set(concern.count());
-}
-
 // The label can't be called `job`, because Prometheus puts that on every series.
 void show_job(Registry& registry, const std::string& cell, const api::Job& job) {
   const auto show = [&](const char* name, const char* help, double value, const char* state = "") {
@@ -75,12 +60,12 @@ void show_job(Registry& registry, const std::string& cell, const api::Job& job) 
   }
   show("hosts", "Its hosts.", job.hosts().done(), "done");
   show("hosts", "Its hosts.", job.hosts().total() - job.hosts().done(), "left");
-  show("state", "1 for the state that it is in.", 1, api::Job::State_Name(job.state()).c_str());
+  show("state", "1 for the state that it is in.", 1, fleet::state_name(job).c_str());
   show("moved_bytes", "Memory that it has moved.", job.bytes_done());
   show("size_bytes", "An estimate of all the memory that it must move.", job.bytes_total());
   show("throughput_bytes_per_second", "How fast it moves memory now.", job.bytes_per_s());
-  show("time_left_seconds", "An estimate; 0 if there is none.", job.time_left_s());
-  show("stall_seconds", "How long its guests have waited for pages, in all.", job.stall_s());
+  show("stall_seconds", "How long its guests have been stopped or waited for pages, in all.",
+       job.stall_s());
   show("stall_at_most_seconds", "The same, with the time that silent hosts leave unmeasured.",
        job.stall_at_most_s());
 }
@@ -111,6 +96,8 @@ struct Metrics::State {
 
   Mutex mutex;
   std::map<CellId, Cell> cells FERRY_GUARDED_BY(mutex);
+  std::vector<api::Concern> concerns FERRY_GUARDED_BY(mutex);
+  std::vector<api::Job> jobs FERRY_GUARDED_BY(mutex);
 };
 
 Metrics::Metrics() : state_(std::make_unique<State>()) {
@@ -152,21 +139,38 @@ void Metrics::hide_cell(const CellId& cell) {
   state_->cells.erase(cell);
 }
 
-std::string Metrics::text(bool store_reachable, size_t cells_without_leader) const {
+void Metrics::show_fleet(std::vector<api::Concern> concerns, std::vector<api::Job> active_jobs) {
+  const MutexLock lock(state_->mutex);
+  state_->concerns = std::move(concerns);
+  state_->jobs = std::move(active_jobs);
+}
+
+std::string Metrics::text(bool store_reachable) const {
   Registry now;
   family<Gauge>(now, "store_reachable", "Whether the store answers.").Add({}).Set(store_reachable);
-  family<Gauge>(now, "cells_without_leader", "Cells that are between leaders.")
-      .Add({})
-      .Set(cells_without_leader);
   auto& terms = family<Gauge>(now, "cell_term", "The term of each cell that is led here.");
   auto& hosts = family<Gauge>(now, "hosts", "Hosts of the cells led here.");
   auto& vms = family<Gauge>(now, "vms", "Guests of the cells led here.");
   auto& migrations = family<Gauge>(now, "migrations", "Current and recent migrations.");
   auto& pauses = family<Gauge>(now, "longest_pause_seconds",
                                "The longest pause among the migrations that are paused now.");
-  auto& concerns = family<Gauge>(now, "concerns", "Things that need attention, by kind.");
+  auto& concerns =
+      family<Gauge>(now, "concerns", "The subjects of each concern, in the whole fleet.");
   {
     const MutexLock lock(state_->mutex);
+    for (const api::Concern& concern : state_->concerns) {
+      concerns
+          .Add({{"kind", api::Concern::Kind_Name(concern.kind())},
+                {"title", concern.runbook()},
+                {"severity", api::Concern::Severity_Name(concern.severity())}})
+          .Increment(concern.count());
+    }
+    for (const api::Job& job : state_->jobs) {
+      family<Gauge>(now, "job_time_left_seconds",
+                    "An estimate for the whole job; 0 if there is none.")
+          .Add({{"job_id", job.id()}})
+          .Set(job.time_left_s());
+    }
     for (const auto& [cell, shown] : state_->cells) {
       const api::CellStatus& status = shown.status;
       for (const api::Job& job : shown.active_jobs) show_job(now, cell.value, job);
@@ -177,7 +181,6 @@ std::string Metrics::text(bool store_reachable, size_t cells_without_leader) con
       show_states(hosts, cell.value, *api::HostState_descriptor(), status.hosts());
       show_states(vms, cell.value, *api::Vm::State_descriptor(), status.vms());
       show_states(migrations, cell.value, *api::Migration::State_descriptor(), status.migrations());
-      show_concerns(concerns, status);
     }
   }
   const prometheus::TextSerializer serializer;

@@ -35,8 +35,10 @@ class Metrics {
   };
   void show_cell(Cell cell);
   void hide_cell(const CellId& cell);
+  // Every controller shows what it last saw of the whole fleet.
+  void show_fleet(std::vector<api::Concern> concerns, std::vector<api::Job> active_jobs);
 
-  std::string text(bool store_reachable, size_t cells_without_leader) const;
+  std::string text(bool store_reachable) const;
 
  private:
   struct State;

@@ -1,23 +1,48 @@
 #include "programs/controller/services/own_concerns.h"
 
-#include "core/fleet/concerns.h"
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/files.h"
+#include "core/fleet/status/concerns.h"
+#include "programs/controller/crypto.h"
 
 namespace ferry::controller {
 
 void OwnConcerns::note(api::Concern::Kind kind, const std::string& subject,
-                       const std::string& detail) {
+                       const std::string& detail, Time until) {
   const MutexLock lock(mutex_);
-  if (detail.empty()) {
-    details_.erase({kind, subject});
-  } else {
-    details_[{kind, subject}] = detail;
+  if (detail.empty()) return void(notes_.erase({kind, subject}));
+  notes_[{kind, subject}] = {detail, until};
+}
+
+void OwnConcerns::note_file(const std::string& flag, const std::filesystem::path& file) {
+  const std::string digest = sha256(read_file(file).value_or(""));
+  const MutexLock lock(mutex_);
+  digests_[flag] = digest;
+}
+
+void OwnConcerns::check_store(store::Client& store) {
+  const auto members = store.alarms();
+  // If none answers, the whole store is out of reach, which is another concern.
+  const bool any_answers =
+      std::ranges::any_of(members, [](const auto& one) { return one.second.has_value(); });
+  for (const auto& [member, alarms] : members) {
+    note(api::Concern::store_member_down, member,
+         alarms || !any_answers ? "" : "no answer: " + alarms.error());
+    note(api::Concern::store_alarm, member, alarms.value_or(""));
   }
 }
 
-void OwnConcerns::add_to(api::CellStatus& status) const {
+Heartbeat OwnConcerns::news() const {
+  Heartbeat news;
   const MutexLock lock(mutex_);
-  for (const auto& [about, detail] : details_)
-    fleet::add_concern(status, about.first, about.second, detail);
+  news.mutable_files()->insert(digests_.begin(), digests_.end());
+  for (const auto& [about, note] : notes_) {
+    if (now() < note.until)
+      fleet::add_concern(*news.mutable_own(), about.first, about.second, note.detail);
+  }
+  return news;
 }
 
 }  // namespace ferry::controller

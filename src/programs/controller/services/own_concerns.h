@@ -1,24 +1,38 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <string>
 
 #include "base/mutex.h"
-#include "core/fleet/api.pb.h"
+#include "base/units.h"
+#include "io/store/client.h"
+#include "programs/controller/controller.pb.h"
 
 namespace ferry::controller {
 
-// What is wrong with this controller itself. The cells that it leads list it. Thread-safe.
+// What only this controller can know. Its heartbeat tells the others. Thread-safe.
 class OwnConcerns {
  public:
-  // An empty `detail` means that all is well again.
-  void note(api::Concern::Kind kind, const std::string& subject, const std::string& detail);
-  void add_to(api::CellStatus& status) const;
+  // An empty `detail` means that all is well again. So does the passing of `until`.
+  void note(api::Concern::Kind kind, const std::string& subject, const std::string& detail,
+            Time until = Time::max());
+  // Call it when a file that every controller should share has been loaded.
+  void note_file(const std::string& flag, const std::filesystem::path& file);
+  // Blocks while it asks each member.
+  void check_store(store::Client& store);
+
+  Heartbeat news() const;
 
  private:
+  struct Note {
+    std::string detail;
+    Time until;
+  };
+
   mutable Mutex mutex_;
-  std::map<std::pair<api::Concern::Kind, std::string>, std::string> details_
-      FERRY_GUARDED_BY(mutex_);
+  std::map<std::pair<api::Concern::Kind, std::string>, Note> notes_ FERRY_GUARDED_BY(mutex_);
+  std::map<std::string, std::string> digests_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller

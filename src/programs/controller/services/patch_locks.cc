@@ -58,10 +58,19 @@ Result<> PatchLocks::take_turn() {
   for (const store::Entry& entry : *entries) {
     const HostId host(entry.key.substr(store::keys::kPatches.size()));
     Sighting& sighting = keys[host] = keys_[host];
-    if (sighting.written_at != entry.written_at) sighting = {entry.written_at, now()};
+    if (sighting.written_at != entry.written_at)
+      sighting = {entry.written_at, now(), entry.value == owner_};
     const bool expired = now() - sighting.first_seen > time_limit_ + kStartAllowance;
     if (entry.value != owner_ && !expired) continue;
     if (Lock lock = lock_here(host)) claims.push_back({host, entry.written_at, std::move(lock)});
+  }
+  // A store that was emptied or restored has forgotten the runs that still go on here.
+  for (const auto& [host, sighting] : keys_) {
+    if (!sighting.is_ours || keys.contains(host) || lock_here(host)) continue;
+    const std::string key = store::keys::kPatches + host.value;
+    const auto put = store_.commit(store::Transaction().if_written_at(key, 0).put(key, owner_));
+    if (!put) return fail(put.error());
+    keys[host] = sighting;
   }
   keys_ = std::move(keys);
   {

@@ -37,6 +37,7 @@ class PatchLocks {
   struct Sighting {
     store::Revision written_at = 0;
     Time first_seen;
+    bool is_ours = false;
   };
   struct Claim {
     HostId host;

@@ -2,18 +2,18 @@
 
 #include <string>
 
+#include "base/latest.h"
 #include "io/net/tls.h"
 #include "io/store/client.h"
 #include "programs/controller/election/election.h"
 #include "programs/controller/options.h"
 #include "programs/controller/services/event_log.h"
+#include "programs/controller/services/files.h"
 #include "programs/controller/services/host_command.h"
 #include "programs/controller/services/host_keys.h"
-#include "programs/controller/services/hosts_file.h"
 #include "programs/controller/services/metrics.h"
 #include "programs/controller/services/own_concerns.h"
 #include "programs/controller/services/patch_locks.h"
-#include "programs/controller/services/rules_file.h"
 
 namespace ferry::controller {
 
@@ -29,9 +29,9 @@ struct Services {
   HostCommand& power_probe;
   HostCommand& patch_command;
   PatchLocks& patch_locks;
-  const HostsFile& hosts_file;
+  const Latest<HostsFile>& hosts_file;
   HostKeys& host_keys;
-  const RulesFile& rules_file;
+  const Latest<api::Rules>& rules;
   OwnConcerns& own_concerns;
   HostCommand& health_command;
   HostCommand& before_move_command;

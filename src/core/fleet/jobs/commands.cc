@@ -1,0 +1,417 @@
+#include "core/fleet/jobs/commands.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "core/fleet/jobs/dispatch.h"
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/jobs/health.h"
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/replies.h"
+#include "core/fleet/jobs/steering.h"
+#include "core/fleet/observe/observer.h"
+#include "wire/machine.h"
+
+namespace ferry::fleet {
+namespace {
+
+using api::Command;
+using api::Reply;
+using Error = Reply::Error;
+using Wish = VmIntent::Wish;
+using Request = api::JobRequest;
+using google::protobuf::util::MessageDifferencer;
+
+constexpr uint32_t kMaxMemoryMib = 4096 * 1024;
+constexpr uint32_t kMaxVcpus = 256;
+
+// An error reply, unless `found` is exactly one guest.
+std::optional<Reply> check_unique(const Members<Vm>& found, const std::string& name) {
+  if (found.empty()) return refuse(Error::not_found, "there is no VM '{}'", name);
+  if (found.size() == 1) return std::nullopt;
+  std::vector<std::string> choices;
+  for (const Vm* vm : found) choices.push_back(vm->spec->vm() + " on " + vm->host().name());
+  return refuse(Error::conflict, "{} guests are called {}, so give a uid: {}", found.size(), name,
+                fmt::join(choices, ", "));
+}
+
+std::optional<Reply> check_migrate(const Model& model, const Request& request) {
+  if (request.hosts_size() > 0) return refuse(Error::invalid, "a migrate job takes no hosts");
+  const Members<Vm> found = model.vms_called(request.vm());
+  if (auto refusal = check_unique(found, request.vm())) return refusal;
+  const Vm* vm = *found.begin();
+  if (vm->status->recorded.life != Life::ALIVE || vm->status->moving) {
+    return refuse(Error::conflict, "{} is {}", request.vm(),
+                  api::Vm::State_Name(*vm->status->state));
+  }
+  if (vm->status->recorded.generation == 0) {
+    return refuse(Error::unavailable, "{} has yet to answer its host", request.vm());
+  }
+  for (const auto& [id, job] : model.jobs()) {
+    if (job.active() && job.record->vm() == vm->id) {
+      return refuse(Error::conflict, "job {} is already moving {}", id, request.vm());
+    }
+  }
+  if (const std::string why = vm->treatment->why_forbidden(); !why.empty()) {
+    return refuse(Error::impossible, "{} can't be moved: {}", request.vm(), why);
+  }
+  if (request.destination().empty()) return std::nullopt;
+  if (!model.hosts().contains(request.destination())) {
+    return refuse(Error::impossible, "{}'s cell has no host '{}'", request.vm(),
+                  request.destination());
+  }
+  if (request.destination() == vm->host().id) {
+    return refuse(Error::conflict, "{} is already on {}", request.vm(), request.destination());
+  }
+  return std::nullopt;
+}
+
+std::optional<Reply> check_hosts(const Model& model, const Request& request) {
+  if (request.hosts_size() == 0 || !request.vm().empty() || !request.destination().empty()) {
+    return refuse(Error::invalid, "this kind of job takes hosts, and no vm or destination");
+  }
+  bool any = false;
+  for (const auto& [id, host] : model.hosts()) {
+    if (!covers(request, host)) continue;
+    any = true;
+    const Job* owner = model.job_of(host);
+    if (owner == nullptr) continue;
+    const bool may_be_taken = request.kind() == Request::evacuate && owner->is(Request::rolling);
+    if (!may_be_taken || !request.urgent()) {
+      return refuse(Error::conflict, "{} is part of job {}{}", id, owner->id,
+                    may_be_taken ? "; an urgent evacuation would take it from that" : "");
+    }
+    if (host.status->state == api::patching || host.phase() == Phase::LATCHING) {
+      return refuse(Error::conflict, "{} is empty already, and job {} is patching it", id,
+                    owner->id);
+    }
+  }
+  if (!any) return refuse(Error::not_found, "none of those hosts is known");
+  return std::nullopt;
+}
+
+Reply submit(Model& model, const Command::SubmitJob& command) {
+  const Request& request = command.request();
+  if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
+    return refuse(Error::invalid, "the kind or the mode is unknown");
+  }
+  // The dry run of a repeated request may come just after the first was accepted, and must not
+  // conflict with it.
+  if (request.dry_run() && model.jobs().contains(command.id())) return {};
+  if (!request.dry_run()) {
+    if (!is_valid_name(command.id())) return refuse(Error::invalid, "the job's id is not valid");
+    if (const Job* first = find(model.jobs(), command.id())) {
+      const api::Job& view = first->record->view();
+      const Request& asked = view.has_first_request() ? view.first_request() : view.request();
+      if (MessageDifferencer::Equals(asked, request)) return show(model, *first);
+      return refuse(Error::conflict, "that key was used for a different request");
+    }
+  }
+  const bool migrate = request.kind() == Request::migrate;
+  if (auto refusal = migrate ? check_migrate(model, request) : check_hosts(model, request)) {
+    return *refusal;
+  }
+
+  records::Job record;
+  api::Job& view = *record.mutable_view();
+  view.set_id(command.id());
+  view.set_kind(request.kind());
+  *view.mutable_request() = request;
+  view.set_created_by(command.created_by());
+  view.set_created_at(model.unix_time());
+  *view.mutable_cells() = command.cells();
+  view.set_after_cell(command.after_cell());
+  record.set_store(model.leadership.store);
+  if (request.kind() == Request::rolling) excuse_earlier_harm(model, record);
+  const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
+  record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));
+  record.set_max_hosts_down(share(command.max_hosts_down(), request.max_hosts_down()));
+  if (migrate) {
+    const Vm& vm = **model.vms_called(request.vm()).begin();
+    record.set_vm(vm.spec->vm());
+    record.set_generation(vm.status->recorded.generation);
+  }
+
+  if (request.dry_run()) {
+    Reply reply;
+    *reply.mutable_plan() = dry_run(model, Model::propose(record));
+    return reply;
+  }
+  // A store that was half written or rolled back may still tie hosts to this id.
+  for (const auto& [id, host] : model.hosts()) {
+    if (host.intent->record.job() == command.id()) model.edit(host).record.clear_job();
+  }
+  const Job& stored = model.add_job(record);
+  for (const auto& [id, host] : model.hosts()) {
+    if (covers(request, host)) join(model, stored, host);
+  }
+  reconcile(model);
+  guard(model, stored);
+  return show(model, stored);
+}
+
+// Why a host can't take a new guest; empty if it can.
+std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec) {
+  if (!host.status->reachable) return "is unreachable";
+  if (!host.status->takes_guests) return "is not in service";
+  if (!may_receive(model, host, nullptr)) return "has a patch that is in doubt";
+  if (host.status->used_pages + spec.pages() > host.status->recorded.memory_pages)
+    return "has no room";
+  if (!spec.anti_affinity().empty() &&
+      contains(host.status->labels, label_of(spec.anti_affinity()))) {
+    return "has a guest with that anti-affinity label";
+  }
+  const std::string selector = treatment_of(model.rules(), spec).host_selector(spec);
+  if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
+  const Result<> fits = wire::can_run(host.report->hypervisor(), spec);
+  if (!fits) return "can't run it: " + fits.error();
+  return "";
+}
+
+const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
+  const Host* best = nullptr;
+  std::pair<bool, uint64_t> most;
+  for (const auto& [id, host] : model.hosts()) {
+    const uint64_t memory = host.status->recorded.memory_pages;
+    const std::pair room(!is_last_resort(model, host),
+                         memory - std::min(memory, host.status->used_pages));
+    if (room <= most || !objection(model, host, spec).empty()) continue;
+    best = &host;
+    most = room;
+  }
+  return best;
+}
+
+// For an error message: why the first host in service can't take the guest, in brackets.
+std::string example_objection(const Model& model, const wire::VmSpec& spec) {
+  for (const auto& [id, host] : model.hosts()) {
+    if (!host.status->reachable || !host.status->takes_guests) continue;
+    return fmt::format(" ({} {})", id, objection(model, host, spec));
+  }
+  return "";
+}
+
+Reply create(Model& model, const api::VmRequest& request) {
+  if (!is_valid_name(request.id())) {
+    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
+  }
+  if (request.memory_mib() == 0 || request.memory_mib() > kMaxMemoryMib ||
+      request.vcpus() > kMaxVcpus || request.anti_affinity().size() > kMaxNameBytes) {
+    return refuse(Error::invalid,
+                  "a VM has 1 to {} MiB, up to {} vCPUs and a label of up to {} bytes",
+                  kMaxMemoryMib, kMaxVcpus, kMaxNameBytes);
+  }
+  wire::VmSpec spec;
+  spec.set_name(request.id());
+  spec.set_pages(request.memory_mib() * kMiB / kPageBytes);
+  spec.set_vcpus(std::max(request.vcpus(), 1u));
+  spec.set_huge_pages(!request.has_huge_pages() || request.huge_pages());
+  spec.set_priority(request.priority());
+  spec.set_anti_affinity(request.anti_affinity());
+  *spec.mutable_labels() = request.labels();
+  std::ranges::sort(*spec.mutable_labels());
+  spec.set_host_selector(request.host_selector());
+  if (request.has_machine()) *spec.mutable_machine() = request.machine();
+
+  const Members<Vm> earlier = model.vms_called(request.id());
+  for (const Vm* first : earlier) {
+    if (first->status->recorded.life == Life::FAILED && !first->status->moving &&
+        !first->status->has_image) {
+      continue;
+    }
+    wire::VmSpec asked = *first->spec;
+    asked.clear_vm();
+    asked.set_name(first->name());
+    if (earlier.size() == 1 && first->status->is_alive() &&
+        MessageDifferencer::Equals(asked, spec)) {
+      return show(model, *first);
+    }
+    return refuse(Error::conflict, "there is already a VM '{}'", request.id());
+  }
+
+  const Host* host =
+      request.host().empty() ? roomiest_host(model, spec) : find(model.hosts(), request.host());
+  if (host == nullptr) {
+    return request.host().empty()
+               ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),
+                        example_objection(model, spec))
+               : refuse(Error::not_found, "there is no host '{}'", request.host());
+  }
+  if (const std::string why = objection(model, *host, spec); !why.empty()) {
+    return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",
+                  host->name(), why);
+  }
+  for (const Vm* failed : earlier) model.edit(*failed).wish = Wish::kDelete;
+  spec.set_vm(model.random_id("g"));
+  const Vm& vm = Observer(model).expect_guest(spec, *host);
+  model.edit(vm) = {.wish = Wish::kCreate, .workload = request.workload()};
+  return show(model, vm);
+}
+
+Reply verify(Model& model, const Vm& vm) {
+  if (const api::Vm::State state = *vm.status->state; state != api::Vm::running) {
+    return refuse(Error::conflict, "{} is {}", vm.name(), api::Vm::State_Name(state));
+  }
+  if (!vm.status->verification.pending()) model.edit(vm).verification = model.random_id("v");
+  return show(model, vm);
+}
+
+// A move that is under way holds places in the budgets of the old labels, so it must end first.
+Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
+  if (vm.status->moving || vm.status->recorded.life != Life::ALIVE) {
+    return refuse(Error::conflict, "{} is {}", vm.name(), api::Vm::State_Name(*vm.status->state));
+  }
+  const Result<wire::Labels> labels =
+      wire::change_labels(vm.spec->labels(), change.set(), change.remove());
+  if (!labels) return refuse(Error::invalid, "{}", labels.error());
+  Observer(model).relabel(vm, *labels);
+  return show(model, vm);
+}
+
+Reply destroy(Model& model, const Vm& vm) {
+  if (vm.status->moving) {
+    return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.name());
+  }
+  if (vm.status->state == api::Vm::conflict) {
+    return refuse(Error::conflict, "hosts contradict each other about {}; settle that first",
+                  vm.name());
+  }
+  // Take the view first: the guest may be erased as soon as its status is worked out.
+  Reply reply = show(model, vm);
+  reply.mutable_vm()->set_state(api::Vm::deleting);
+  reply.mutable_vm()->clear_reason();
+  model.edit(vm).wish = Wish::kDelete;
+  return reply;
+}
+
+Reply settle(Model& model, const Vm& vm, const std::string& name) {
+  const Host* host = find(model.hosts(), name);
+  if (host == nullptr || !Observer(model).settle(vm, *host)) {
+    return refuse(Error::conflict, "host '{}' has no claim to {}", name, vm.name());
+  }
+  return show(model, vm);
+}
+
+Reply cordon(Model& model, const Host& host, const std::string& reason) {
+  cordon_host(model, host, reason.empty() ? "an operator cordoned it" : reason);
+  return show(model, host);
+}
+
+Reply uncordon(Model& model, const Host& host) {
+  const Job* job = host.status->job;
+  const bool held = job && (job->is(Request::evacuate) ||
+                            (host.phase() != Phase::WAITING && host.phase() < Phase::DONE));
+  if (held && !host.status->recorded.quarantined && !host.intent->record.cordoned()) {
+    return refuse(Error::conflict, "job {} is emptying {}", job->id, host.id);
+  }
+  records::Host& record = model.edit(host).record;
+  record.set_cordoned(false);
+  record.clear_cordon_reason();
+  if (!held) record.clear_evacuated();
+  if (job && host.phase() == Phase::FAILED && record.trial() > record.FLASHED) {
+    // It had passed its health command, and the operator says that the patch was not to blame.
+    record.clear_skipped();
+    if (record.trial() >= record.PROVEN) record.set_trial(record.SOAKING);
+    forget_health(model, host);
+    set_phase(model, host, Phase::DONE);
+  }
+  if (!held && (!job || host.phase() != Phase::FAILED)) record.clear_patch_failure();
+  Observer(model).lift_quarantine(host);
+  reconcile(model);
+  if (!held) return_to_service(model, host);
+  return show(model, host);
+}
+
+Reply declare_dead(Model& model, const Host& host, uint64_t incarnation) {
+  if (incarnation != 0 && incarnation != host.status->recorded.incarnation) {
+    return refuse(Error::conflict, "that is not {}'s latest boot", host.id);
+  }
+  if (host.status->reachable) {
+    return refuse(Error::conflict, "{} is reporting, so it is not dead", host.id);
+  }
+  Observer(model).declare_dead(host);
+  return show(model, host);
+}
+
+Reply patched(Model& model, const Host& host) {
+  if (host.status->job && host.phase() == Phase::PATCHING) {
+    model.edit(host).patch = HostIntent::Patch::kDone;
+  } else if (!view_of(model, host).patched() && host.phase() != Phase::CHECKING) {
+    return refuse(Error::conflict, "no job is waiting for {} to be patched", host.id);
+  }
+  return show(model, host);
+}
+
+template <typename Action>
+Reply with_vm(Model& model, const std::string& name, Action action, const auto&... more) {
+  const Members<Vm> found = model.vms_called(name);
+  const std::optional<Reply> refusal = check_unique(found, name);
+  return refusal ? *refusal : action(model, **found.begin(), more...);
+}
+
+template <typename Action>
+Reply with_host(Model& model, const std::string& name, Action action, const auto&... more) {
+  const Host* host = find(model.hosts(), name);
+  return host ? action(model, *host, more...)
+              : refuse(Error::not_found, "there is no host '{}'", name);
+}
+
+template <typename Action>
+Reply with_job(Model& model, const std::string& id, Action action, const auto&... more) {
+  const Job* job = find(model.jobs(), id);
+  return job ? action(model, *job, more...) : refuse(Error::not_found, "there is no job '{}'", id);
+}
+
+}  // namespace
+
+Reply carry_out(Model& model, const Command& command) {
+  if (!model.cell->ready) {
+    return refuse(Error::unavailable, "cell {} has a new leader, which is waiting for its hosts",
+                  model.leadership.cell.value);
+  }
+  switch (command.command_case()) {
+    case Command::kSubmitJob:
+      return submit(model, command.submit_job());
+    case Command::kPauseJob:
+      return with_job(model, command.pause_job(), steer, api::Job::paused);
+    case Command::kResumeJob:
+      return with_job(model, command.resume_job(), steer, api::Job::running);
+    case Command::kCancelJob:
+      return with_job(model, command.cancel_job(), steer, api::Job::cancelling);
+    case Command::kChangeJob:
+      return with_job(model, command.change_job().job(), change_job, command.change_job());
+    case Command::kJobNews:
+      return with_job(model, command.job_news().job(), hear_other_cells, command.job_news());
+    case Command::kRetryHost:
+      return with_host(model, command.retry_host(), retry_host);
+    case Command::kSkipHost:
+      return with_host(model, command.skip_host(), skip_host);
+    case Command::kAbortMigration:
+      return abort_move(model, command.abort_migration());
+    case Command::kCreateVm:
+      return create(model, command.create_vm());
+    case Command::kVerifyVm:
+      return with_vm(model, command.verify_vm(), verify);
+    case Command::kLabelVm:
+      return with_vm(model, command.label_vm().vm(), relabel, command.label_vm());
+    case Command::kDeleteVm:
+      return with_vm(model, command.delete_vm(), destroy);
+    case Command::kSettleVm:
+      return with_vm(model, command.settle_vm().vm(), settle, command.settle_vm().host());
+    case Command::kCordonHost:
+      return with_host(model, command.cordon_host().host(), cordon, command.cordon_host().reason());
+    case Command::kUncordonHost:
+      return with_host(model, command.uncordon_host(), uncordon);
+    case Command::kHostPatched:
+      return with_host(model, command.host_patched(), patched);
+    case Command::kDeclareDead:
+      return with_host(model, command.declare_dead().host(), [&](Model&, const Host& host) {
+        return declare_dead(model, host, command.declare_dead().incarnation());
+      });
+    case Command::COMMAND_NOT_SET:
+      break;
+  }
+  return refuse(Error::invalid, "the command is unknown");
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,484 @@
+#include "core/fleet/jobs/dispatch.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+#include <unordered_map>
+
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/jobs/health.h"
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/observe/observer.h"
+#include "core/fleet/planner/links.h"
+#include "core/fleet/planner/rehearsal.h"
+#include "core/fleet/planner/trial.h"
+#include "core/fleet/planner/waves.h"
+#include "core/fleet/status/reconciler.h"
+#include "core/fleet/status/routes.h"
+#include "core/fleet/status/views.h"
+
+namespace ferry::fleet {
+namespace {
+
+// A host that is heard only over the fallback network gets no new move, unless a job asks for that.
+bool lacks_network(const Model& model, const Host& host) {
+  const auto asks = [&](const auto& entry) {
+    const Job& job = entry.second;
+    if (!job.active() || !job.request().over_fallback()) return false;
+    const Members<Vm> named = model.vms_called(job.request().vm());
+    return model.job_of(host) == &job || job.request().destination() == host.name() ||
+           std::ranges::any_of(named, [&](const Vm* vm) { return &vm->host() == &host; });
+  };
+  return host.report->over_fallback() && std::ranges::none_of(model.jobs(), asks);
+}
+
+using HostStage = Layout::Host::Stage;
+using FlowStage = Layout::Flow::Stage;
+
+constexpr size_t kTicketWords = 4;
+// About how long a release takes to become pages on the wire.
+constexpr double kReleaseLeadS = 0.03;
+// A shorter pause is probably a stream being replaced, and will want its links back at once.
+constexpr Duration kLongPause = 2s;
+// A guest waits this long for a better host before it tries again one to which it failed to move.
+constexpr Duration kShunnedFor = 20s;
+
+HostStage stage_of(Phase::Phase phase) {
+  switch (phase) {
+    case Phase::WAITING:
+      return HostStage::kWaiting;
+    case Phase::EMPTYING:
+      return HostStage::kEmptying;
+    case Phase::LATCHING:
+    case Phase::PATCHING:
+    case Phase::CHECKING:
+      return HostStage::kDown;
+    default:
+      return HostStage::kSettled;
+  }
+}
+
+FlowStage stage_of(const Model& model, const Migration& migration) {
+  const MigrationStatus& status = *migration.status;
+  const Progress& progress = *migration.progress;
+  const api::Migration& figures = progress.figures;
+  const bool heard =
+      migration.source->status->reachable && migration.destination->status->reachable;
+  if (!heard || (!status.abort_reason.empty() && !status.committed)) return FlowStage::kStalled;
+  if (!migration.intent->released && !status.committed && figures.bytes_done() == 0) {
+    return FlowStage::kParked;
+  }
+  // A channel also counts as down while its move is being prepared, which is no pause.
+  const bool had_begun =
+      status.committed ? status.state == api::Migration::paused : figures.bytes_done() > 0;
+  if (had_begun && figures.paused_for_s() >= to_seconds(kLongPause)) return FlowStage::kStalled;
+  const double since_s = to_seconds(model.now() - progress.advanced_at);
+  const double left = figures.bytes_total() - figures.bytes_done();
+  const bool ending = status.state == api::Migration::postcopy && since_s < 0.5 &&
+                      left < progress.bytes_per_s * (since_s + kReleaseLeadS);
+  return ending ? FlowStage::kEnding : FlowStage::kRunning;
+}
+
+bool is_movable(const Model& model, const Vm& vm) {
+  const auto still_offered = [&](const wire::MigrationReport& report) {
+    return report.role() == wire::SOURCE && report.spec().vm().vm() == vm.id;
+  };
+  return vm.status->runs_whole && vm.status->state != api::Vm::shut_down &&
+         !vm.status->verification.pending() && model.now() >= vm.attempts->retry_at &&
+         std::ranges::none_of(vm.host().report->migrations(), still_offered);
+}
+
+// How many moves an uplink of unknown speed may carry: one more than it has been seen to serve at
+// full speed. That one either raises the peak, or shows that the uplink is full.
+uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
+  const double* peak = find(peaks.uplinks, rack);
+  if (peak == nullptr || peaks.flow == 0) return 2;
+  return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
+}
+
+// A measured speed is forgotten after a while, or a host that was slow once would never be tried
+// again.
+uint32_t recent_mbit(const Table<Peaks::Recent>& table, const std::string& host, Time now) {
+  constexpr Duration kRemembered = 10min;
+  const Peaks::Recent* recent = find(table, host);
+  if (recent == nullptr || now - recent->at > kRemembered) return 0;
+  return static_cast<uint32_t>(std::clamp(recent->rate * 8e-6, 1.0, 1e9));
+}
+
+// The planner's Layout, and the hosts, guests and jobs that its indices stand for.
+class Survey {
+ public:
+  // A `proposed` job is laid out as if it had been submitted.
+  Survey(const Model& model, Scope scope, const Job* proposed = nullptr) : model_(model) {
+    layout.hosts.reserve(model.hosts().size());
+    layout.max_in_flight = model.settings.max_in_flight;
+    if (proposed) add_job(*proposed);
+    for (const auto& [id, job] : model.jobs()) {
+      if (job.active() && job.is(api::JobRequest::migrate)) add_job(job);
+    }
+    for (const auto& [id, job] : model.jobs()) {
+      if (job.active() && !job.is(api::JobRequest::migrate)) add_job(job);
+    }
+    for (const auto& [id, host] : model.hosts()) add_host(host, proposed);
+    for (Index index = 0; index < jobs.size(); ++index) {
+      if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index);
+    }
+    layout.guests.reserve(scope == Scope::kWaves ? model.vms().size() : 0);
+    for (Index index = 0; index < hosts.size(); ++index) {
+      const HostStage stage = layout.hosts[index].stage;
+      if (stage == HostStage::kSettled || (stage == HostStage::kWaiting && scope != Scope::kWaves))
+        continue;
+      add_guests_of(index);
+    }
+    for (const Migration* migration : model.totals->in_flight) {
+      if (migration->status->one_sided) continue;
+      rules_.add_moving(*(*migration->vm)->treatment);
+      flows.push_back(migration);
+      layout.flows.push_back({migration->source->index_in_plan,
+                              migration->destination->index_in_plan,
+                              index_of(model.job_of(*migration)), stage_of(model, *migration)});
+    }
+  }
+
+  // Why a guest fits nowhere; else empty.
+  std::string misfit(Index guest, Wait wait) const {
+    if (!cannot_fit(wait)) return "";
+    const Layout::Guest& entry = layout.guests[guest];
+    const Vm& vm = *guests[guest];
+    const api::JobRequest& request = jobs[entry.job]->request();
+    const Treatment& treatment = *vm.treatment;
+    const std::string selector = treatment.host_selector(*vm.spec, request.destination_selector());
+    for (const std::string& why :
+         {treatment.why_forbidden(),
+          why_unmovable(*hosts[entry.host]->report, *vm.spec, treatment.mode(request))}) {
+      if (!why.empty()) return why;
+    }
+    std::string why = kinds_.explain(vm.plan.objections);
+    if (why.empty() && !selector.empty()) why = "it may go only to hosts that match " + selector;
+    return std::string(describe(wait)) + (why.empty() ? "" : " (" + why + ")");
+  }
+
+  void limit_budgets(const Places& granted) { rules_.limit_budgets(granted); }
+
+  Layout layout;
+  std::vector<const Job*> jobs;
+  std::vector<const Host*> hosts;
+  std::vector<const Vm*> guests;
+  std::vector<const Migration*> flows;
+
+ private:
+  Index index_of(const Job* job) const {
+    const auto found = std::ranges::find(jobs, job);
+    return found == jobs.end() ? kNone : static_cast<Index>(found - jobs.begin());
+  }
+
+  void add_job(const Job& job) {
+    const api::JobRequest& request = job.request();
+    jobs.push_back(&job);
+    layout.jobs.push_back(
+        {.max_in_flight = job.record->max_in_flight(),
+         .max_per_host = request.max_per_host(),
+         .max_per_rack = request.max_per_rack(),
+         .max_hosts_down = job.watch.width > 0 ? job.watch.width : job.record->max_hosts_down(),
+         .bandwidth_mbit = request.bandwidth_mbit(),
+         .fill = request.fill(),
+         .rolling = job.is(api::JobRequest::rolling),
+         .paused = !job.may_start_moves(),
+         .urgent = request.urgent()});
+    for (const auto& [hardware, allowance] : job.watch.allowances) {
+      layout.jobs.back().hosts_to_begin.push_back(allowance.to_empty);
+    }
+  }
+
+  void add_host(const Host& host, const Job* proposed) {
+    const HostFacts& record = host.status->recorded;
+    const auto [rack, added] = rack_index_.try_emplace(record.rack, layout.racks.size());
+    if (added) layout.racks.push_back({.uplink_flows = uplink_flows(*model_.peaks, record.rack)});
+    uint32_t& uplink_mbit = layout.racks[rack->second].uplink_mbit;
+    uplink_mbit = std::max(uplink_mbit, host.report->rack_uplink_mbit());
+
+    const bool joins = proposed && covers(proposed->request(), host);
+    const Job* job = joins ? proposed : host.status->job;
+    const Phase::Phase phase = joins ? first_phase(job->request(), host) : host.phase();
+    const uint64_t used = std::min(host.status->used_pages, record.memory_pages);
+    const bool written_off = job && phase >= Phase::LATCHING && is_written_off(model_, *job, host);
+    host.index_in_plan = hosts.size();
+    hosts.push_back(&host);
+    layout.hosts.push_back(
+        {.rack = rack->second,
+         .free_pages = record.memory_pages - used,
+         .link_mbit = host.report->link_mbit(),
+         .steady = host.status->steady && !record.quarantined && !lacks_network(model_, host),
+         .open = host.status->takes_guests && !(joins && phase == Phase::EMPTYING),
+         .job = index_of(job),
+         .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
+         .labels = host.status->labels,
+         .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
+         .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now()),
+         .last_resort = is_last_resort(model_, host),
+         .suspect = is_suspect(model_, host)});
+    if (job && phase == Phase::WAITING && !job->watch.allowances.empty()) {
+      const auto& kinds = job->watch.allowances;
+      const auto kind = kinds.find(hardware_of(host));
+      layout.hosts.back().hardware = std::distance(kinds.begin(), kind);
+      layout.hosts.back().would_be_canary = kind != kinds.end() && kind->second.as_canaries;
+    }
+    rules_.add_host(*host.report);
+    layout.hosts.back().kind =
+        kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
+    // A host that keeps a lost guest's image never goes down, so it must not count against the
+    // job's ceiling on hosts.
+    const auto kept = [](const auto& guest) { return is_kept(guest.state()); };
+    if (job && job->is(api::JobRequest::rolling) && phase == Phase::EMPTYING &&
+        host.report->guests_size() > 0 && std::ranges::all_of(host.report->guests(), kept)) {
+      layout.hosts.back().stage = HostStage::kSettled;
+    }
+  }
+
+  void add_guest(const Vm& vm, Index host, Index job) {
+    const wire::VmSpec& spec = *vm.spec;
+    // A sick guest will hardly stop for its handover, so the others must not wait behind it.
+    const int32_t priority = vm.status->is_sick() ? INT32_MIN : spec.priority();
+    Layout::Guest guest{.host = host,
+                        .job = job,
+                        .pages = spec.pages(),
+                        .priority = priority,
+                        .label = label_of(spec.anti_affinity()),
+                        .movable = is_movable(model_, vm)};
+    for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
+    if (model_.now() - vm.attempts->retry_at < kShunnedFor) {
+      for (const Host* shunned : vm.attempts->shunned)
+        guest.shunned.push_back(shunned->index_in_plan);
+    }
+    guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
+    const api::JobRequest& request = jobs[job]->request();
+    const Treatment& treatment = *vm.treatment;
+    rules_.restrict(guest, spec, treatment, request);
+    if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty()) {
+      guest.unfit_kinds.resize(kinds_.size());
+      std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);
+    }
+    guests.push_back(&vm);
+    layout.guests.push_back(std::move(guest));
+  }
+
+  void add_migrant(Index job) {
+    for (const Vm* vm : waiting_guests(model_, *jobs[job])) {
+      if (!migrants_.insert(vm).second) continue;
+      add_guest(*vm, vm->host().index_in_plan, job);
+      if (const Host* chosen = find(model_.hosts(), jobs[job]->request().destination())) {
+        layout.guests.back().destination = chosen->index_in_plan;
+      }
+    }
+  }
+
+  void add_guests_of(Index index) {
+    const Layout::Host& host = layout.hosts[index];
+    by_name_.assign(hosts[index]->vms->begin(), hosts[index]->vms->end());
+    // The guests' order matters only once it is their host's turn.
+    if (host.stage != HostStage::kWaiting) std::ranges::stable_sort(by_name_, {}, &Vm::name);
+    for (const Vm* vm : by_name_) {
+      if (vm->status->can_be_planned() && !migrants_.contains(vm)) add_guest(*vm, index, host.job);
+    }
+  }
+
+  const Model& model_;
+  std::unordered_map<std::string_view, Index> rack_index_;
+  std::set<const Vm*> migrants_;
+  std::vector<const Vm*> by_name_;
+  HostKinds kinds_;
+  RuleLayout rules_{layout};
+};
+
+uint32_t guests_on_or_bound_for(const Host& host) {
+  return std::ranges::count_if(*host.vms, [](const Vm* vm) { return vm->status->runs_whole; }) +
+         std::ranges::count(*host.migrations, &host, &Migration::destination);
+}
+
+// Sends guests to the unproven hosts that keep the roll from widening. One that can take no guest
+// proves nothing: if its patch may be the cause it fails, and otherwise the next host is tried.
+void load_trial_hosts(Model& model, Survey& survey, Index index) {
+  const Job& job = *survey.jobs[index];
+  job.watch.pinned_guests = 0;
+  std::vector<TrialHost> hosts;
+  for (const Host* host : job.status->hosts) {
+    if (!host->is_soaking()) continue;
+    const auto* allowance = find(job.watch.allowances, hardware_of(*host));
+    if (!allowance || allowance->to_empty > 0 || !host->status->reachable) continue;
+    if (host->report->hypervisor().probing()) return;
+    const bool in_service = host->status->takes_guests || host->status->reopening;
+    hosts.push_back({.host = host->index_in_plan,
+                     .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
+                     .guests = guests_on_or_bound_for(*host)});
+  }
+  if (hosts.empty() || job.request().soak_s() == 0) return;
+  const TrialPlan trial = plan_trial(survey.layout, index, hosts);
+  job.watch.pinned_guests = trial.pinned_guests;
+  for (const Index useless : trial.useless) {
+    const Host& host = *survey.hosts[useless];
+    if (host.status->takes_guests && host.intent->record.abilities_before() != abilities_of(host)) {
+      fail_host(model, host,
+                "its patch changed its hypervisor, labels or memory, and no guest fits it");
+    } else if (trial.pinned_guests < job.status->waiting_guests) {
+      model.edit(host).record.set_trial(Trial::WATCHED);
+      model.edit(host).record.clear_canary();
+    }
+  }
+}
+
+// Returns whether the job can empty none of the hosts that it has left.
+bool turn_hosts(Model& model, Survey& survey, Index job) {
+  const Wave wave = plan_wave(survey.layout, job);
+  apply(wave, survey.layout);
+  for (const Index index : wave.begin) set_phase(model, *survey.hosts[index], Phase::EMPTYING);
+  if (wave.give_back != kNone) {
+    give_back(model, *survey.hosts[wave.give_back]);
+    survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
+  }
+  return wave.stuck;
+}
+
+void start(Model& model, const Job& job, const Vm& vm, const Host& source, const Host& destination,
+           bool parked) {
+  wire::MigrationSpec spec;
+  spec.set_id(model.random_id("m"));
+  *spec.mutable_vm() = *vm.spec;
+  spec.set_generation(vm.status->recorded.generation);
+  spec.set_source(source.name());
+  spec.set_source_incarnation(source.status->recorded.incarnation);
+  set_addresses(spec, *source.report, *destination.report);
+  spec.set_start_over_fallback(job.request().over_fallback());
+  spec.set_destination(destination.name());
+  spec.set_destination_incarnation(destination.status->recorded.incarnation);
+  spec.set_mode(vm.treatment->mode(job.request()).value_or(model.settings.default_mode));
+  // A guest whose job names hybrid is not planned on such a host, so this overrules only a default.
+  if (spec.mode() == wire::HYBRID)
+    spec.set_why_not_hybrid(why_not_hybrid(*source.report, *vm.spec));
+  if (!spec.why_not_hybrid().empty()) spec.set_mode(wire::POSTCOPY);
+  spec.set_bandwidth_mbit(vm.treatment->bandwidth_mbit(job.request()));
+  spec.set_job(std::string(job.id));
+  if (is_suspect(model, destination)) {
+    model.edit(job).set_remark(fmt::format(
+        "only hosts whose patch is in doubt had room for some guests, such as {} for {}",
+        destination.name(), vm.name()));
+  }
+
+  MigrationIntent& intent = model.edit(Observer(model).expect_migration(spec));
+  for (size_t i = 0; i < kTicketWords; ++i) {
+    const uint64_t word = model.leadership.random();
+    intent.ticket.append(reinterpret_cast<const char*>(&word), sizeof word);
+  }
+  intent.awaits_approval = model.settings.before_move_command;
+  if (intent.awaits_approval) model.outbox.approvals.emplace_back(spec.id());
+  intent.released = !parked && !intent.awaits_approval;
+  intent.source_ordered_at = model.ask(source);
+}
+
+void release(Model& model, const Migration& migration) {
+  const MigrationIntent& intent = *migration.intent;
+  const Progress& sides = *migration.progress;
+  if (intent.awaits_approval) return;
+  // One adopted from another leader goes on only if both of its sides are there.
+  if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
+  // The rules may have changed while it waited.
+  if (std::string why = (*migration.vm)->treatment->why_forbidden();
+      !why.empty() && !migration.status->committed) {
+    return withdraw_migration(model, migration, std::move(why));
+  }
+  // If that leader never released it, it may have called it aborted, and the store have forgotten.
+  if (!intent.ours() && !sides.source->released() && !migration.status->committed &&
+      sides.figures.bytes_done() == 0) {
+    return abort_migration(model, migration, "its leader left before letting it go");
+  }
+  model.edit(migration).released = true;
+}
+
+}  // namespace
+
+void dispatch(Model& model, Scope scope) {
+  weigh_ended_moves(model);
+  recall_patches(model);
+  bool any_job = false;
+  for (const auto& [id, job] : model.jobs()) {
+    if (job.active()) guard(model, job);
+    reconcile(model);
+    if (job.active()) advance(model, job);
+    reconcile(model);
+    any_job |= job.active();
+  }
+  const Places granted = model.budget_claims.take_grants();
+  if (!any_job && model.totals->in_flight.empty()) return;
+
+  Survey survey(model, scope);
+  if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
+  std::vector<bool> stuck(survey.jobs.size());
+  for (Index job = 0; job < survey.jobs.size(); ++job) {
+    const Layout::Job& rules = survey.layout.jobs[job];
+    if (scope != Scope::kWaves || !rules.rolling || rules.paused) continue;
+    stuck[job] = turn_hosts(model, survey, job);
+    load_trial_hosts(model, survey, job);
+  }
+
+  const Moves moves = plan_moves(survey.layout);
+  for (const Index index : moves.releases) release(model, *survey.flows[index]);
+  for (Index index = 0; index < survey.flows.size(); ++index) {
+    const Migration& migration = *survey.flows[index];
+    // Another leader released an adopted pre-copy phase. Release it again, in case its agent
+    // restarts.
+    if (migration.progress->figures.bytes_done() > 0) release(model, migration);
+    // While the destination is only in doubt, the source waits with what it has copied (orders.cc).
+    const Host& destination = *migration.destination;
+    const Job* roll = destination.status->job;
+    if (!migration.status->committed && !may_receive(model, destination, model.job_of(migration)) &&
+        (!destination.status->takes_guests || (roll && has_halted_for_harm(*roll)))) {
+      withdraw_migration(model, migration, "its destination was taken out of service");
+    }
+  }
+  for (Index index = 0; index < survey.guests.size(); ++index) {
+    const bool no_turn_will_come =
+        moves.waits[index] == Wait::kHostsTurn && stuck[survey.layout.guests[index].job];
+    Vm::Plan& plan = survey.guests[index]->plan;
+    plan.wait = no_turn_will_come ? Wait::kNoRoom : moves.waits[index];
+    plan.misfit = survey.misfit(index, plan.wait);
+    if (plan.wait == Wait::kBudget) {
+      model.budget_claims.note_waiting(*survey.guests[index]->treatment);
+    }
+  }
+  for (const auto& [index, destination, parked] : moves.starts) {
+    const Layout::Guest& guest = survey.layout.guests[index];
+    survey.guests[index]->plan.wait = Wait::kNotPlanned;
+    start(model, *survey.jobs[guest.job], *survey.guests[index], *survey.hosts[guest.host],
+          *survey.hosts[destination], parked);
+  }
+}
+
+api::Plan dry_run(const Model& model, const Job& job) {
+  Survey survey(model, Scope::kWaves, &job);
+  const Rehearsal rehearsal = rehearse(survey.layout, 0);
+  api::Plan plan;
+  plan.set_fits(rehearsal.unplaced.empty());
+  for (const Rehearsal::Move& planned : rehearsal.moves) {
+    const wire::VmSpec& spec = *survey.guests[planned.guest]->spec;
+    api::Plan::Move& move = *plan.add_moves();
+    move.set_vm(wire::name_of(spec));
+    move.set_source(survey.hosts[planned.source]->name());
+    move.set_destination(survey.hosts[planned.destination]->name());
+    move.set_memory_mib(to_mib(spec.pages()));
+    const std::vector<Layout::Host>& hosts = survey.layout.hosts;
+    move.set_mbit(
+        slower(slower(hosts[planned.source].link_mbit, hosts[planned.destination].link_mbit),
+               job.request().bandwidth_mbit()));
+    plan.set_bytes_total(plan.bytes_total() + to_bytes(spec.pages()));
+  }
+  for (const Rehearsal::Unplaced& unplaced : rehearsal.unplaced) {
+    api::Waiting& waiting = *plan.add_unplaced();
+    waiting.set_vm(survey.guests[unplaced.guest]->name());
+    waiting.set_host(survey.hosts[unplaced.host]->name());
+    waiting.set_fits_nowhere(cannot_fit(unplaced.wait));
+    waiting.set_reason(describe(unplaced.wait, survey.misfit(unplaced.guest, unplaced.wait)));
+  }
+  return plan;
+}
+
+}  // namespace ferry::fleet

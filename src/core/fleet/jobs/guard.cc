@@ -1,0 +1,270 @@
+#include "core/fleet/jobs/guard.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <ranges>
+
+#include "core/fleet/jobs/health.h"
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/status/job_views.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Canary = api::Canary;
+
+// Each host that was proven without a mishap lets this many be unproven.
+constexpr uint32_t kGrowth = 2;
+// The other cells' news comes twice a second.
+constexpr Duration kNewsTakes = 1500ms;  // there and back
+constexpr Duration kNewsLasts = 3s;
+// A roll aims to be done when this much of its window has passed.
+constexpr double kWindowToUse = 0.75;
+
+uint32_t less(uint32_t a, uint32_t b) { return a - std::min(a, b); }
+
+bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
+
+bool has_news(const Model& model, const Job& job) {
+  return job.record->view().cells_size() < 2 ||
+         (job.watch.news_at && model.now() - *job.watch.news_at < kNewsLasts);
+}
+
+void hold(Model& model, const Job& job, const std::string& doubt) {
+  if (doubt != job.record->view().held()) model.edit(job).mutable_view()->set_held(doubt);
+  std::string why = doubt;
+  for (const auto& [cell, part] : job.watch.other_parts) {
+    if (why.empty() && !part.held().empty()) why = "in cell " + cell + ", " + part.held();
+  }
+  if (why.empty()) why = job.watch.other_rolls_doubt;
+  if (std::exchange(job.watch.is_held, !why.empty()) != job.watch.is_held) {
+    const std::string news = why.empty() ? "is no longer held" : "is held, as " + why;
+    model.announce("job", why.empty() ? "released" : "held", fmt::format("{} {}", job.id, news))
+        .set_job(std::string(job.id));
+    for (const Migration* move : model.totals->in_flight) model.recheck_orders(*move->source);
+  }
+  job.watch.hold = why.empty() && !has_news(model, job) ? "another cell has not been heard" : why;
+  if (!why.empty() && !job.request().patch_level().empty()) {
+    model.suspect_levels.insert(job.request().patch_level());
+  }
+}
+
+// A roll's hosts of one kind of hardware, in this cell.
+struct Tally {
+  uint32_t waiting = 0;
+  uint32_t emptying = 0;
+  uint32_t unproven = 0;
+  uint32_t proven = 0;
+  uint32_t spotless = 0;  // of those, the ones on which no guest had a mishap
+  bool has_carried_guests = false;
+  Canary::State state = Canary::patching;  // of those that are unproven
+};
+
+std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
+  std::map<std::string, Tally> tallies;
+  for (const Host* host : job.status->hosts) {
+    const HostStatus& status = *host->status;
+    Tally& tally = tallies[hardware_of(*host)];
+    if (host->phase() == Phase::FAILED || is_written_off(model, job, *host) ||
+        status.recorded.quarantined || status.keeps_only_lost_images) {
+      continue;
+    }
+    // A host that falls silent before its patch does not hold up the others.
+    tally.waiting += host->phase() == Phase::WAITING && status.reachable;
+    tally.emptying += host->phase() == Phase::EMPTYING && status.reachable;
+    tally.unproven += is_unproven(*host);
+    const bool is_proven = host->phase() == Phase::DONE && host->trial() >= Trial::PROVEN;
+    tally.proven += is_proven;
+    tally.spotless += is_proven && !host->intent->record.had_mishap();
+    tally.has_carried_guests |= host->phase() == Phase::DONE && host->trial() == Trial::PROVEN;
+    if (host->is_soaking())
+      tally.state = host->watch.soaking_since ? Canary::soaking : Canary::loading;
+  }
+  return tallies;
+}
+
+// Each kind of hardware is tried in one cell at a time, in the order of the job's cells. A cell
+// loses its turn while none of its hosts can be patched, and gets it back only once the later cell
+// says that it waits.
+bool is_tried_in_other_cell(const Model& model, const Job& job, const std::string& hardware) {
+  bool is_earlier = true;
+  for (const std::string& cell : job.record->view().cells()) {
+    is_earlier &= cell != model.leadership.cell.value;
+    const api::Job* part = find(job.watch.other_parts, cell);
+    if (part == nullptr && is_earlier) return true;
+    if (part == nullptr || is_through(*part)) continue;
+    const bool has_turn =
+        is_earlier || (part->canary().state() != Canary::waiting && part->after_cell().empty());
+    if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;
+  }
+  return false;
+}
+
+void allow_hosts(Model& model, const Job& job) {
+  job.watch.allowances.clear();
+  if (job.request().canary_hosts() == 0) return;
+  const Canary& recorded = job.record->view().canary();
+  Canary canary;
+  canary.set_state(recorded.state());
+  std::optional<Canary::State> state;
+  bool any_proven = false;
+  for (const auto& [hardware, tally] : tally_hosts(model, job)) {
+    bool is_proven = tally.proven > 0;
+    if (is_proven)
+      tally.has_carried_guests ? canary.add_proven(hardware) : canary.set_soaked_empty(true);
+    for (const auto& [cell, part] : job.watch.other_parts) {
+      is_proven |= std::ranges::count(part.canary().proven(), hardware) > 0;
+    }
+    any_proven |= is_proven;
+    const bool waits =
+        !is_proven && tally.unproven == 0 && is_tried_in_other_cell(model, job, hardware);
+    const uint32_t limit =
+        waits ? 0 : std::max(job.request().canary_hosts(), kGrowth * tally.spotless);
+    job.watch.allowances[hardware] = {.to_empty = less(limit, tally.unproven + tally.emptying),
+                                      .to_patch = less(limit, tally.unproven),
+                                      .as_canaries = !is_proven};
+    if (is_proven || tally.waiting + tally.emptying + tally.unproven == 0) continue;
+    canary.add_trying(hardware);
+    state = std::min(state.value_or(Canary::waiting), waits ? Canary::waiting : tally.state);
+  }
+  // A cell that regains its turn patches nothing until a later one must have heard of that.
+  if (!std::ranges::includes(recorded.trying(), canary.trying())) job.watch.turn_at = model.now();
+  for (auto& [hardware, allowance] : job.watch.allowances) {
+    if (allowance.as_canaries && job.record->view().cells_size() > 1 &&
+        job.watch.news_at < job.watch.turn_at + kNewsTakes) {
+      allowance.to_patch = 0;
+    }
+  }
+  if (state || any_proven) canary.set_state(state.value_or(Canary::passed));
+  for (const Host* host : job.status->hosts) {
+    if (is_unproven(*host) && !host->intent->record.canary() &&
+        job.watch.allowances[hardware_of(*host)].as_canaries) {
+      model.edit(*host).record.set_canary(true);
+    }
+  }
+  if (canary.state() != recorded.state()) {
+    const std::string& name = Canary::State_Name(canary.state());
+    model.announce("job", "canary_" + name, fmt::format("{}: its canary is now {}", job.id, name))
+        .set_job(std::string(job.id));
+  }
+  if (canary.SerializeAsString() != recorded.SerializeAsString()) {
+    *model.edit(job).mutable_view()->mutable_canary() = std::move(canary);
+  }
+}
+
+// Unless the operator chose a width, a roll has no more hosts down than its window needs.
+uint32_t width_of(const Model& model, const Job& job) {
+  const api::JobRequest& request = job.request();
+  const uint32_t ceiling = job.record->max_hosts_down();
+  const double start = std::max(job.record->view().created_at(), request.not_before());
+  const double left_s = start + kWindowToUse * (request.not_after() - start) - model.unix_time();
+  const double work_s = to_seconds(job.watch.longest_patch) *
+                        static_cast<double>(job.status->hosts.size() - job.status->hosts_done);
+  if (request.max_hosts_down() > 0 || left_s <= 0 || work_s == 0) return ceiling;
+  return static_cast<uint32_t>(std::min<double>(ceiling, std::ceil(work_s / left_s)));
+}
+
+// When a ceiling is too low to share, cells take turns. One with nothing to do may be through
+// before its own turn has come.
+void take_turn(Model& model, const Job& job) {
+  std::string cell = job.record->view().after_cell();
+  if (cell.empty()) return;
+  for (size_t left = job.watch.other_parts.size(); left > 0 && !cell.empty(); --left) {
+    const api::Job* part = find(job.watch.other_parts, cell);
+    if (part == nullptr || !is_through(*part)) return;
+    cell = part->after_cell();
+  }
+  if (cell.empty()) model.edit(job).mutable_view()->clear_after_cell();
+}
+
+// Waiting for a window, a patch, a soak or another cell counts as progress, since each of those
+// waits has its own end.
+void note_progress(const Model& model, const Job& job) {
+  const auto is_timed = [&](const Host* host) {
+    const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
+    return (is_patched && job.request().patch_deadline_s() > 0) ||
+           (host->is_soaking() && host->watch.soaking_since);
+  };
+  const auto advances = [&](const Migration* migration) {
+    return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
+  };
+  const api::Job& view = job.record->view();
+  const auto done = static_cast<uint64_t>(view.bytes_done()) + job.status->hosts_done;
+  if (std::exchange(job.watch.done, done) != done || !job.watch.progress_at ||
+      !job.may_start_moves() || view.part_is_through() ||
+      view.canary().state() == Canary::waiting ||
+      std::ranges::any_of(model.totals->in_flight, advances) ||
+      std::ranges::any_of(job.status->hosts, is_timed)) {
+    job.watch.progress_at = model.awake();
+  }
+}
+
+}  // namespace
+
+bool is_suspect(const Model& model, const Host& host) {
+  if (model.suspect_levels.contains(host.report->patch_level())) return true;
+  const Job* job = host.status->job;
+  return job && !job->watch.hold.empty() && host.trial() != Trial::UNPATCHED;
+}
+
+bool is_last_resort(const Model& model, const Host& host) {
+  const auto is_lost = [](const Vm* vm) { return vm->status->state == api::Vm::lost; };
+  if (is_suspect(model, host) || model.uncleared_levels.contains(host.report->patch_level()) ||
+      std::ranges::any_of(*host.vms, is_lost)) {
+    return true;
+  }
+  if (host.trial() == Trial::UNPATCHED) return false;
+  if (host.status->job) return host.trial() == Trial::SOAKING;
+  const Job* ended = find(model.jobs(), host.intent->record.job());
+  return ended && !ended->record->view().held().empty();
+}
+
+// A roll that ended while it was held never cleared its patch. Only a later roll of it can.
+void recall_patches(Model& model) {
+  std::map<std::string_view, const api::Job*> latest;
+  for (const auto& [id, job] : model.jobs()) {
+    if (job.request().patch_level().empty()) continue;
+    const api::Job*& known = latest[job.request().patch_level()];
+    if (!known || known->created_at() < job.record->view().created_at())
+      known = &job.record->view();
+  }
+  model.suspect_levels.clear();
+  model.uncleared_levels.clear();
+  for (const auto& [level, roll] : latest) {
+    if (!roll->held().empty()) model.uncleared_levels.emplace(level);
+  }
+}
+
+bool has_halted_for_harm(const Job& job) {
+  const auto has_halted = [](const api::Job& part) {
+    return part.halted() && !part.held().empty();
+  };
+  return has_halted(job.record->view()) ||
+         std::ranges::any_of(job.watch.other_parts | std::views::values, has_halted);
+}
+
+std::string hardware_of(const Host& host) {
+  if (host.trial() != Trial::UNPATCHED) return host.intent->record.hardware();
+  return std::string(labelled(*host.report).value_of("hardware").value_or(""));
+}
+
+uint64_t abilities_of(const Host& host) {
+  return std::hash<std::string>{}(fmt::format("{} {} {}", host.status->recorded.memory_pages,
+                                              *host.hypervisor_digest,
+                                              fmt::join(host.report->labels(), ",")));
+}
+
+void guard(Model& model, const Job& job) {
+  take_turn(model, job);
+  job.watch.too_early = model.unix_time() < job.request().not_before();
+  if (job.is(api::JobRequest::rolling)) {
+    hold(model, job, examine_hosts(model, job));
+    allow_hosts(model, job);
+    job.watch.width = width_of(model, job);
+  }
+  if (const std::string why = why_halt(model, job); !why.empty()) halt(model, job, why);
+  note_progress(model, job);
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,27 @@
+// A roll's one health rule. Bad firmware is its likeliest disaster, so every patched host is on
+// trial, and the canary is only the first:
+//
+// - A host is unwell while it is silent, off its main network or slow, or a guest hangs on it.
+// - It is proven once it has been well, and carried guests, for the soak time.
+// - It fails if it stays unwell, if a guest is lost on it, or if harm that passed comes again.
+#pragma once
+
+#include "core/fleet/model/model.h"
+
+namespace ferry::fleet {
+
+// Applies the rule to a roll's hosts. Returns what this cell has against the patch, if anything.
+std::string examine_hosts(Model& model, const Job& job);
+
+// Guests that are lost or sick before a job begins are not held against its hosts, unless they
+// are sick on its patch.
+void excuse_earlier_harm(const Model& model, records::Job& record);
+// Drops all that has counted against the host since its patch.
+void forget_health(Model& model, const Host& host);
+// Another job takes this host. If it is unwell the roll halts, since it would forget the evidence.
+void note_rescue(Model& model, const Job& roll, const Host& host);
+
+// Counts the moves that have ended since the last call for or against their destinations.
+void weigh_ended_moves(Model& model);
+
+}  // namespace ferry::fleet

@@ -1,0 +1,335 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using Error = api::Reply::Error;
+
+void populate(Rig& rig, const std::string& prefix, int each) {
+  for (const auto& [name, host] : rig.hosts.hosts) {
+    for (int i = 0; i < each && name.starts_with(prefix); ++i) {
+      rig.create(fmt::format("{}-{}", name, i), name, 512);
+    }
+  }
+}
+
+size_t completed_moves(const Rig& rig) {
+  return rig.cell->migrations({.states = {"completed"}}).size();
+}
+
+TEST(Jobs, AnEvacuationEmptiesARackWithinItsCeiling) {
+  Rig rig(2, 3, 2048);
+  populate(rig, "r0", 3);
+  rig.after_step = [&] { ASSERT_LE(rig.cell->migrations({.active = true}).size(), 2u); };
+  EXPECT_EQ(rig.submit("hosts: 'r0' max_in_flight: 2").job().vms().total(), 9u);
+  const api::Job job = rig.finish();
+  EXPECT_EQ(job.state(), api::Job::completed);
+  EXPECT_EQ(job.vms().moved(), 9u);
+  EXPECT_EQ(rig.cell->hosts({.states = {"safe_to_reboot"}}).size(), 3u);
+}
+
+TEST(Jobs, NothingIsOrderedOrAnsweredBeforeItIsRecorded) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 1);
+  rig.run(1s);
+  rig.store_answers = false;
+  api::Command command;
+  command.mutable_submit_job()->set_id("job");
+  command.mutable_submit_job()->mutable_request()->add_hosts("r0h0");
+  rig.cell->handle_command(CommandId(7), command, rig.now);
+  rig.run(2s);
+  EXPECT_FALSE(rig.hosts["r0h0"].self.cordoned());
+  EXPECT_FALSE(rig.hosts["r0h0"].images.begin()->second.outbound);
+  rig.store_answers = true;
+  EXPECT_EQ(rig.finish().vms().moved(), 1u);
+}
+
+TEST(Jobs, TheSameIdIsTheSameJob) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 1);
+  const double created_at = rig.submit("hosts: 'r0h0'").job().created_at();
+  EXPECT_EQ(rig.submit("hosts: 'r0h0'").job().created_at(), created_at);
+  EXPECT_EQ(rig.submit("hosts: 'r0h1'").error().code(), Error::conflict);
+  EXPECT_EQ(rig.submit("hosts: 'r0h0'", "other").error().code(), Error::conflict);
+  EXPECT_EQ(rig.submit("hosts: 'r9'", "other").error().code(), Error::not_found);
+}
+
+TEST(Jobs, ADryRunShowsWhatWillNotFitAndChangesNothing) {
+  Rig rig(1, 2, 2048);
+  rig.create("fits", "r0h0", 512);
+  rig.create("twin", "r0h0", 512, "anti_affinity: 'db'");
+  rig.create("other-twin", "r0h1", 512, "anti_affinity: 'db'");
+  const api::Plan plan = rig.submit("hosts: 'r0h0' dry_run: true").plan();
+  ASSERT_EQ(plan.moves_size(), 1);
+  ASSERT_EQ(plan.unplaced_size(), 1);
+  EXPECT_THAT(plan.unplaced(0).reason(), HasSubstr("anti-affinity"));
+  EXPECT_TRUE(rig.cell->jobs().empty());
+
+  rig.submit("hosts: 'r0h0'");
+  const api::Job job = rig.finish();
+  EXPECT_EQ(job.state(), api::Job::failed);
+  EXPECT_EQ(job.vms().moved(), 1u);
+  EXPECT_EQ(job.waiting(0).vm(), "twin");
+}
+
+TEST(Jobs, TheRehearsalOfARepeatDoesNotClashWithTheFirstRequest) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 4);
+  rig.submit("hosts: 'r0h0'", "tonight");
+  EXPECT_FALSE(rig.submit("hosts: 'r0h0' dry_run: true", "tonight").has_error());
+  EXPECT_TRUE(rig.submit("hosts: 'r0h0' dry_run: true", "another").has_error());
+}
+
+TEST(Jobs, PauseAndCancelLetCommittedMovesFinish) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 4);
+  rig.submit("hosts: 'r0h0'");
+  rig.await("r0h0-0", wire::GuestReport::FROZEN);
+  rig.command("pause_job: 'job'");
+  rig.run(10s);
+  EXPECT_EQ(rig.job().vms().moved(), 1u);
+  EXPECT_THAT(rig.job().waiting(0).reason(), HasSubstr("paused"));
+
+  rig.command("resume_job: 'job'");
+  rig.await("r0h0-1", wire::GuestReport::FROZEN);
+  rig.command("cancel_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::cancelled);
+  rig.run(2s);
+  EXPECT_EQ(rig.hosts["r0h0"].images.size(), 2u);
+  EXPECT_EQ(rig.hosts["r0h1"].images.size(), 2u);
+  EXPECT_FALSE(rig.hosts["r0h0"].self.cordoned());
+}
+
+TEST(Jobs, ARefusedMoveIsTriedElsewhere) {
+  Rig rig(1, 3, 2048);
+  populate(rig, "r0h0", 1);
+  rig.hosts["r0h1"].refuses = true;
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.vm("r0h0-0").host(), "r0h2");
+}
+
+TEST(Jobs, AGuestDoesNotWaitForEverBesideAHostThatOnceRefusedIt) {
+  Rig rig(1, 4, 1024);
+  rig.create("a", "r0h0", 512);
+  rig.create("b", "r0h1", 512);
+  rig.hosts.pages_per_step = 1;  // so a move keeps its host's only slot
+  rig.hosts["r0h3"].refuses = true;
+  rig.submit("hosts: 'r0h0' hosts: 'r0h1' max_per_host: 1");
+  ASSERT_TRUE(
+      rig.run_until([&] { return !rig.cell->migrations({.states = {"aborted"}}).empty(); }));
+  rig.hosts["r0h3"].refuses = false;
+  rig.run(30s);
+  EXPECT_EQ(rig.cell->migrations({.states = {"postcopy"}}).size(), 2u);
+}
+
+TEST(Jobs, AnAbortThatCameTooLateDoesNotCloseThePath) {
+  Rig rig(1, 2, 2048);
+  rig.create("a", "r0h0", 512);
+  rig.create("b", "r0h0", 512);
+  rig.hosts.pages_per_step = 1;
+  rig.submit("hosts: 'r0h0' max_per_host: 1 fill: true");
+  rig.await("a", wire::GuestReport::INCOMING);
+  // The source commits in the next step, before any order can reach it.
+  ASSERT_TRUE(rig.run_until([&] { return rig.hosts["r0h0"].images.at("a").allowed; }));
+  const std::string id = rig.cell->migrations({}).at(0).id();
+  ASSERT_FALSE(rig.command("abort_migration: '" + id + "'").has_error());
+  rig.command("change_job { job: 'job' change { max_per_host: 2 } }");
+  rig.run(5s);
+  EXPECT_EQ(rig.cell->migration(MigrationId(id))->state(), api::Migration::postcopy);
+  EXPECT_EQ(rig.cell->migrations({.states = {"postcopy"}}).size(), 2u);
+}
+
+TEST(Jobs, AnEvacuationTurnsAwayFromAHostOnWhichAGuestHasDied) {
+  Rig rig(1, 3, 8192);
+  populate(rig, "r0h0", 4);
+  rig.create("big", "r0h2", 4096);
+  rig.create("victim", "r0h1", 512);
+  rig.hosts.kill_guest(rig.hosts["r0h1"], "victim");
+  rig.run(5s);
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_TRUE(rig.hosts["r0h1"].images.empty());
+}
+
+TEST(Jobs, ASilentRackDoesNotHoldUpTheOthers) {
+  Rig rig(3, 2, 4096);
+  populate(rig, "r0", 3);
+  populate(rig, "r1", 3);
+  rig.submit("hosts: ['r0', 'r1'] max_in_flight: 4");
+  rig.await("r0h0-0", wire::GuestReport::SPLIT);
+  rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = true;
+  rig.run(30s);
+  EXPECT_TRUE(rig.host("r1h0").safe_to_reboot() && rig.host("r1h1").safe_to_reboot());
+}
+
+// Two seconds down and one up, for half a minute.
+void flap(Rig& rig, const std::string& prefix) {
+  const Time start = rig.now;
+  rig.after_step = [&rig, prefix, start] {
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.cut = name.starts_with(prefix) && (rig.now - start) % 3s < 2s;
+    }
+  };
+  rig.run(2500ms);
+  rig.submit("hosts: 'r0h0'");
+  rig.run(30s);
+}
+
+TEST(Jobs, NothingStartsOnAFlappingHostUnlessAllSeemToFlap) {
+  for (const std::string prefix : {"r0h0", "r"}) {
+    Rig rig(2, 2, 2048);
+    populate(rig, "r0h0", 1);
+    flap(rig, prefix);
+    EXPECT_EQ(rig.cell->migrations().empty(), prefix == "r0h0");
+  }
+}
+
+TEST(Jobs, ARollPatchesEachHostOnceAndMovesMostGuestsOnce) {
+  Rig rig(4, 4, 3072);
+  populate(rig, "r", 3);
+  rig.after_step = [&] {
+    ASSERT_LE(std::ranges::count_if(rig.hosts.hosts,
+                                    [](auto& entry) {
+                                      return !entry.second.powered ||
+                                             entry.second.self.safe_to_reboot();
+                                    }),
+              3);
+  };
+  const int planned =
+      rig.submit("kind: rolling hosts: 'all' max_hosts_down: 3 dry_run: true").plan().moves_size();
+  EXPECT_EQ(planned, 48 + 9);
+  rig.submit("kind: rolling hosts: 'all' max_hosts_down: 3");
+  const api::Job job = rig.finish();
+  EXPECT_EQ(job.hosts().done(), 16u);
+  EXPECT_EQ(job.vms().moved(), 48u);
+  EXPECT_LE(completed_moves(rig), 48u + 12);
+  for (const auto& [name, host] : rig.hosts.hosts) EXPECT_EQ(host.boots, 1) << name;
+}
+
+TEST(Jobs, AForgottenRollPatchesNobodyTwice) {
+  Rig rig(2, 3, 2048);
+  populate(rig, "r", 2);
+  const std::string request = "kind: rolling hosts: 'all' patch_level: 'new'";
+  rig.submit(request);
+  rig.run_until([&] { return rig.job().hosts().done() >= 2; });
+  rig.store.clear();
+  rig.elect();
+  rig.submit(request);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  for (const auto& [name, host] : rig.hosts.hosts) EXPECT_EQ(host.boots, 1) << name;
+}
+
+TEST(Jobs, AnEvacuationWaitsForHostsThatAnEmptiedStoreHasNotHeardFrom) {
+  Rig rig(2, 2, 2048);
+  populate(rig, "r0", 1);
+  rig.hosts["r0h1"].cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.submit("hosts: 'r0'");
+  rig.run(30s);
+  rig.hosts["r0h1"].cut = false;
+  EXPECT_EQ(rig.finish().vms().moved(), 2u);
+}
+
+TEST(Jobs, ASignalEndsAPatchAndAFailureHaltsTheRoll) {
+  Rig rig(1, 3, 2048);
+  rig.reboots_safe_hosts = false;
+  rig.submit("kind: rolling hosts: 'all' max_hosts_down: 1");
+  rig.run_until([&] { return rig.host("r0h0").safe_to_reboot(); });
+  rig.command("host_patched: 'r0h0'");
+  rig.run_until([&] { return rig.host("r0h1").safe_to_reboot(); });
+  EXPECT_TRUE(rig.host("r0h0").patched());
+  EXPECT_FALSE(rig.hosts["r0h0"].self.cordoned());
+
+  rig.cell->handle_patched({HostId("r0h1"), {}, JobId("job")}, "exit 3", rig.now);
+  rig.run(300s);
+  EXPECT_TRUE(rig.job().halted());
+  EXPECT_THAT(rig.job().reason(), HasSubstr("exit 3"));
+  EXPECT_FALSE(rig.host("r0h2").safe_to_reboot());
+  rig.command("cancel_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::cancelled);
+  rig.run(1s);
+  EXPECT_EQ(rig.host("r0h2").state(), api::in_service);
+}
+
+TEST(Jobs, AGuestThatDiesAfterItsMoveIsLostAndNotMovedEvenForTheNextLeader) {
+  for (const std::string request : {"hosts: 'r0h0'", "kind: rolling hosts: ['r0h0', 'r0h1']"}) {
+    Rig rig(1, 3, 2048);
+    populate(rig, "r0h0", 3);
+    rig.submit(request + " max_in_flight: 1");
+    rig.run_until([&] { return rig.job().vms().moved() == 1; });
+    rig.command("pause_job: 'job'");
+    rig.run(10s);
+    rig.elect();
+    rig.run(3s);
+    const api::Job::Vms before = rig.job().vms();
+    rig.hosts.kill_guest(rig.hosts[rig.vm("r0h0-0").host()], "r0h0-0");
+    rig.run(1s);
+    EXPECT_EQ(rig.job().vms().moved(), before.moved() - 1);
+    EXPECT_EQ(rig.job().vms().total(), before.total());
+    rig.command("resume_job: 'job'");
+    const api::Job job = rig.finish();
+    EXPECT_EQ(job.state(), api::Job::failed);
+    EXPECT_EQ(job.reason(), "1 guest lost");
+  }
+}
+
+// Returns the condition of a guest that hangs once it has been moved.
+wire::GuestCondition& evacuate_and_hang_one(Rig& rig) {
+  populate(rig, "r0h0", 2);
+  rig.submit("hosts: 'r0h0' max_in_flight: 1");
+  rig.run_until([&] { return rig.job().vms().moved() == 1; });
+  auto& condition = *rig.hosts["r0h1"].images.at("r0h0-0").guest.mutable_condition();
+  condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);
+  return condition;
+}
+
+TEST(Jobs, OneWaitsForAGuestThatIsSickOnlyForAMoment) {
+  Rig rig(1, 2, 2048);
+  wire::GuestCondition& condition = evacuate_and_hang_one(rig);
+  rig.run_until([&] { return rig.host("r0h0").safe_to_reboot(); });
+  rig.run(2s);
+  condition.clear_trouble();
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Jobs, OneThatLeavesAGuestSickFails) {
+  Rig rig(1, 2, 2048);
+  evacuate_and_hang_one(rig);
+  const api::Job job = rig.finish();
+  EXPECT_EQ(job.state(), api::Job::failed);
+  EXPECT_EQ(job.reason(), "1 guest left sick");
+  EXPECT_EQ(job.vms().moved(), 2u);
+}
+
+TEST(Jobs, ARollOfAFullFleetSaysThatNothingFits) {
+  Rig rig(1, 2, 1024);
+  populate(rig, "r", 2);
+  rig.submit("kind: rolling hosts: 'all'");
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(rig.job().waiting_size(), 4);
+}
+
+TEST(Vms, AreCreatedVerifiedAndDeleted) {
+  Rig rig(1, 1, 1024);
+  rig.create("vm", "", 1024);
+  EXPECT_TRUE(rig.command("create_vm { id: 'vm' memory_mib: 1024 }").has_vm());
+  EXPECT_EQ(rig.command("create_vm { id: 'vm' memory_mib: 1 }").error().code(), Error::conflict);
+  EXPECT_EQ(rig.command("create_vm { id: 'b' memory_mib: 1 }").error().code(), Error::impossible);
+  EXPECT_EQ(rig.command("create_vm { id: 'a/b' memory_mib: 1 }").error().code(), Error::invalid);
+  rig.command("verify_vm: 'vm'");
+  rig.run(1s);
+  EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::verified);
+  rig.command("delete_vm: 'vm'");
+  rig.run(1s);
+  EXPECT_FALSE(record_of(rig.store, "vm"));
+  EXPECT_TRUE(rig.hosts["r0h0"].images.empty());
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing

@@ -1,0 +1,149 @@
+#include "core/fleet/jobs/steering.h"
+
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/replies.h"
+#include "core/fleet/status/job_views.h"
+
+namespace ferry::fleet {
+namespace {
+
+using api::Reply;
+using Error = Reply::Error;
+
+Reply refuse_in_its_state(const Job& job) {
+  return refuse(Error::conflict, "job {} is {}", job.id, api::Job::State_Name(job.state()));
+}
+
+const Job* roll_of(const Host& host) {
+  const Job* job = host.status->job;
+  return job && job->is(api::JobRequest::rolling) ? job : nullptr;
+}
+
+}  // namespace
+
+Reply steer(Model& model, const Job& job, api::Job::State state) {
+  const bool already =
+      job.state() == state || (state == api::Job::cancelling && job.state() == api::Job::cancelled);
+  if (already) return show(model, job);
+  if (job.state() >= api::Job::cancelling) return refuse_in_its_state(job);
+  if (const std::string why = why_not_resumable(model, job);
+      state == api::Job::running && !why.empty()) {
+    return refuse(Error::conflict, "job {} would halt again, as {}", job.id, why);
+  }
+  records::Job& record = model.edit(job);
+  record.mutable_view()->clear_halted();
+  record.set_store(model.leadership.store);
+  set_state(model, job, state);
+  return show(model, job);
+}
+
+Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& command) {
+  // A job that is being cancelled still has moves in flight, which may need to be sped up.
+  if (!job.active()) return refuse_in_its_state(job);
+  records::Job& record = model.edit(job);
+  api::Job& view = *record.mutable_view();
+  if (!view.has_first_request()) *view.mutable_first_request() = view.request();
+  const api::JobChange& change = command.change();
+  api::JobRequest& request = *view.mutable_request();
+  if (change.has_max_in_flight()) {
+    request.set_max_in_flight(change.max_in_flight());
+    record.set_max_in_flight(command.max_in_flight());
+  }
+  if (change.has_max_hosts_down()) {
+    request.set_max_hosts_down(change.max_hosts_down());
+    record.set_max_hosts_down(command.max_hosts_down());
+  }
+  if (change.has_max_per_host()) request.set_max_per_host(change.max_per_host());
+  if (change.has_max_per_rack()) request.set_max_per_rack(change.max_per_rack());
+  if (change.has_bandwidth_mbit()) request.set_bandwidth_mbit(change.bandwidth_mbit());
+  if (change.has_soak_s()) request.set_soak_s(change.soak_s());
+  if (change.has_patch_deadline_s()) request.set_patch_deadline_s(change.patch_deadline_s());
+  if (change.has_max_failed_hosts()) request.set_max_failed_hosts(change.max_failed_hosts());
+  if (change.has_not_before()) request.set_not_before(change.not_before());
+  if (change.has_not_after()) request.set_not_after(change.not_after());
+  for (const Migration* migration : model.totals->in_flight) {
+    model.recheck_orders(*migration->destination);
+  }
+  return show(model, job);
+}
+
+Reply retry_host(Model& model, const Host& host) {
+  if (!roll_of(host) || host.phase() != Phase::FAILED) {
+    return refuse(Error::conflict, "{} has not failed in a rolling job that is unfinished",
+                  host.id);
+  }
+  records::Host& record = model.edit(host).record;
+  record.clear_skipped();
+  record.set_cordoned(!record.cordon_reason().empty());
+  // A host that is still away from its patch gets another deadline, and is not emptied again.
+  const bool away = !host.status->reachable && host.vms->empty();
+  const bool was_only_skipped = record.patch_failure().empty();
+  record.set_trial(away && !was_only_skipped ? record.FLASHED : record.UNPATCHED);
+  const auto* kind = find(roll_of(host)->watch.allowances, hardware_of(host));
+  record.set_canary(away && kind && kind->as_canaries);
+  host.watch = {};
+  // Its guests have to move again, so a host that soaked for want of any can now be tried.
+  for (const Host* other : roll_of(host)->status->hosts) {
+    if (other->trial() == Trial::SOAKED_EMPTY && !host.vms->empty()) {
+      model.edit(*other).record.set_trial(Trial::SOAKING);
+    }
+  }
+  set_phase(model, host,
+            was_only_skipped ? Phase::WAITING
+            : away           ? Phase::PATCHING
+                             : Phase::EMPTYING);
+  return show(model, host);
+}
+
+Reply skip_host(Model& model, const Host& host) {
+  if (!roll_of(host) || (host.phase() == Phase::DONE && !host.watch.unwell_since)) {
+    return refuse(Error::conflict, "no rolling job is waiting for {}", host.id);
+  }
+  model.edit(host).record.set_skipped(true);
+  if (!host.intent->record.patch_failure().empty()) {
+    if (host.phase() != Phase::FAILED) fail_host(model, host, host.intent->record.patch_failure());
+  } else if (host.phase() <= Phase::EMPTYING) {
+    // Nothing has been done to it, so it may go on serving.
+    if (host.phase() == Phase::EMPTYING && !may_be_in_patch(host)) {
+      return_to_service(model, host);
+    }
+    set_phase(model, host, Phase::FAILED);
+  } else if (host.phase() != Phase::FAILED) {
+    fail_host(model, host, "it was skipped before its patch was known to be good");
+  }
+  return show(model, host);
+}
+
+Reply abort_move(Model& model, const std::string& id) {
+  const Migration* migration = find(model.migrations(), id);
+  if (migration == nullptr) return refuse(Error::not_found, "there is no migration '{}'", id);
+  const MigrationStatus& status = *migration->status;
+  if (status.state != api::Migration::aborted) {
+    if (status.ended()) {
+      return refuse(Error::conflict, "{} is {}", id, api::Migration::State_Name(status.state));
+    }
+    if (status.committed) {
+      return refuse(Error::conflict, "{} has handed its guest over, and can only go on", id);
+    }
+    withdraw_migration(model, *migration, "an operator aborted it");
+    // Cancel a job that moves just this guest, or it would try again at once.
+    const Job* job = model.job_of(*migration);
+    if (job && job->is(api::JobRequest::migrate)) set_state(model, *job, api::Job::cancelling);
+  }
+  reconcile(model);
+  Reply reply;
+  *reply.mutable_migration() = view_of(model, *migration);
+  return reply;
+}
+
+Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews& news) {
+  job.watch.other_parts = {news.parts().begin(), news.parts().end()};
+  job.watch.other_parts.erase(model.leadership.cell.value);
+  job.watch.other_rolls_doubt = news.other_rolls_doubt();
+  job.watch.news_at = model.now();
+  model.plan_due = true;
+  return {};
+}
+
+}  // namespace ferry::fleet

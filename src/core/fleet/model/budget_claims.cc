@@ -1,0 +1,67 @@
+#include "core/fleet/model/budget_claims.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ferry::fleet {
+namespace {
+
+uint64_t count_in(const auto& places, const std::string& group) {
+  const auto found = places.find(group);
+  return found == places.end() ? 0 : found->second;
+}
+
+uint32_t room(uint32_t max_moving, uint64_t held) {
+  return max_moving - std::min<uint64_t>(max_moving, held);
+}
+
+}  // namespace
+
+Places BudgetClaims::take_grants() {
+  waiting_.clear();
+  return std::exchange(granted_, {});
+}
+
+void BudgetClaims::note_waiting(const Treatment& treatment) {
+  for (const Treatment::Group& group : treatment.groups) {
+    Request& request = waiting_[group.name];
+    ++request.places;
+    request.max_moving = group.max_moving;
+  }
+}
+
+api::BudgetPlaces BudgetClaims::claim(uint64_t id, const Places& moving) {
+  claim_id_ = id;
+  claimed_.clear();
+  api::BudgetPlaces claim;
+  claim.set_claim(id);
+  if (!granted_.empty()) return claim;  // the planner has yet to use the last grant
+  for (const auto& [group, request] : waiting_) {
+    const uint32_t places =
+        std::min(request.places, room(request.max_moving, count_in(moving, group)));
+    if (places == 0) continue;
+    claimed_[group] = {places, request.max_moving};
+    (*claim.mutable_places())[group] = places;
+  }
+  return claim;
+}
+
+api::BudgetPlaces BudgetClaims::held(Places moving) const {
+  for (const auto& [group, request] : claimed_) moving[group] += request.places;
+  for (const auto& [group, places] : granted_) moving[group] += places;
+  api::BudgetPlaces held;
+  held.mutable_places()->insert(moving.begin(), moving.end());
+  return held;
+}
+
+bool BudgetClaims::settle(const api::BudgetPlaces& elsewhere, const Places& moving) {
+  if (elsewhere.claim() != claim_id_) return false;
+  for (const auto& [group, request] : std::exchange(claimed_, {})) {
+    const uint64_t held = count_in(moving, group) + count_in(elsewhere.places(), group);
+    const uint32_t places = std::min(request.places, room(request.max_moving, held));
+    if (places > 0 && !elsewhere.incomplete()) granted_[group] = places;
+  }
+  return !granted_.empty();
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,47 @@
+// Keeps a disruption budget across cells, although each cell has a leader of its own.
+//
+// Before a leader starts a move under a budget, it claims a place. Its controller then asks every
+// other cell how many places it holds, and the claim is granted as far as the budget has room. A
+// claim counts as held from before the others are asked, so of two cells that claim at once, at
+// least one sees the other. Both may be refused, and then try again after a random delay.
+//
+// Nothing here is stored. A grant lasts only until the next plan, which turns it into recorded
+// moves or drops it, so a new leader holds just the places of the moves in flight.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "core/fleet/api.pb.h"
+#include "core/fleet/model/rules.h"
+
+namespace ferry::fleet {
+
+class BudgetClaims {
+ public:
+  // For the planner. The guests that still wait must be noted again after each plan.
+  Places take_grants();
+  void note_waiting(const Treatment& treatment);
+
+  // `moving` counts this cell's moves in flight. A claim replaces the one before, and has no places
+  // if no guest waits for any that this cell could be granted.
+  api::BudgetPlaces claim(uint64_t id, const Places& moving);
+  api::BudgetPlaces held(Places moving) const;
+  // `elsewhere` has the claim's id, and the sum of the other cells' places. Returns whether any
+  // place was granted.
+  bool settle(const api::BudgetPlaces& elsewhere, const Places& moving);
+
+ private:
+  struct Request {
+    uint32_t places = 0;
+    uint32_t max_moving = 0;
+  };
+
+  std::map<std::string, Request> waiting_;
+  std::map<std::string, Request> claimed_;
+  uint64_t claim_id_ = 0;
+  Places granted_;
+};
+
+}  // namespace ferry::fleet

@@ -1,0 +1,132 @@
+#include "core/fleet/model/rules.h"
+
+#include <set>
+
+#include "base/ids.h"
+#include "wire/vm.h"
+
+namespace ferry::fleet {
+namespace {
+
+// A selector that matches no host, since every host has a name.
+constexpr std::string_view kNoHost = "!name";
+
+}  // namespace
+
+Result<> check_rules(const api::Rules& rules) {
+  std::set<std::string> names;
+  const auto check = [&](const std::string& name,
+                         std::initializer_list<std::string_view> selectors) -> Result<> {
+    if (!is_valid_name(name)) return fail("each rule needs a name of letters, digits, '-' or '_'");
+    if (!names.insert(name).second) return fail("two rules are named " + name);
+    for (const std::string_view selector : selectors) {
+      const Result<> checked = wire::check_selector(selector);
+      if (!checked) return fail(name + ": " + checked.error());
+    }
+    return {};
+  };
+  for (const api::Rules::Budget& budget : rules.budgets()) {
+    if (auto checked = check(budget.name(), {budget.selector(), budget.for_each()}); !checked) {
+      return checked;
+    }
+    if (!budget.has_max_moving()) return fail(budget.name() + ": a budget needs max_moving");
+  }
+  for (const api::Rules::Policy& policy : rules.policies()) {
+    if (auto checked = check(policy.name(), {policy.selector(), policy.hosts()}); !checked) {
+      return checked;
+    }
+  }
+  return {};
+}
+
+wire::Labelled labelled(const wire::Report& host) {
+  return {host.labels(), host.host(), host.rack(), host.cell()};
+}
+
+wire::Labelled labelled(const wire::VmSpec& guest) {
+  return {guest.labels(), wire::name_of(guest)};
+}
+
+Treatment treatment_of(const api::Rules& rules, const wire::VmSpec& guest) {
+  const wire::Labelled subject = labelled(guest);
+  Treatment treatment;
+  const auto policy = std::ranges::find_if(rules.policies(), [&](const api::Rules::Policy& one) {
+    return wire::selects(one.selector(), subject);
+  });
+  if (policy != rules.policies().end()) treatment.policy = *policy;
+  for (const api::Rules::Budget& budget : rules.budgets()) {
+    if (!wire::selects(budget.selector(), subject)) continue;
+    if (budget.for_each().empty()) {
+      treatment.groups.push_back({budget.name(), budget.max_moving()});
+    } else if (const auto value = subject.value_of(budget.for_each())) {
+      treatment.groups.push_back({budget.name() + "/" + std::string(*value), budget.max_moving()});
+    }
+  }
+  return treatment;
+}
+
+std::string Treatment::why_forbidden() const {
+  if (policy.never_move()) return "the policy " + policy.name() + " forbids moving it";
+  const auto closed = std::ranges::find(groups, 0, &Group::max_moving);
+  return closed == groups.end() ? "" : "the budget " + closed->name + " lets no guest move";
+}
+
+std::optional<wire::Mode> Treatment::mode(const api::JobRequest& request) const {
+  if (!policy.has_mode() && !request.has_mode()) return std::nullopt;
+  const api::Mode mode = policy.has_mode() ? policy.mode() : request.mode();
+  return mode == api::postcopy ? wire::POSTCOPY : wire::HYBRID;
+}
+
+uint32_t Treatment::bandwidth_mbit(const api::JobRequest& request) const {
+  return policy.bandwidth_mbit() > 0 ? policy.bandwidth_mbit() : request.bandwidth_mbit();
+}
+
+std::string Treatment::host_selector(const wire::VmSpec& guest, const std::string& more) const {
+  std::string all;
+  for (const std::string* part : {&guest.host_selector(), &policy.hosts(), &more}) {
+    if (!part->empty()) all += (all.empty() ? "" : ",") + *part;
+  }
+  return all;
+}
+
+Index RuleLayout::budget_of(const Treatment::Group& group) {
+  const auto [entry, added] = budgets_.try_emplace(group.name, layout_.budgets.size());
+  if (added) layout_.budgets.push_back(group.max_moving);
+  return entry->second;
+}
+
+void RuleLayout::add_moving(const Treatment& treatment) {
+  for (const Treatment::Group& group : treatment.groups) {
+    const Index budget = budget_of(group);
+    if (layout_.budgets[budget] > 0) --layout_.budgets[budget];
+  }
+}
+
+void RuleLayout::limit_budgets(const Places& granted) {
+  for (const auto& [group, budget] : budgets_) {
+    const auto places = granted.find(group);
+    layout_.budgets[budget] =
+        places == granted.end() ? 0 : std::min(layout_.budgets[budget], places->second);
+  }
+}
+
+void RuleLayout::restrict(Layout::Guest& guest, const wire::VmSpec& spec,
+                          const Treatment& treatment, const api::JobRequest& request) {
+  const bool forbidden = !treatment.why_forbidden().empty();
+  const std::string selector = forbidden
+                                   ? std::string(kNoHost)
+                                   : treatment.host_selector(spec, request.destination_selector());
+  for (const Treatment::Group& group : treatment.groups) {
+    if (!forbidden) guest.budgets.push_back(budget_of(group));
+  }
+  if (selector.empty()) return;
+  const auto [entry, added] = selections_.try_emplace(selector, layout_.selections.size());
+  guest.selection = entry->second;
+  if (!added) return;
+  std::vector<bool>& selected = layout_.selections.emplace_back();
+  for (const wire::Report* host : hosts_) {
+    selected.push_back(wire::selects(selector, labelled(*host)));
+  }
+}
+
+}  // namespace ferry::fleet

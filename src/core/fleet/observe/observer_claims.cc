@@ -1,0 +1,271 @@
+// What a host's report says of guests, and whether that host is believed (observed.h has the rule).
+#include "core/fleet/observe/observer.h"
+
+namespace ferry::fleet {
+namespace {
+
+using Guest = wire::GuestReport;
+using wire::Outcome;
+
+constexpr size_t kRefusalsAnnounced = 100;   // for each host, in one term
+constexpr size_t kMostUnknownGuests = 4096;  // likewise
+
+// An image that has not started proves nothing of its own generation.
+bool has_started(Guest::State state) {
+  return state != Guest::BOOTING && state != Guest::INCOMING && state != Guest::ORPHANED;
+}
+
+Copy copy_of(const Host& host, int index) {
+  const Guest& image = host.report->guests(index);
+  const auto takes_it_away = [&](const wire::MigrationReport& side) {
+    return side.role() == wire::SOURCE && side.spec().vm().vm() == image.spec().vm();
+  };
+  const bool is_live =
+      runs(image.state()) && std::ranges::none_of(host.report->migrations(), takes_it_away);
+  return {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live};
+}
+
+}  // namespace
+
+// The guest is on that host, or the host is an end of a move that rests on more than its own word.
+bool Observer::is_party(const Host& host, const Vm& vm) {
+  const Place& place = observed(vm).place;
+  return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
+           const MigrationObserved& seen = observed(*move);
+           const bool is_real = move->intent->ours() || seen.in_store || seen.source.seen ||
+                                move->id == place.arrived_by;
+           return is_real && !seen.is_void && (move->source == &host || move->destination == &host);
+         });
+}
+
+// The store may be old, and the hosts that it names dead, so we can't wait for those alone.
+bool Observer::believes(const Host& host, const Vm& vm) {
+  const bool may_have_moved = !observed(vm).is_tracked && observed(vm).claims.empty();
+  return is_party(host, vm) || (may_have_moved && observed(host).may_have.contains(vm.spec->vm()));
+}
+
+void Observer::replace_report(const Host& host, wire::Report& other, bool is_first) {
+  host.report.value_.Swap(&other);
+  const wire::Report& before = other;
+  const wire::Report& report = *host.report;
+  host.hypervisor_digest.value_ = digest_of(report.hypervisor());
+  for (const wire::MigrationReport& side : before.migrations()) {
+    const Migration* migration = find_migration(host, side.spec().id());
+    if (migration == nullptr) continue;
+    Progress& progress = migration->progress.value_;
+    if (progress.source == &side) progress.source = nullptr;
+    if (progress.destination == &side) progress.destination = nullptr;
+    model_.touch(*migration);
+  }
+
+  for (const int index : list_images(host, before, is_first)) absorb_image(host, index);
+  for (const wire::MigrationReport& side : report.migrations()) absorb(host, side);
+  for (const Outcome& outcome : report.outcomes()) {
+    if (is_first) note_last_trace(host, outcome);
+    absorb(host, outcome);
+  }
+
+  // The report may also say something by what it leaves out.
+  for (const Migration* migration : *host.migrations) model_.touch(*migration);
+  for (const Vm* vm : *host.vms) {
+    VmObserved& seen = observed(*vm);
+    // The order to create it may have been repeated, and be on its way to an agent that has since
+    // restarted and forgotten the first. So only an answer to later orders shows that it failed.
+    if (seen.offered_at > 0 && observed(host).as_of >= seen.offered_at) {
+      seen.offered_at = 0;
+      seen.place.learned_at = model_.ask(host);
+      model_.touch(*vm);
+    }
+    if (seen.latest_copy() == nullptr) model_.touch(*vm);
+  }
+}
+
+// Updates each guest's copies, and returns the indices of the images to look at. Most images are of
+// guests that run on as before, and are skipped.
+std::vector<int> Observer::list_images(const Host& host, const wire::Report& before,
+                                       bool is_first) {
+  const auto& guests = host.report->guests();
+  std::vector<const Vm*>& images = observed(host).images;
+  std::set<std::string>& may_have = observed(host).may_have;
+  const auto is_at_rest = [&](int index) {
+    if (images[index] == nullptr || index >= guests.size()) return false;
+    const VmObserved& seen = observed(*images[index]);
+    const Copy now = copy_of(host, index);
+    return guests[index].spec().vm() == images[index]->id && now.is_live && seen.is_tracked &&
+           seen.copies.size() == 1 && seen.latest_copy() && seen.copies[0] == now;
+  };
+  std::set<std::string> might_have;
+  for (int index = 0; index < before.guests_size(); ++index) {
+    if (is_at_rest(index)) continue;
+    might_have.insert(may_have.extract(before.guests(index).spec().vm()));
+    const Vm* vm = std::exchange(images[index], nullptr);
+    if (vm == nullptr) continue;
+    std::erase_if(observed(*vm).copies,
+                  [&](const Copy& copy) { return copy.host == &host && copy.index == index; });
+    model_.touch(*vm);
+  }
+
+  std::vector<int> changed;
+  images.resize(guests.size());
+  for (int index = 0; index < guests.size(); ++index) {
+    const std::string& id = guests[index].spec().vm();
+    if (images[index] != nullptr || !is_sound(guests[index].spec())) continue;
+    if (is_first || might_have.contains(id)) may_have.insert(id);
+    const Vm* vm = find(model_.vms(), id);
+    if (vm == nullptr) {
+      // An operator may have deleted it while its host was thought to be dead, or had yet to speak.
+      const records::Deletion* deletion = find(*model_.deletions, id);
+      if (!deletion ||
+          (runs(guests[index].state()) && (may_have.contains(id) || deletion->hearsay()))) {
+        vm = introduce(host, guests[index].spec());
+      }
+    }
+    if (vm == nullptr) continue;
+    if (is_party(host, *vm) || !observed(*vm).is_vouched_for) may_have.insert(id);
+    observed(*vm).copies.push_back(copy_of(host, index));
+    model_.touch(*vm);
+    images[index] = vm;
+    changed.push_back(index);
+  }
+  return changed;
+}
+
+// Nobody can deny a guest that only this host tells of, so a limit keeps it from filling the store.
+const Vm* Observer::introduce(const Host& host, const wire::VmSpec& spec) {
+  HostObserved& seen = observed(host);
+  if (std::max(seen.introduced++, host.vms->size()) < kMostUnknownGuests) {
+    return &add_vm(spec, {&host, seen.incarnation, 0, model_.ask(host)});
+  }
+  refuse(host, spec);
+  return nullptr;
+}
+
+void Observer::forget(const Vm& vm) {
+  for (const Copy& copy : observed(vm).copies) {
+    observed(*copy.host).images[copy.index] = nullptr;
+    model_.touch(*copy.host);
+  }
+}
+
+bool Observer::refuse(const Host& host, const wire::VmSpec& vm) {
+  std::set<std::string>& refused = observed(host).refused;
+  if (refused.size() >= kRefusalsAnnounced || !refused.insert(vm.vm()).second) return false;
+  api::Event& event = model_.announce(
+      "audit", "refused",
+      host.name() + " reports on " + wire::name_of(vm) + ", in which it has no part");
+  event.set_host(host.name());
+  event.set_vm(wire::name_of(vm));
+  event.set_vm_uid(vm.vm());
+  model_.touch(host);
+  return false;
+}
+
+void Observer::absorb_image(const Host& host, int index) {
+  const Vm& vm = *observed(host).images[index];
+  const Copy copy = copy_of(host, index);
+  if (!has_started(copy.state)) return;
+  VmObserved& seen = observed(vm);
+  const Place here{&host, observed(host).incarnation, copy.generation, 0,
+                   host.report->guests(index).arrived_by()};
+  if (believes(host, vm)) {
+    const bool takes_it = copy.is_live || copy.generation > seen.place.generation;
+    if (takes_it && !is_party(host, vm)) seen.is_vouched_for = false;
+    // A live image can't be out of date, as a record or an earlier image can.
+    if (copy.is_live && (!seen.is_tracked || seen.place.host == &host)) put(vm, here);
+    note_started(vm, here);
+    if (copy.state != Guest::SPLIT) seen.note_whole(copy.generation);
+    if (runs(copy.state) && seen.is_at_its_place(copy)) {
+      seen.is_tracked = true;
+      seen.shut_down = false;
+      if (copy.state == Guest::RUNNING) seen.death.clear();
+    }
+  } else if (copy.is_live ? !observed(host).may_have.contains(vm.spec->vm())
+                          : copy.generation >= seen.place.generation) {
+    refuse(host, *vm.spec);
+  }
+  note_claims(vm);
+}
+
+void Observer::put(const Vm& vm, Place place) {
+  VmObserved& seen = observed(vm);
+  seen.whole_generation = std::min(seen.whole_generation, place.generation);
+  seen.place = std::move(place);
+}
+
+void Observer::note_started(const Vm& vm, Place place) {
+  VmObserved& seen = observed(vm);
+  if (place.generation > seen.place.generation) {
+    // An image that has not started may be that of an earlier attempt, and about to go.
+    const Copy* copy = seen.copy_on(place.host, place.generation);
+    if (copy == nullptr || !has_started(copy->state)) place.learned_at = model_.ask(*place.host);
+    seen.place = std::move(place);
+    seen.death.clear();
+  } else if (place.generation == seen.place.generation && !place.arrived_by.empty()) {
+    seen.place.arrived_by = std::move(place.arrived_by);
+  }
+}
+
+// A guest leaves a host only by a move that the host lists. So no delay can explain a live image
+// anywhere but in the guest's place: somebody lies, or was cloned, and we don't guess who.
+void Observer::note_claims(const Vm& vm) {
+  VmObserved& seen = observed(vm);
+  for (const Copy& copy : seen.copies) {
+    if (!copy.is_live || copy.host == seen.place.host) continue;
+    if (!observed(*copy.host).may_have.contains(vm.spec->vm())) continue;
+    seen.claims[copy.host->name()] = copy.generation;
+  }
+  if (!seen.claims.empty()) seen.claims[seen.place.host->name()] = seen.place.generation;
+}
+
+bool Observer::settle(const Vm& vm, const Host& host) {
+  VmObserved& seen = observed(vm);
+  if (seen.place.host != &host) {
+    // An earlier settlement may have been wrong, so a host that lost it can still be named.
+    const auto runs_there = [&](const Copy& copy) { return copy.host == &host && copy.is_live; };
+    if (vm.migrations->empty() && std::ranges::any_of(seen.copies, runs_there)) {
+      observed(host).may_have.insert(vm.spec->vm());
+      note_claims(vm);
+    }
+    if (!seen.claims.contains(host.name())) return false;
+    put(vm, {&host, observed(host).incarnation, seen.claims[host.name()], model_.ask(host)});
+  }
+  seen.is_vouched_for = true;
+  seen.confirmed_on = &host;
+  seen.claims.erase(host.name());
+  for (const auto& [name, generation] : std::exchange(seen.claims, {})) {
+    const Host& loser = host_named(name);
+    observed(loser).may_have.erase(vm.spec->vm());
+    for (const Migration* move : *vm.migrations) {
+      // A move that a leader ordered is real, and its source may be among the claims.
+      if (move->intent->ours() || observed(*move).ordered_before) continue;
+      observed(*move).is_void |= move->source == &loser || move->destination == &loser;
+    }
+  }
+  model_.touch(vm);
+  return true;
+}
+
+void Observer::absorb(const Host& host, const Outcome& outcome) {
+  if (outcome.has_migration() && outcome.result() < Outcome::VERIFIED) {
+    return absorb_end(host, outcome);
+  }
+  const Vm* vm = find(model_.vms(), outcome.vm());
+  if (vm == nullptr || observed(*vm).place.host != &host) return;
+  VmObserved& seen = observed(*vm);
+  model_.touch(*vm);
+  const bool answers = outcome.id() == vm->intent->verification && !outcome.id().empty();
+  if (answers && outcome.result() >= Outcome::VERIFIED) seen.verification = outcome;
+  if (outcome.result() != Outcome::DIED || outcome.generation() < seen.place.generation ||
+      std::ranges::count(seen.copies, &host, &Copy::host) > 0) {
+    return;
+  }
+  seen.death = host.name() + " says: " + outcome.reason();
+  seen.shut_down = outcome.shut_down();
+  if (seen.shut_down) {  // a host ends such a guest only once it has every page
+    if (outcome.generation() > seen.place.generation) seen.place.arrived_by.clear();
+    seen.place.generation = seen.whole_generation = outcome.generation();
+  }
+  seen.is_tracked |= vm->migrations->empty();
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,199 @@
+// What a host's report says of migrations.
+#include "core/fleet/observe/observer.h"
+
+namespace ferry::fleet {
+namespace {
+
+using wire::Outcome;
+
+constexpr Duration kSampleTime = 200ms;
+
+bool is_sound_side(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
+  return is_valid_name(spec.id()) && is_sound(spec.vm()) && is_valid_name(spec.source()) &&
+         is_valid_name(spec.destination()) && spec.source() != spec.destination() &&
+         (role == wire::SOURCE ? spec.source() : spec.destination()) == host.id;
+}
+
+bool is_same_move(const wire::MigrationSpec& a, const wire::MigrationSpec& b) {
+  return a.vm().vm() == b.vm().vm() && a.generation() == b.generation() &&
+         a.source() == b.source() && a.source_incarnation() == b.source_incarnation() &&
+         a.destination() == b.destination() &&
+         a.destination_incarnation() == b.destination_incarnation();
+}
+
+}  // namespace
+
+const Migration* Observer::find_migration(const Host& host, std::string_view id) const {
+  const Migration* own = host.migrations->find(id);
+  return own ? own : find(model_.migrations(), id);
+}
+
+// Whether to believe one end of a move. If not, it still gets a verdict on that move.
+bool Observer::admit(const Host& host, const wire::MigrationSpec& spec, wire::Role role,
+                     bool has_started) {
+  if (!is_sound_side(spec, role, host)) return false;
+  const Migration* known = find_migration(host, spec.id());
+  if (known && !is_same_move(known->spec, spec)) return refuse(host, spec.vm());
+  const Vm* vm = known ? *known->vm : find(model_.vms(), spec.vm().vm());
+  if (vm == nullptr) return known != nullptr;
+  if (believes(host, *vm)) return true;
+  // An honest host may still tell of a past move, or of an attempt that came to nothing.
+  const VmObserved& seen = observed(*vm);
+  const bool may_be_true = !seen.is_tracked || spec.generation() < seen.place.generation ||
+                           (!has_started && spec.generation() <= seen.whole_generation);
+  return may_be_true ? false : refuse(host, spec.vm());
+}
+
+// Puts an earlier leader's move on record, unless its guest has left it behind.
+const Migration* Observer::adopt(const Host& host, const wire::MigrationSpec& spec) {
+  if (const Migration* known = find_migration(host, spec.id())) return known;
+  const Vm& vm = model_.vms().at(spec.vm().vm());
+  const Place& place = observed(vm).place;
+  const bool brought_it =
+      spec.id() == place.arrived_by && spec.generation() + 1 == place.generation;
+  if (spec.generation() < place.generation && !brought_it) return nullptr;
+  if (!is_party(host, vm)) observed(vm).is_vouched_for = false;
+  return &add_migration(spec, /*has_guest=*/true);
+}
+
+void Observer::note_departure(const Migration& migration) {
+  const wire::MigrationSpec& spec = migration.spec;
+  note_started(**migration.vm, {migration.source, spec.source_incarnation(), spec.generation()});
+  observed(**migration.vm).note_whole(spec.generation());  // only a whole guest is moved
+}
+
+void Observer::note_arrival(const Migration& migration, bool is_whole) {
+  const wire::MigrationSpec& spec = migration.spec;
+  const Vm& vm = **migration.vm;
+  note_started(vm, {migration.destination, spec.destination_incarnation(), spec.generation() + 1, 0,
+                    spec.id()});
+  if (is_whole) observed(vm).note_whole(spec.generation() + 1);
+  observed(vm).is_vouched_for |= migration.intent->ours();
+  note_claims(vm);
+}
+
+void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
+  const wire::MigrationSpec& spec = report.spec();
+  const bool at_source = report.role() == wire::SOURCE;
+  const Migration* migration =
+      admit(host, spec, report.role(), report.committed()) ? adopt(host, spec) : nullptr;
+  // The verdict on this move may wait for the other host, whether or not the move is on record.
+  const Host* other = !migration
+                          ? find(model_.hosts(), at_source ? spec.destination() : spec.source())
+                      : at_source ? migration->destination
+                                  : migration->source;
+  if (auto* dead = other ? std::get_if<RememberedDead>(&observed(*other).liveness) : nullptr) {
+    dead->is_named = true;
+    model_.touch(*other);
+  }
+  if (migration == nullptr) return;
+
+  model_.touch(*migration);
+  MigrationObserved& seen = observed(*migration);
+  Progress& progress = migration->progress.value_;
+  (at_source ? seen.source : seen.destination).seen = true;
+  (at_source ? progress.source : progress.destination) = &report;
+  if (report.committed() && seen.committed_at == 0) {
+    seen.committed_at = model_.ask(*migration->destination);
+  }
+  if (*migration->vm == nullptr) return;
+  note_departure(*migration);
+  if (!at_source && report.committed()) note_arrival(*migration, report.state() == wire::FINISHING);
+  note_claims(**migration->vm);
+  note_figures(*migration, report);
+}
+
+// If the store has forgotten both a host and a guest, an outcome in that host's first report may be
+// the last trace of a loss. Any other of an unknown move is an old disk's, from long ago.
+void Observer::note_last_trace(const Host& host, const Outcome& outcome) {
+  const wire::MigrationSpec& spec = outcome.migration();
+  const std::string& id = spec.vm().vm();
+  if (observed(host).in_store || model_.vms().contains(id) || model_.deletions->contains(id) ||
+      find_migration(host, spec.id()) || !is_sound_side(spec, outcome.role(), host) ||
+      !introduce(host, spec.vm())) {
+    return;
+  }
+  note_departure(add_migration(spec, /*has_guest=*/true));
+  observed(host).may_have.insert(id);
+}
+
+void Observer::absorb_end(const Host& host, const Outcome& outcome) {
+  const wire::MigrationSpec& spec = outcome.migration();
+  const Outcome::Result result = outcome.result();
+  const bool has_started = result == Outcome::COMPLETED || result == Outcome::LOST;
+  const Migration* migration = find_migration(host, spec.id());
+  if (!admit(host, spec, outcome.role(), has_started) || migration == nullptr) return;
+  model_.touch(*migration);
+  MigrationObserved& seen = observed(*migration);
+  const bool at_source = outcome.role() == wire::SOURCE;
+  auto& side = at_source ? seen.source : seen.destination;
+  if (std::exchange(side.result, result) == result) return;
+  side.reason = outcome.reason();
+  if (!at_source && result == Outcome::ABORTED && seen.committed_at > 0) {
+    seen.refused_at = model_.ask(*migration->source);
+  }
+  if (outcome.has_last_report()) note_figures(*migration, outcome.last_report());
+  if (result == Outcome::LOST && !at_source) {
+    api::Migration& figures = migration->progress.value_.figures;
+    figures.set_pages_missing(outcome.pages_missing());
+    figures.mutable_missing_ranges()->Assign(outcome.missing_ranges().begin(),
+                                             outcome.missing_ranges().end());
+  }
+  if (*migration->vm == nullptr || result == Outcome::ABORTED) return;
+
+  VmObserved& guest = observed(**migration->vm);
+  if (result == Outcome::COMPLETED) {
+    note_arrival(*migration, /*is_whole=*/true);
+    // The orphan has reached its source after all, so its host's last report is out of date.
+    const Copy* latest = guest.latest_copy();
+    if (latest && latest->state == wire::GuestReport::ORPHANED) {
+      guest.place.learned_at = model_.ask(*guest.place.host);
+    }
+    return;
+  }
+  if (!at_source && (result == Outcome::LOST || outcome.last_report().committed())) {
+    note_arrival(*migration, /*is_whole=*/false);
+    // An orphan may have run again and moved on, but a guest that died has not.
+    guest.is_tracked |= result == Outcome::DIED && guest.place.arrived_by == migration->id;
+  }
+  guest.death = host.name() + " says: " + outcome.reason();
+}
+
+void Observer::note_figures(const Migration& migration, const wire::MigrationReport& report) {
+  Progress& progress = migration.progress.value_;
+  api::Migration& figures = progress.figures;
+  figures.set_epoch(std::max<uint32_t>(figures.epoch(), report.epoch()));
+  figures.set_pauses(std::max(figures.pauses(), report.pauses()));
+  figures.set_stale_frames(std::max<uint32_t>(figures.stale_frames(), report.stale_frames()));
+  // Once the guest has started only the destination knows the stall, and it may report that after
+  // the source has ended the move. Its latest figure is its best.
+  const double stall_s = static_cast<double>(report.stall_us()) / 1e6;
+  const bool knows_best = report.role() == wire::DESTINATION && report.committed();
+  figures.set_stall_s(knows_best ? stall_s : std::max(figures.stall_s(), stall_s));
+  if (*migration.vm == nullptr) return;
+
+  const bool from_destination = report.role() == wire::DESTINATION;
+  if (from_destination || !observed(*migration.destination).is_reachable()) {
+    figures.set_paused_for_s(static_cast<double>(report.paused_for_ms()) / 1e3);
+  }
+  if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
+  if (!from_destination) return;
+
+  const double bytes = to_bytes(report.data_pages_arrived());
+  if (bytes != figures.bytes_done()) progress.advanced_at = model_.now();
+  const Duration elapsed = model_.now() - progress.sampled_at;
+  if (progress.sampled_bytes == 0 || elapsed >= kSampleTime) {
+    if (progress.sampled_bytes > 0) {
+      progress.bytes_per_s = std::max(0.0, bytes - progress.sampled_bytes) / to_seconds(elapsed);
+    }
+    progress.sampled_at = model_.now();
+    progress.sampled_bytes = bytes;
+  }
+  figures.set_bytes_done(bytes);
+  figures.set_pages_missing(report.pages_missing());
+  figures.set_blocked_vcpus(report.blocked_vcpus());
+  figures.clear_page_map();
+  for (const char held : report.page_map()) figures.add_page_map(static_cast<uint8_t>(held));
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,184 @@
+// A cell's counts, and what needs attention in it.
+#include <fmt/format.h>
+
+#include "base/text.h"
+#include "core/fleet/status/concerns.h"
+#include "core/fleet/status/job_views.h"
+#include "core/fleet/status/routes.h"
+#include "core/fleet/status/views.h"
+
+namespace ferry::fleet {
+namespace {
+
+constexpr size_t kMostRacksNamed = 3;
+
+struct Outage {
+  std::vector<const Host*> silent;
+  std::vector<const Migration*> paused;
+};
+
+// A host that has failed its patch has a concern of its own, until an operator skips it.
+bool is_silent(const Host& host) {
+  const HostStatus& status = *host.status;
+  return status.state == api::unreachable && (status.missed || status.declared_dead) &&
+         !(status.out_for_failure && host.vms->empty());
+}
+
+std::map<std::string, Outage> outages_by_rack(const Model& model) {
+  std::map<std::string, Outage> racks;
+  for (const auto& [id, host] : model.hosts()) {
+    if (is_silent(host)) racks[host.rack()].silent.push_back(&host);
+  }
+  std::vector<const Migration*> paused;
+  std::map<std::string_view, int> pauses;
+  for (const Migration* move : model.totals->in_flight) {
+    if (move->status->state != api::Migration::paused) continue;
+    paused.push_back(move);
+    ++pauses[move->source->rack()], ++pauses[move->destination->rack()];
+  }
+  // A pause is put down to its silent end, or else to the end whose rack has more pauses.
+  const auto blame = [&](const Host* end) {
+    return std::pair(is_silent(*end), pauses[end->rack()]);
+  };
+  for (const Migration* move : paused) {
+    racks[std::ranges::max(move->source, move->destination, {}, blame)->rack()].paused.push_back(
+        move);
+  }
+  return racks;
+}
+
+// `where` is "rack r0", or "5 racks of cell a".
+void add_outage(const Model& model, const Outage& outage, const std::string& place,
+                const std::string& where, api::CellStatus& status) {
+  size_t unheard = 0;
+  for (const Host* host : outage.silent) unheard += host->vms->size();
+  const auto is_heard_there = [&](const auto& entry) {
+    return entry.second.rack() == place && entry.second.status->reachable;
+  };
+  const bool is_whole_rack =
+      where == "rack " + place && std::ranges::none_of(model.hosts(), is_heard_there);
+  const std::string who = is_whole_rack ? "Rack " + place + " is"
+                          : outage.silent.size() == 1
+                              ? "Host " + outage.silent[0]->name() + " is"
+                              : fmt::format("{} hosts in {} are", outage.silent.size(), where);
+  const std::string silence = fmt::format("{} silent, with {}", who, counted(unheard, "guest"));
+  if (outage.paused.empty()) {
+    for (const Host* host : outage.silent)
+      add_concern(status, api::Concern::hosts_silent, host->id, "", place).set_title(silence);
+    return;
+  }
+  double longest_s = 0;
+  for (const Migration* move : outage.paused)
+    longest_s = std::max(longest_s, view_of(model, *move).paused_for_s());
+  const std::string title =
+      fmt::format("{} paused at {}", counted(outage.paused.size(), "move"), where);
+  const std::string detail =
+      fmt::format("{}; the longest pause is {}",
+                  outage.silent.empty() ? "the controllers hear every host there" : silence,
+                  duration_text(longest_s));
+  for (const Migration* move : outage.paused)
+    add_concern(status, api::Concern::moves_paused, (*move->vm)->name(), detail, place)
+        .set_title(title);
+}
+
+// Silent hosts and paused moves, by the rack that they share, or for the whole cell if many do.
+void add_outages(const Model& model, api::CellStatus& status) {
+  const std::map<std::string, Outage> racks = outages_by_rack(model);
+  if (racks.size() <= kMostRacksNamed) {
+    for (const auto& [rack, outage] : racks)
+      add_outage(model, outage, rack, "rack " + rack, status);
+    return;
+  }
+  Outage all;
+  for (const auto& [rack, outage] : racks) {
+    std::ranges::copy(outage.silent, std::back_inserter(all.silent));
+    std::ranges::copy(outage.paused, std::back_inserter(all.paused));
+  }
+  add_outage(model, all, status.id(), fmt::format("{} racks of cell {}", racks.size(), status.id()),
+             status);
+}
+
+template <typename State>
+void write_counts(const std::map<State, uint32_t>& counts,
+                  google::protobuf::Map<std::string, uint32_t>& by_name) {
+  uint32_t total = 0;
+  for (const auto& [state, count] : counts) {
+    const auto* value = google::protobuf::GetEnumDescriptor<State>()->FindValueByNumber(state);
+    if (count > 0) by_name[value ? value->name() : ""] = count;
+    total += count;
+  }
+  by_name["total"] = total;
+}
+
+void add_concerns(const Host& host, api::CellStatus& status) {
+  if (host.is_on_fallback()) add_concern(status, api::Concern::hosts_on_fallback, host.id);
+  if (host.status->has_lied) add_concern(status, api::Concern::false_report, host.id);
+  if (host.status->state == api::quarantined)
+    add_concern(status, api::Concern::host_quarantined, host.id);
+  if (host.status->state == api::dead && !host.status->out_for_failure)
+    add_concern(status, api::Concern::host_dead, host.id);
+  if (const records::Host& record = host.intent->record;
+      host.status->out_for_failure && !record.skipped())
+    add_concern(status, api::Concern::host_failed, host.id,
+                host.name() + ": " + record.patch_failure());
+  if (!host.status->has_disobedient_guest) return;
+  for (const wire::GuestReport& image : host.report->guests()) {
+    if (!disobeys(image.condition())) continue;
+    add_concern(status, api::Concern::guest_disobeys, wire::name_of(image.spec()),
+                fmt::format("{} on {}: {}", wire::name_of(image.spec()), host.id,
+                            image.condition().reason()));
+  }
+}
+
+void add_concerns(const Migration& migration, api::CellStatus& status) {
+  const wire::MigrationReport* report = migration.freshest_report();
+  if (report == nullptr) return;
+  const wire::MigrationSpec& spec = migration.spec;
+  const auto add = [&](api::Concern::Kind kind, const std::string& cause) {
+    add_concern(status, kind, wire::name_of(spec.vm()),
+                spec.source() + " to " + spec.destination() + cause);
+  };
+  if (!is_stuck(*report)) {
+    if (report->fallback()) add(api::Concern::moves_on_fallback, "");
+    if (report->small_segments()) add(api::Concern::moves_on_small_segments, "");
+  } else if (report->state() != wire::PAUSED ||
+             (report->connects() && migration.source->status->reachable)) {
+    // A plain cut, or a silent source, is already listed as a pause.
+    add(api::Concern::moves_stuck, ": " + report->obstacle());
+  }
+}
+
+}  // namespace
+
+api::CellStatus status_of(const Model& model) {
+  api::CellStatus status;
+  status.set_id(model.leadership.cell.value);
+  status.set_term(model.leadership.term.value);
+  status.set_ready(model.cell->ready);
+  write_counts(model.totals->hosts, *status.mutable_hosts());
+  write_counts(model.totals->vms, *status.mutable_vms());
+  write_counts(model.totals->migrations, *status.mutable_migrations());
+  for (const auto& [id, host] : model.hosts()) add_concerns(host, status);
+  for (const Vm* vm : model.totals->troubled) {
+    const VmStatus& guest = *vm->status;
+    if (guest.state == api::Vm::lost)
+      add_concern(status, api::Concern::guest_lost, vm->name(), guest.recorded.reason);
+    if (guest.state == api::Vm::presumed_lost)
+      add_concern(status, api::Concern::guest_presumed_lost, vm->name(), guest.suspicion);
+    if (guest.state == api::Vm::conflict)
+      add_concern(status, api::Concern::guest_conflict, vm->name(), guest.recorded.reason);
+  }
+  add_outages(model, status);
+  add_job_concerns(model, status);
+  for (const Migration* migration : model.totals->in_flight) add_concerns(*migration, status);
+  for (const std::string& name : model.shared_names()) {
+    const Members<Vm>& named = model.vms_by_name().at(name);
+    for (const Vm* vm : named) {
+      add_concern(status, api::Concern::name_conflict, vm->id,
+                  fmt::format("{} guests are called {}", named.size(), name));
+    }
+  }
+  return status;
+}
+
+}  // namespace ferry::fleet

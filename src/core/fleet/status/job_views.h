@@ -1,0 +1,32 @@
+// What a job's view and the list of concerns say of its canary and its failures.
+#pragma once
+
+#include "core/fleet/model/model.h"
+
+namespace ferry::fleet {
+
+// Joins those that are not empty.
+std::string sentences(std::vector<std::string> parts);
+// Whether that cell's part of a job has no more to do.
+bool is_through(const api::Job& part);
+// Whether the host has failed in its job, and has been neither retried nor skipped.
+bool is_unresolved(const Host& host);
+Duration soak_left(const Model& model, const Job& job, const Host& host);
+// How long a roll must still watch the hosts that it has patched.
+Duration watch_left(const Model& model, const Job& job);
+
+// These are empty unless the job must halt: for its failed hosts, or for any reason.
+std::string why_too_many_failed(const Job& job);
+std::string why_halt(const Model& model, const Job& job);
+// What an operator must deal with before the job can be resumed; empty if there is nothing.
+std::string why_not_resumable(const Model& model, const Job& job);
+
+// "2 guests lost, 1 guest left sick"; empty if the job has harmed none.
+std::string describe_harm(const api::Job::Vms& guests);
+
+// For an unfinished job, whose view has its counts and its bytes already.
+void add_outlook(const Model& model, const Job& job, api::Job& view);
+
+void add_job_concerns(const Model& model, api::CellStatus& status);
+
+}  // namespace ferry::fleet

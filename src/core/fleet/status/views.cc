@@ -1,0 +1,275 @@
+#include "core/fleet/status/views.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "core/fleet/status/concerns.h"
+#include "core/fleet/status/job_views.h"
+#include "core/fleet/status/reconciler.h"
+#include "core/fleet/status/routes.h"
+
+namespace ferry::fleet {
+namespace {
+
+// Only the destination measures a migration, so the figures stand still while it can't be heard.
+double figures_age_s(const Model& model, const Migration& migration) {
+  const Host& destination = *migration.destination;
+  if (migration.status->ended() || destination.status->reachable) return 0;
+  const double since_start_s = model.unix_time() - migration.progress->figures.started_at();
+  if (destination.status->as_of == 0) return since_start_s;  // the figures are the store's
+  // Rounded up, since the last report was already of some age when it was read.
+  return std::min(since_start_s, std::ceil(to_seconds(model.silence(destination))));
+}
+
+// How long the guest may have waited beyond the stall that its destination has reported.
+double unmeasured_stall_s(const Model& model, const Migration& migration) {
+  if (migration.status->ended()) return 0;
+  if (!migration.status->committed && migration.source->status->reachable) return 0;
+  // Between the source's commit and the destination's start, the guest runs nowhere.
+  const Progress& progress = *migration.progress;
+  const bool started = progress.destination && progress.destination->committed();
+  return std::max(figures_age_s(model, migration), started ? 0 : progress.figures.paused_for_s());
+}
+
+void count_flights(const Model& model, const Job& job, api::Job& view) {
+  api::Job::Vms& vms = *view.mutable_vms();
+  for (const Migration* migration : model.totals->in_flight) {
+    if (model.job_of(*migration) != &job) continue;
+    const Progress& progress = *migration->progress;
+    const api::Migration& move = progress.figures;
+    const bool paused = migration->status->state == api::Migration::paused;
+    const double size =
+        move.bytes_total() > 0 ? move.bytes_total() : to_bytes(migration->spec.vm().pages());
+    vms.set_moving(vms.moving() + 1);
+    vms.set_paused(vms.paused() + paused);
+    view.set_bytes_total(view.bytes_total() + size);
+    view.set_bytes_done(view.bytes_done() + std::min(move.bytes_done(), size));
+    view.set_stall_s(view.stall_s() + move.stall_s());
+    view.set_stall_at_most_s(view.stall_at_most_s() + move.stall_s() +
+                             unmeasured_stall_s(model, *migration));
+    if (!paused && model.now() - progress.advanced_at < 2s) {
+      view.set_bytes_per_s(view.bytes_per_s() + progress.bytes_per_s);
+    }
+  }
+}
+
+// A job's guests are those on its hosts, and those that it has moved. One that it must move again
+// does not count as moved.
+void count_guests(const Model& model, const Job& job, api::Job::Vms& counts) {
+  const auto is_its_flight = [&](const Migration* move) { return model.job_of(*move) == &job; };
+  counts.set_moved(std::ranges::count_if(job.status->moved, [&](const Vm* vm) {
+    const HostStatus& host = *vm->host().status;
+    return vm->status->moving ? std::ranges::none_of(*vm->migrations, is_its_flight)
+                              : host.job != &job || host.waiting_guests == 0;
+  }));
+  counts.set_sick(std::ranges::count_if(model.totals->troubled, [&](const Vm* vm) {
+    return vm->status->is_sick() &&
+           (vm->host().status->job == &job || job.status->moved.find(vm->id));
+  }));
+}
+
+// While most of a cell's guests wait, it is quicker to walk the index of names than to sort them.
+std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
+  std::vector<const Vm*> guests;
+  const double waiting = job.status->waiting_guests;
+  if (static_cast<double>(page.limit) * static_cast<double>(model.vms().size()) <
+      waiting * waiting) {
+    const auto& names = model.vms_by_name();
+    for (auto entry = names.upper_bound(page.after);
+         entry != names.end() && guests.size() < page.limit; ++entry) {
+      std::ranges::copy_if(entry->second, std::back_inserter(guests), [&](const Vm* vm) {
+        const HostStatus& host = *vm->host().status;
+        return host.job == &job && host.waiting_guests > 0 && vm->status->can_be_planned();
+      });
+    }
+    return guests;
+  }
+  guests = waiting_guests(model, job);
+  std::erase_if(guests, [&](const Vm* vm) { return vm->name() <= page.after; });
+  if (guests.size() > page.limit) {
+    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
+    guests.resize(page.limit);
+  }
+  return guests;
+}
+
+std::string why_waiting(const Job& job, const Vm& vm) {
+  const api::Job& view = job.record->view();
+  if (view.state() != api::Job::running) return "its job is " + state_name(view);
+  if (!view.after_cell().empty())
+    return "its job waits for cell " + view.after_cell() + " to finish";
+  if (!job.record->gave_up().empty()) return "its job has given up, as " + job.record->gave_up();
+  if (job.watch.too_early) return "its job's window has yet to open";
+  if (!view.held().empty()) return "its job is held, as " + view.held();
+  return describe(vm.plan.wait, vm.plan.misfit);
+}
+
+void list_waiting(const Job& job, const std::vector<const Vm*>& guests, api::Job& view) {
+  for (const Vm* vm : guests) {
+    api::Waiting& waiting = *view.add_waiting();
+    waiting.set_vm(vm->name());
+    const std::string& failure = vm->attempts->last_failure;
+    waiting.set_host(vm->host().name());
+    waiting.set_fits_nowhere(cannot_fit(vm->plan.wait) || !job.record->gave_up().empty());
+    waiting.set_reason(fmt::format("{}{}{}", why_waiting(job, *vm),
+                                   failure.empty() ? "" : "; its last move failed: ", failure));
+  }
+}
+
+}  // namespace
+
+const wire::GuestCondition& condition_of(const Vm& vm) {
+  const wire::GuestReport* image = vm.host().image(vm.id, vm.status->recorded.generation);
+  return image ? image->condition() : wire::GuestCondition::default_instance();
+}
+
+std::vector<const Vm*> waiting_guests(const Model& model, const Job& job) {
+  std::vector<const Vm*> guests;
+  const Vm* migrant = find(model.vms(), job.record->vm());
+  if (migrant && migrant->status->can_be_planned() &&
+      migrant->status->recorded.generation == job.record->generation()) {
+    guests.push_back(migrant);
+  }
+  for (const Host* host : job.status->hosts) {
+    if (host->status->waiting_guests == 0) continue;
+    std::ranges::copy_if(*host->vms, std::back_inserter(guests),
+                         [](const Vm* vm) { return vm->status->can_be_planned(); });
+  }
+  return guests;
+}
+
+api::Host view_of(const Model& model, const Host& host) {
+  const HostStatus& status = *host.status;
+  const Job* job = find(model.jobs(), host.intent->record.job());
+  api::Host view;
+  view.set_id(host.name());
+  view.set_rack(host.rack());
+  view.set_cell(model.leadership.cell.value);
+  view.set_state(*status.state);
+  view.set_reachable(status.reachable);
+  view.set_safe_to_reboot(status.safe_to_reboot);
+  view.set_patched(job && job->is(api::JobRequest::rolling) && host.phase() == Phase::DONE);
+  view.set_patch_level(host.report->patch_level());
+  view.set_hypervisor(describe(host.report->hypervisor()));
+  *view.mutable_labels() = host.report->labels();
+  view.set_incarnation(status.recorded.incarnation);
+  view.set_address(host.report->address());
+  view.set_fallback_address(host.report->fallback_address());
+  view.set_over_fallback(host.is_on_fallback());
+  view.set_memory_mib(to_mib(status.recorded.memory_pages));
+  view.set_used_mib(to_mib(status.used_pages));
+  view.set_vms(host.report->guests_size());
+  view.set_migrations_out(std::ranges::count(*host.migrations, &host, &Migration::source));
+  view.set_migrations_in(host.migrations->size() - view.migrations_out());
+  view.set_reason(Judge(model).explain(host));
+  return view;
+}
+
+api::Vm view_of(const Model& model, const Vm& vm) {
+  const VmStatus& status = *vm.status;
+  const wire::VmSpec& spec = *vm.spec;
+  const wire::GuestCondition& condition = condition_of(vm);
+  api::Vm view;
+  view.set_id(vm.name());
+  view.set_uid(spec.vm());
+  view.set_name_conflict(model.shared_names().contains(vm.name()));
+  for (const auto& [host, generation] : status.recorded.claims) {
+    api::Vm::Claim& claim = *view.add_claims();
+    claim.set_host(host);
+    claim.set_generation(generation);
+  }
+  view.set_cell(model.leadership.cell.value);
+  view.set_host(vm.host().name());
+  view.set_state(*status.state);
+  view.set_generation(status.recorded.generation);
+  view.set_memory_mib(to_mib(spec.pages()));
+  view.set_vcpus(spec.vcpus());
+  view.set_priority(spec.priority());
+  view.set_anti_affinity(spec.anti_affinity());
+  *view.mutable_labels() = spec.labels();
+  view.set_host_selector(spec.host_selector());
+  const Treatment& treatment = *vm.treatment;
+  view.set_policy(treatment.policy.name());
+  for (const Treatment::Group& group : treatment.groups) view.add_budgets(group.name);
+  view.set_reboots(condition.reboots());
+  view.set_suspended(condition.suspended());
+  if (spec.has_machine()) *view.mutable_machine() = spec.machine();
+  for (const Migration* migration : *vm.migrations) {
+    if (migration->status->in_flight() == status.moving) view.set_migration(migration->spec.id());
+  }
+  view.set_reason(!status.suspicion.empty()         ? status.suspicion
+                  : !status.recorded.reason.empty() ? status.recorded.reason
+                                                    : condition.reason());
+  if (!status.verification.id.empty()) {
+    view.mutable_verification()->set_result(status.verification.result);
+    view.mutable_verification()->set_reason(status.verification.reason);
+  }
+  return view;
+}
+
+api::Migration view_of(const Model& model, const Migration& migration, bool in_full) {
+  const MigrationStatus& status = *migration.status;
+  api::Migration view = summary_of(model, migration);
+  view.set_source_rack(migration.source->rack());
+  view.set_destination_rack(migration.destination->rack());
+  const wire::MigrationReport* destination = migration.progress->destination;
+  view.set_bandwidth_mbit(destination ? destination->bandwidth_mbit()
+                                      : migration.spec.bandwidth_mbit());
+  view.set_figures_age_s(figures_age_s(model, migration));
+  view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(model, migration));
+  view.set_blocked_vcpus(view.blocked_vcpus());
+  if (view.figures_age_s() > 0) view.clear_blocked_vcpus();
+  if (!status.ended()) {
+    if (const auto* report = migration.freshest_report()) {
+      view.set_network(report->fallback() ? api::Migration::fallback : api::Migration::main);
+      view.set_small_segments(report->small_segments());
+      if (is_stuck(*report))
+        view.set_stuck_for_s(static_cast<double>(report->stuck_for_ms()) / 1e3);
+      if (is_stuck(*report)) view.set_likely_cause(report->obstacle());
+    }
+    view.set_presumed_lost(!(*migration.vm)->status->suspicion.empty());
+    if (migration.source->status->missed && migration.destination->status->missed) {
+      const Duration unheard =
+          std::min(model.silence(*migration.source), model.silence(*migration.destination));
+      view.set_reason("neither host can be heard");
+      if (status.committed) view.set_paused_for_s(view.paused_for_s() + to_seconds(unheard));
+    } else if (migration.intent->awaits_approval) {
+      view.set_reason("waiting for the command that runs before each move");
+    } else if (!status.committed && !migration.intent->released && migration.intent->ours()) {
+      view.set_reason("prepared ahead, to go when its links are free");
+    }
+  }
+  if (!in_full) {
+    view.clear_page_map();
+    view.clear_missing_ranges();
+  }
+  return view;
+}
+
+api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
+  api::Job view = job.record->view();
+  if (waiting.limit == 0) view.clear_waiting();
+  view.set_stall_at_most_s(view.stall_s());
+  if (!job.active()) return view;
+  if (waiting.limit > 0) list_waiting(job, page_of_waiting(model, job, waiting), view);
+
+  view.set_bytes_total(view.bytes_done() + to_bytes(job.status->waiting_pages));
+  count_flights(model, job, view);
+  api::Job::Vms& vms = *view.mutable_vms();
+  count_guests(model, job, vms);
+  vms.set_waiting(job.status->waiting_guests);
+  if (job.is(api::JobRequest::migrate)) {
+    for (const Vm* vm : waiting_guests(model, job)) {
+      vms.set_waiting(1);
+      view.set_bytes_total(view.bytes_total() + to_bytes(vm->spec->pages()));
+    }
+  }
+  vms.set_total(vms.waiting() + vms.moving() + vms.moved() + vms.lost());
+  view.mutable_hosts()->set_total(job.status->hosts.size());
+  view.mutable_hosts()->set_done(job.status->hosts_done);
+  add_outlook(model, job, view);
+  return view;
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,24 @@
+// The API's picture of the status.
+#pragma once
+
+#include <vector>
+
+#include "core/fleet/model/model.h"
+#include "core/fleet/query.h"
+
+namespace ferry::fleet {
+
+// What the guest's host reports of the guest's process.
+const wire::GuestCondition& condition_of(const Vm& vm);
+
+// Lists leave out what is long, which `in_full` and `waiting` ask for.
+api::Host view_of(const Model& model, const Host& host);
+api::Vm view_of(const Model& model, const Vm& vm);
+api::Migration view_of(const Model& model, const Migration& migration, bool in_full = false);
+api::Job view_of(const Model& model, const Job& job, const Query& waiting = {.limit = 0});
+api::CellStatus status_of(const Model& model);  // cell_status.cc
+
+// The guests that a job has yet to start moving.
+std::vector<const Vm*> waiting_guests(const Model& model, const Job& job);
+
+}  // namespace ferry::fleet

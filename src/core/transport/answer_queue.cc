@@ -1,0 +1,59 @@
+#include "core/transport/answer_queue.h"
+
+#include <algorithm>
+
+namespace ferry::transport {
+namespace {
+
+// What is on its way may amount to this much of the ration, or to one answer.
+constexpr Duration kInFlight = 4ms;
+// However low the rate, and even if no receipt comes, every sender has a turn in this time.
+constexpr Duration kLongestCycle = 4s;
+constexpr Duration kLongestTurn = 1s;
+
+}  // namespace
+
+std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double rate,
+                                     uint32_t senders, Time now) {
+  const Duration longest_turn = std::min(kLongestTurn, kLongestCycle / senders);
+  std::erase_if(waiting_, [&](const Entry& one) { return one.until < now; });
+  std::erase_if(on_the_way_, [&](const Entry& one) { return one.until <= now; });
+  auto place = std::ranges::find(waiting_, sender, &Entry::sender);
+  if (place == waiting_.end()) place = waiting_.emplace(place);
+  *place = {sender, answer, now + 4 * kAskInterval};
+
+  uint64_t in_flight = 0;
+  for (const Entry& one : on_the_way_) in_flight += one.answer.bytes;
+  const bool has_room = in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <=
+                                              rate * to_seconds(kInFlight);
+  if (first() != sender || !has_room) return now + kAskInterval;
+  const Duration gap = from_seconds(static_cast<double>(sent_bytes_) / rate);
+  const Time due = sent_at_ + std::min(gap, longest_turn);
+  if (now < due) return std::min(due, now + kAskInterval);
+
+  waiting_.erase(place);
+  on_the_way_.push_back({sender, answer, now + longest_turn});
+  sent_at_ = now;
+  sent_bytes_ = answer.bytes;
+  return std::nullopt;
+}
+
+void AnswerQueue::on_receipt(Sender sender, uint64_t fetch) {
+  std::erase_if(on_the_way_, [&](const Entry& one) {
+    return one.sender == sender && one.answer.fetch == fetch;
+  });
+}
+
+void AnswerQueue::remove(Sender sender) {
+  for (auto* entries : {&waiting_, &on_the_way_}) {
+    std::erase_if(*entries, [&](const Entry& one) { return one.sender == sender; });
+  }
+}
+
+AnswerQueue::Sender AnswerQueue::first() const {
+  const auto found =
+      std::ranges::min_element(waiting_, {}, [](const Entry& one) { return one.answer.rank; });
+  return found == waiting_.end() ? nullptr : found->sender;
+}
+
+}  // namespace ferry::transport

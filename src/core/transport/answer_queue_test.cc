@@ -1,0 +1,78 @@
+#include "core/transport/answer_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace ferry::transport {
+namespace {
+
+constexpr Time kStart{1000s};
+
+// One host's migrations, which ask as often as they must.
+class AnswerQueueTest : public ::testing::Test {
+ protected:
+  struct Sender {
+    std::optional<Time> rank;  // while it has an answer to send
+    std::vector<Time> sent_at;
+  };
+
+  void run(Duration duration, double rate, bool receipts) {
+    for (const Time end = now + duration; now < end; now += 1ms) {
+      for (Sender& sender : senders) {
+        if (!sender.rank) continue;
+        if (queue.ask(&sender, {*sender.rank, 0, kPageBytes}, rate, senders.size(), now)) continue;
+        sender.sent_at.push_back(now);
+        sender.rank = now;
+        if (receipts) queue.on_receipt(&sender, 0);
+      }
+    }
+  }
+
+  size_t sent() const {
+    size_t count = 0;
+    for (const Sender& sender : senders) count += sender.sent_at.size();
+    return count;
+  }
+
+  void SetUp() override {
+    for (Sender& sender : senders) sender.rank = now;
+  }
+
+  Time now = kStart;
+  AnswerQueue queue;
+  std::array<Sender, 10> senders;
+};
+
+TEST_F(AnswerQueueTest, AnswersAreSpacedAtTheRateAndSharedEqually) {
+  run(10s, 100 * kPageBytes, true);
+  for (const Sender& sender : senders) EXPECT_NEAR(sender.sent_at.size(), 100, 2);
+}
+
+TEST_F(AnswerQueueTest, NothingIsAddedWhileAnAnswerIsOnItsWay) {
+  run(300ms, 100 * kPageBytes, false);
+  EXPECT_EQ(sent(), 1);
+}
+
+TEST_F(AnswerQueueTest, NobodyWaitsLongWhateverTheRateAndWithNoReceipts) {
+  run(4s, 1, false);
+  for (const Sender& sender : senders) EXPECT_EQ(sender.sent_at.size(), 1);
+}
+
+TEST_F(AnswerQueueTest, TheEarliestRankGoesFirst) {
+  run(5ms, 100 * kPageBytes, true);
+  senders.back().rank = kStart - 1s;
+  run(10ms, 100 * kPageBytes, true);
+  EXPECT_EQ(sent(), 2);
+  EXPECT_EQ(senders.back().sent_at.size(), 1);
+}
+
+TEST_F(AnswerQueueTest, ASenderThatStopsAskingHoldsNobodyUp) {
+  run(5ms, 100 * kPageBytes, true);
+  senders[1].rank.reset();
+  run(1s, 100 * kPageBytes, true);
+  EXPECT_GT(sent(), 90);
+}
+
+}  // namespace
+}  // namespace ferry::transport

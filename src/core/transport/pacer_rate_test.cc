@@ -1,0 +1,163 @@
+// The pacer's rate alone, against a link with no memory: a queue shows whenever the pacer is the
+// faster. These reach slower links than the model in pacer_test.cc does.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+#include <random>
+
+#include "core/transport/pacer.h"
+
+namespace ferry::transport {
+namespace {
+
+constexpr uint64_t kFetchBytes = 4 * kPageBytes;
+constexpr Duration kLeastRoundTrip = 100us;
+
+// A host with one migration that sends, and some that don't.
+struct Host {
+  explicit Host(size_t others = 0) {
+    while (others-- > 0) idle.emplace_back(budget, "elsewhere");
+    pacer.start(now);
+  }
+
+  // Answers as fast as the pacer and the link allow.
+  void run(Duration duration, double link_rate) {
+    for (const Time end = now + duration; now < end;) {
+      now += from_seconds(kFetchBytes / std::min(rate(), link_rate));
+      answer(rate() > link_rate ? 5ms : 0ms);
+    }
+  }
+
+  void answer(Duration queue, Duration least = kLeastRoundTrip, bool lost = false) {
+    pacer.on_sample(1,
+                    {.delivered_bytes = kFetchBytes,
+                     .lost_bytes = lost ? kFetchBytes : 0,
+                     .round_trip = least + queue,
+                     .least_round_trip = least},
+                    now);
+  }
+
+  double rate() const { return static_cast<double>(pacer.lane_rate(1)); }
+
+  Time now{1000s};
+  Budget budget;
+  std::deque<Pacer> idle;
+  Pacer pacer{budget, "destination"};
+};
+
+TEST(PacerRate, AStallTooShortForAPauseIsNotTakenForASlowLink) {
+  Host host;
+  host.run(1s, 25e6);
+  host.now += 400ms;
+  for (Duration queue = 50ms; queue > 1ms; queue = queue * 3 / 4) {  // TCP's average fades
+    host.answer(queue);
+    host.now += 650us;
+  }
+  host.run(200ms, 25e6);
+  EXPECT_GT(host.rate(), 12e6);
+}
+
+TEST(PacerRate, ALinkThatStaysSlowIsBelieved) {
+  Host host;
+  host.run(1s, 25e6);
+  host.run(3s, 200e3);
+  EXPECT_LT(host.rate(), 400e3);
+}
+
+TEST(PacerRate, ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain) {
+  Host host;
+  host.run(3s, 200e3);
+  for (const Time end = host.now + 20s; host.now < end;) {
+    host.now += from_seconds(2 * kFetchBytes / std::min(host.rate(), 25e6));
+    host.answer(0ms);
+    host.answer(0ms);
+  }
+  EXPECT_GT(host.rate(), 12e6);
+}
+
+TEST(PacerRate, ALatecomerThatHasNeverSeenTheQueueEmptyBacksOffOnLoss) {
+  Host host;
+  for (const Time end = host.now + 1s; host.now < end;) {
+    host.now += from_seconds(kFetchBytes / std::min(host.rate(), 1e6));
+    host.answer(0ms, 5ms, host.rate() > 1e6);
+  }
+  EXPECT_LT(host.rate(), 2e6);
+}
+
+TEST(PacerRate, ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes) {
+  for (const size_t others : {0, 9}) {
+    Host host(others);
+    const auto meet_a_queue = [&](Duration duration) {
+      for (const Time end = host.now + duration; host.now < end;) {
+        host.now += from_seconds(kFetchBytes / 1.5e6);
+        host.answer(5ms);
+      }
+    };
+    const auto competes = [&] { return host.pacer.lanes(2) == 2; };
+    host.run(20s, 1.5e6);
+    meet_a_queue(300ms);
+    EXPECT_FALSE(competes()) << others;
+    meet_a_queue(2s);
+    EXPECT_TRUE(competes()) << others;
+  }
+}
+
+TEST(PacerRate, AFlowAtTheLowestRateClimbsBackBehindItsNeighboursQueue) {
+  Host host;
+  host.run(30s, 105e3);
+  for (const Time end = host.now + 8s; host.now < end;) {
+    host.now += from_seconds(kFetchBytes / std::min(host.rate(), 25e6));
+    host.answer(1ms);
+  }
+  EXPECT_GT(host.rate(), 2e6);
+}
+
+// Hosts that are short of CPU acknowledge late. A slow flow has too few rounds in a second to learn
+// to tolerate that.
+TEST(PacerRate, AFlowAtTheLowestRateClimbsThoughEveryAcknowledgementIsLate) {
+  Host host;
+  host.run(30s, 105e3);
+  std::mt19937 random(1);
+  for (const Time end = host.now + 3s; host.now < end;) {
+    host.now += from_seconds(kFetchBytes / std::min(host.rate(), 25e6));
+    host.answer(3ms + 1us * (random() % 4000));
+  }
+  EXPECT_GT(host.rate(), 500e3);
+}
+
+// BBR keeps such a queue, with no loss. It dips often enough to make yielding seem to work, unless
+// TCP's average hides the dips.
+TEST(PacerRate, DoesNotStarveBehindAQueueThatDipsButNeverEmpties) {
+  for (const bool dips_show : {false, true}) {
+    Host host;
+    host.run(1s, 100e6);
+    for (const Time end = host.now + 3s; host.now < end;) {
+      host.now += from_seconds(kFetchBytes / std::min(host.rate(), 100e6));
+      const Duration queue = host.now.time_since_epoch() % 12ms < 6ms ? 600us : 2ms;
+      host.answer(dips_show ? queue : 1400us);
+    }
+    EXPECT_GT(host.rate(), 30e6) << dips_show;
+  }
+}
+
+TEST(PacerRate, ClimbsBackWhateverHappenedBefore) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const auto between = [&](double least, double most) {
+      return least * std::pow(most / least, std::uniform_real_distribution<>()(random));
+    };
+    Host host(random() % 20);
+    for (int mishap = 0; mishap < 8; ++mishap) {
+      host.run(from_seconds(between(0.001, 1)), between(50e3, 100e6));
+      host.now += from_seconds(between(0.001, 1.4));
+      host.answer(from_seconds(between(0.0001, 0.2)));
+      if (random() % 4 == 0) host.pacer.start(host.now);
+    }
+    host.run(10s, 25e6);
+    EXPECT_GT(host.rate(), 12e6) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::transport

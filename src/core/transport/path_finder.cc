@@ -1,0 +1,313 @@
+#include "core/transport/path_finder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/check.h"
+#include "core/transport/pinger.h"
+
+namespace ferry::transport {
+namespace {
+
+// How long a ping may go unanswered: see patience().
+constexpr Duration kLeastPatience = 20ms;
+constexpr Duration kMostPatience = 1s;
+// On a full link, TCP may need a few timeouts to get one packet through.
+constexpr Duration kLeastWaitBesideBulk = 400ms;
+constexpr int kPatientRoundTrips = 8;
+constexpr Duration kWaitHalfLife = 5s;
+// Once the channel has beaten this many probes of its own path, the path is taken to be slow and
+// not broken. That holds until it has been calm, or has carried no page, for a while. A probe that
+// was as silent as the channel shows an outage, and does not count.
+constexpr uint32_t kMostLostProbes = 2;
+constexpr Duration kCalm = 5s;
+constexpr Duration kNoProgress = 3s;
+// A worse path costs more than a new port does, so a short hiccup must not lead there.
+constexpr Duration kLeastWaitForWorsePath = 100ms;
+// A connection that has been open this long without proving itself has stalled.
+constexpr Duration kStall = 500ms;
+constexpr int kTrialRoundTrips = 4;
+// A probe that has connected gets this long for each step, and twice as long after each timeout.
+constexpr Duration kProbeTimeout = 1500ms;
+constexpr uint32_t kMostTimeoutDoublings = 2;
+constexpr Duration kRetryAfterFailure = 500ms;
+// A better path is steady once every ping has been answered promptly for this long. Each return
+// doubles that time, so that a link that flaps is soon left alone.
+constexpr Duration kSteadyTime = 2s;
+constexpr uint32_t kMostSteadyDoublings = 4;
+constexpr Duration kReturnsForgottenAfter = 120s;
+constexpr Duration kSteadyPingInterval = 400ms;
+
+}  // namespace
+
+void PathFinder::set_addresses(const std::string& main, const std::string& fallback) {
+  const std::array<std::string, 2> before = std::exchange(addresses_, {main, fallback});
+  for (Candidate& candidate : candidates_) {
+    if (before[candidate.path.fallback] != addresses_[candidate.path.fallback]) drop(candidate);
+  }
+}
+
+// A source that has lost its second address is dialled at its first.
+Endpoint PathFinder::endpoint(Path path) const {
+  return {addresses_[path.fallback && !addresses_[1].empty()], path.small_segments};
+}
+
+void PathFinder::on_asked(Time now) {
+  if (asked_at_) return;
+  asked_at_ = now;
+  remember_wait(0ns, now);
+  if (now - troubled_at_ > kCalm) lost_probes_ = 0;
+}
+
+void PathFinder::on_heard(uint32_t lane, Time now) {
+  if (lane != kUrgentLane) {
+    bulk_heard_at_ = now;
+    return;
+  }
+  if (const auto since = std::exchange(connected_at_, std::nullopt)) {
+    is_prompt_ = now - *since < kLeastPatience;
+  }
+  if (!asked_at_) return;
+  if (now - *asked_at_ >= kLeastPatience) is_prompt_ = false;
+  for (const Candidate& rival : candidates_) lost_probes_ += rival.probe && rival.path == path_;
+  remember_wait(now - *asked_at_, now);
+  on_dial_done();
+}
+
+void PathFinder::on_dial_connected(Time now) {
+  connected_at_ = now;
+  is_prompt_ = false;
+  if (!path_.small_segments && !stalled_since_[path_.fallback]) {
+    stalled_since_[path_.fallback] = now;
+  }
+}
+
+void PathFinder::on_dial_failed() {
+  if (!path_.small_segments) stalled_since_[path_.fallback].reset();
+}
+
+void PathFinder::on_dial_done() {
+  asked_at_.reset();
+  if (!path_.small_segments) stalled_since_[path_.fallback].reset();
+}
+
+void PathFinder::remember_wait(Duration wait, Time now) {
+  const double kept = std::exp2(-to_seconds(now - longest_wait_at_) / to_seconds(kWaitHalfLife));
+  longest_wait_ = std::clamp(from_seconds(to_seconds(longest_wait_) * kept),
+                             std::min(wait, kMostPatience), kMostPatience);
+  longest_wait_at_ = now;
+}
+
+// Every resume brings a ration, as a precaution. On an overloaded link a handshake waits in a queue
+// or loses packets, so a channel that has been prompt from its start may still try a new port. That
+// is too little to blame the packets' size on, since small ones do pass a full queue more often.
+bool PathFinder::is_congested(Path path) const {
+  return channel_.congested && !(is_prompt_ && path == path_);
+}
+
+// This is what keeps a slow link from causing a storm of probes. It is twice the longest recent
+// wait that ended by itself, and each replaced channel doubles it too. Congestion is a
+// reason to spare the present network a probe, and no reason to stay on it.
+Duration PathFinder::patience(Path path) const {
+  if (is_congested(path) && path.fallback == path_.fallback) return kMostPatience;
+  const Duration usual =
+      std::max({kLeastPatience, kPatientRoundTrips * channel_.round_trip, 2 * longest_wait_});
+  return std::min(usual, kMostPatience);
+}
+
+Time PathFinder::all_silent_since() const { return std::max(*asked_at_, bulk_heard_at_); }
+
+// While bulk lanes deliver, the network is up, and the urgent lane has most likely only lost
+// packets.
+Time PathFinder::overdue_at(Path path) const {
+  if (!asked_at_) return Time::max();
+  return std::min(all_silent_since() + patience(path),
+                  *asked_at_ + std::clamp(4 * patience(path), kLeastWaitBesideBulk, kMostPatience));
+}
+
+bool PathFinder::stalls(Time now) const {
+  const std::optional<Time>& since = stalled_since_[path_.fallback];
+  return since && now >= *since + kStall;
+}
+
+// From when the present network may be given the load of a new probe.
+Time PathFinder::doubted_at(Path path) const {
+  const bool is_slow = is_congested(path) || lost_probes_ >= kMostLostProbes;
+  return is_slow ? progress_at_ + kNoProgress : Time::min();
+}
+
+// From when a path should have a probe, as things stand.
+Time PathFinder::wanted_at(Path path) const {
+  if (path.fallback && addresses_[1].empty()) return Time::max();
+  if (path == path_)
+    return channel_.has_lane ? std::max(overdue_at(path), doubted_at(path)) : Time::max();
+  Time at = Time::min();
+  if (path.small_segments) {
+    const std::optional<Time>& stalled = stalled_since_[path.fallback];
+    at = stalled ? std::max(*stalled + kStall, doubted_at(path)) : Time::max();
+    if (path.fallback == path_.fallback) at = std::max(at, progress_at_ + kStall);
+  }
+  if (path < path_) return at;
+  if (!asked_at_) return Time::max();
+  // If a new connection has opened on the present network, that gets its chance first.
+  if (const auto& opened = stalled_since_[path_.fallback]) at = std::max(at, *opened + kStall);
+  const bool no_hurry = !channel_.guest_at_stake && path.fallback != path_.fallback;
+  const Duration wait = no_hurry
+                            ? 2 * kMostPatience
+                            : std::clamp(2 * patience(path), kLeastWaitForWorsePath, kMostPatience);
+  return std::max(at, all_silent_since() + wait);
+}
+
+// Only a pong that is newer than the channel's silence shows that the probe does better.
+Time PathFinder::next_ping_at(const Candidate& candidate) const {
+  const Probe& probe = *candidate.probe;
+  if (probe.waiting_since || !probe.proved_at) return Time::max();
+  const bool outdated = asked_at_ && *probe.proved_at < *asked_at_;
+  return std::min(*probe.proved_at + kSteadyPingInterval,
+                  outdated ? overdue_at(candidate.path) : Time::max());
+}
+
+Time PathFinder::timeout_at(const Candidate& candidate) const {
+  const std::optional<Time>& since = candidate.probe->waiting_since;
+  if (!since) return Time::max();
+  return *since + kProbeTimeout * (1 << std::min(candidate.timeouts, kMostTimeoutDoublings));
+}
+
+PathFinder::Effects PathFinder::poll(const Channel& channel, Time now) {
+  channel_ = channel;
+  if (asked_at_ && now - *asked_at_ >= kLeastPatience) troubled_at_ = now;
+  for (Candidate& candidate : candidates_) {
+    const Time wanted = wanted_at(candidate.path);
+    // Patience may grow while a probe is under way, which is no reason to waste its handshake.
+    if (wanted == Time::max()) drop(candidate);
+    if (candidate.probe && now >= timeout_at(candidate)) {
+      ++candidate.timeouts;
+      drop(candidate);
+    }
+    if (candidate.probe) {
+      if (now >= next_ping_at(candidate)) ping(*candidate.probe, now);
+    } else if (now >= std::max(wanted, candidate.retry_at)) {
+      candidate.probe = Probe{.id = LaneId::probe(++probes_)};
+      effects_.emplace_back(DialProbe{candidate.probe->id, endpoint(candidate.path)});
+    }
+  }
+  return std::exchange(effects_, {});
+}
+
+std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
+  const Duration steady_time = kSteadyTime * (1 << std::min(returns_, kMostSteadyDoublings));
+  for (const auto& [path, probe, retry_at, timeouts] : candidates_) {
+    if (!probe || !probe->proved_at || probe->waiting_since) continue;
+    const Time due = path > path_ ? wanted_at(path) : overdue_at(path);
+    if (now >= std::max(due, probe->trusted_at) && *probe->proved_at >= *asked_at_) {
+      return Choice{probe->id, path, false, probe->padding};
+    }
+    const bool clears_size = channel_.is_barred && path.fallback == path_.fallback;
+    if (path < path_ && (clears_size || *probe->proved_at - probe->steady_since >= steady_time)) {
+      return Choice{probe->id, path, true, probe->padding};
+    }
+  }
+  return std::nullopt;
+}
+
+void PathFinder::take(const Choice& choice, Time now) {
+  Candidate* chosen = find(choice.probe);
+  FERRY_CHECK(chosen != nullptr && chosen->probe->proved_at);
+  chosen->probe.reset();
+  if (choice.path == path_) remember_wait(patience(path_), now);
+  if (choice.path != path_) lost_probes_ = 0;
+  connected_at_.reset();
+  is_prompt_ = false;
+  if (choice.path < path_) {
+    ++returns_;
+    returned_at_ = now;
+  } else if (now - returned_at_ > kReturnsForgottenAfter) {
+    returns_ = 0;
+  }
+  path_ = choice.path;
+  asked_at_.reset();
+}
+
+Time PathFinder::deadline(Time now) const {
+  Time first = Time::max();
+  const auto consider = [&](Time time) { first = time > now ? std::min(first, time) : first; };
+  for (const Candidate& candidate : candidates_) {
+    consider(std::max(wanted_at(candidate.path), candidate.retry_at));
+    if (!candidate.probe) continue;
+    consider(timeout_at(candidate));
+    consider(next_ping_at(candidate));
+    consider(candidate.probe->trusted_at);
+    consider(overdue_at(candidate.path));
+  }
+  return first;
+}
+
+bool PathFinder::wants(LaneId probe) const {
+  return std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+    return candidate.probe && candidate.probe->id == probe;
+  });
+}
+
+PathFinder::Candidate* PathFinder::find(LaneId probe) {
+  for (Candidate& candidate : candidates_) {
+    if (candidate.probe && candidate.probe->id == probe) return &candidate;
+  }
+  return nullptr;
+}
+
+void PathFinder::on_probe_connected(LaneId id, Time now) {
+  Candidate* candidate = find(id);
+  if (candidate == nullptr || candidate->probe->connected_at) return;
+  candidate->probe->connected_at = candidate->probe->waiting_since = now;
+  std::optional<Time>& stalled = stalled_since_[candidate->path.fallback];
+  if (!candidate->path.small_segments && !stalled) stalled = now;
+}
+
+void PathFinder::on_probe_up(LaneId id, Time now, size_t padding) {
+  on_probe_connected(id, now);
+  Candidate* candidate = find(id);
+  if (candidate == nullptr) return;
+  candidate->probe->padding = padding;
+  ping(*candidate->probe, now);
+}
+
+void PathFinder::on_probe_frame(LaneId id, const wire::LaneMessage& message, Time now) {
+  Candidate* candidate = find(id);
+  if (candidate == nullptr) return;
+  Probe& probe = *candidate->probe;
+  if (!probe.waiting_since || message.pong().padding().size() < probe.padding) {
+    return on_probe_failed(id, now);
+  }
+  const Duration took = now - *std::exchange(probe.waiting_since, std::nullopt);
+  if (!probe.proved_at || took > kSteadyPingInterval) probe.steady_since = now;
+  if (!probe.proved_at) {
+    // The channel gets a few more round trips, in case both were held up by the same thing. Size is
+    // blamed only if a full-sized connection can't do in several times as long what this one did.
+    const bool blames_size = candidate->path.small_segments && candidate->path != path_;
+    probe.trusted_at = now + kTrialRoundTrips * (blames_size ? now - *probe.connected_at : took);
+  }
+  probe.proved_at = now;
+  candidate->timeouts = 0;
+  if (!candidate->path.small_segments) stalled_since_[candidate->path.fallback].reset();
+}
+
+void PathFinder::on_probe_failed(LaneId id, Time now) {
+  Candidate* candidate = find(id);
+  if (candidate == nullptr) return;
+  if (!candidate->path.small_segments) stalled_since_[candidate->path.fallback].reset();
+  candidate->retry_at = now + kRetryAfterFailure;
+  drop(*candidate);
+}
+
+void PathFinder::ping(Probe& probe, Time now) {
+  probe.waiting_since = now;
+  effects_.emplace_back(PingProbe{probe.id, padded_ping(now, probe.padding)});
+}
+
+void PathFinder::drop(Candidate& candidate) {
+  if (candidate.probe) effects_.emplace_back(CloseProbe{candidate.probe->id});
+  candidate.probe.reset();
+}
+
+}  // namespace ferry::transport

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/units.h"
+#include "core/transport/lane.h"
+
+namespace ferry::transport {
+
+// Tries other paths beside the channel, and says when the channel should give way to one.
+//
+// A probe is a new connection, and so a new port and a new route through the fabric, as in
+// Protective ReRoute (Wetherall et al., SIGCOMM 2023). It is proved once a padded ping and its
+// padded pong have crossed it. Until then nothing is fenced, and the source has changed nothing, so
+// a needless probe costs one handshake. There is at most one for each of the four paths:
+//
+// - The present path is probed once a ping is overdue, and a worse path somewhat later. Either
+//   probe replaces the channel if it is proved while the ping is still unanswered.
+// - A better path is probed all the time. Its probe replaces the channel in the same case, and also
+//   once it has answered promptly for a while.
+//
+// Small segments are tried only on a network where a full-sized connection opened and then stalled.
+// A host that is short of CPU looks the same, so a move that they bar goes back at the first proof.
+class PathFinder {
+ public:
+  struct Channel {
+    bool has_lane = false;  // without an urgent lane, it dials its path itself
+    bool congested = false;
+    bool guest_at_stake = true;  // it is split, or may be stopped at any moment
+    Duration round_trip{};
+    bool is_barred = false;  // the guest may not be handed over on this path
+  };
+  struct PingProbe {
+    LaneId probe;
+    wire::LaneMessage::Ping ping;
+  };
+  using Effect = std::variant<DialProbe, PingProbe, CloseProbe>;
+  using Effects = std::vector<Effect>;
+  struct Choice {
+    LaneId probe;
+    Path path;
+    bool planned;  // the channel works, but this path is better
+    size_t padding;
+  };
+
+  // Probes that are under way are dropped if the addresses differ. `fallback` may be empty.
+  void set_addresses(const std::string& main, const std::string& fallback);
+  Endpoint endpoint(Path path) const;
+
+  // The source was pinged or dialled. The wait counts from the first time since it last answered.
+  void on_asked(Time now);
+  // Something other than a heartbeat has arrived on a lane of the channel, in whole or in part.
+  void on_heard(uint32_t lane, Time now);
+  // The channel's own dial got as far as TCP's handshake, was turned away, or got all the way.
+  void on_dial_connected(Time now);
+  void on_dial_failed();
+  void on_dial_done();
+  // Pages have been installed, or the wait for them starts afresh.
+  void on_progress(Time now) { progress_at_ = now; }
+  bool unanswered() const { return asked_at_.has_value(); }
+
+  bool wants(LaneId probe) const;
+  void on_probe_connected(LaneId probe, Time now);
+  void on_probe_up(LaneId probe, Time now, size_t padding = kMostPaddingBytes);
+  void on_probe_frame(LaneId probe, const wire::LaneMessage& message, Time now);
+  void on_probe_failed(LaneId probe, Time now);
+
+  Effects poll(const Channel& channel, Time now);
+  // The probe that should become the next epoch's urgent lane, as of the last poll.
+  std::optional<Choice> choice(Time now) const;
+  void take(const Choice& choice, Time now);
+  // The first moment after `now` at which poll() or choice() may change.
+  Time deadline(Time now) const;
+
+  Path path() const { return path_; }
+  // Connections open, and then nothing of full size gets through.
+  bool stalls(Time now) const;
+
+ private:
+  struct Probe {
+    LaneId id;
+    size_t padding = kMostPaddingBytes;
+    std::optional<Time> connected_at;
+    std::optional<Time> waiting_since;  // for its handshake, or for a pong
+    std::optional<Time> proved_at;      // by its latest pong
+    Time trusted_at;
+    Time steady_since;
+  };
+  struct Candidate {
+    Path path;
+    std::optional<Probe> probe;
+    Time retry_at;
+    uint32_t timeouts = 0;  // in a row
+  };
+
+  Candidate* find(LaneId probe);
+  bool is_congested(Path path) const;
+  Duration patience(Path path) const;
+  Time all_silent_since() const;
+  Time overdue_at(Path path) const;
+  Time doubted_at(Path path) const;
+  Time wanted_at(Path path) const;
+  Time next_ping_at(const Candidate& candidate) const;
+  Time timeout_at(const Candidate& candidate) const;
+  void remember_wait(Duration wait, Time now);
+  void ping(Probe& probe, Time now);
+  void drop(Candidate& candidate);
+
+  std::array<std::string, 2> addresses_;  // by Path::fallback, like the next
+  std::array<std::optional<Time>, 2> stalled_since_;
+  std::array<Candidate, 4> candidates_{
+      {{{false, false}}, {{false, true}}, {{true, false}}, {{true, true}}}};
+  Path path_;
+  uint64_t probes_ = 0;
+  Effects effects_;
+
+  Channel channel_;
+  std::optional<Time> asked_at_;
+  std::optional<Time> connected_at_;  // the channel's own dial, until its first answer
+  bool is_prompt_ = false;            // that answer came at once, and every pong since
+  Time bulk_heard_at_;
+  Duration longest_wait_{};  // lately
+  Time longest_wait_at_;
+  uint32_t lost_probes_ = 0;  // on the present path, since it was last calm
+  Time troubled_at_;
+  Time progress_at_;
+  uint32_t returns_ = 0;  // to a better path, lately
+  Time returned_at_;
+};
+
+}  // namespace ferry::transport

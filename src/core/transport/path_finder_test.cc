@@ -1,0 +1,303 @@
+#include "core/transport/path_finder.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "core/transport/pinger.h"
+
+namespace ferry::transport {
+namespace {
+
+constexpr Path kBest{};
+constexpr Path kSmall{.small_segments = true};
+constexpr Path kFallback{.fallback = true};
+
+// A finder on a network in which each step of a connection takes a millisecond.
+class Finding : public ::testing::Test {
+ protected:
+  Finding() { finder.set_addresses("main", "fallback"); }
+
+  // Until the finder chooses a path, which it then takes.
+  std::optional<PathFinder::Choice> run(Duration limit) {
+    for (const Time end = now + limit; now < end; now += 1ms) {
+      for (auto& [id, probe] : probes_) step(id, probe);
+      for (const PathFinder::Effect& effect : finder.poll(channel, now)) carry_out(effect);
+      if (const auto choice = finder.choice(now)) {
+        finder.take(*choice, now);
+        probes_.erase(choice->probe);
+        return choice;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void move_to_the_fallback() {
+    carries = connects = {kFallback};
+    finder.on_asked(now);
+    ASSERT_EQ(run(2s).value().path, kFallback);
+  }
+
+  // The channel falls silent in an outage, and is given up. A new one then takes so long to open.
+  void resume_after_an_outage(Duration handshake) {
+    finder.set_addresses("main", "");
+    const std::set<Path> before = std::exchange(connects, {});
+    finder.on_asked(now);
+    ASSERT_FALSE(run(1500ms));
+    channel.has_lane = false;
+    ASSERT_FALSE(run(2s));
+    connects = before;
+    finder.on_dial_connected(now);
+    ASSERT_FALSE(run(handshake));
+    finder.on_dial_done();
+    channel.has_lane = true;
+    finder.on_heard(kUrgentLane, now);
+    finder.on_progress(now);
+  }
+
+  PathFinder finder;
+  PathFinder::Channel channel{.has_lane = true, .round_trip = 100us};
+  Time now{1000s};
+  std::set<Path> connects{kBest, kSmall, kFallback};
+  std::set<Path> carries = connects;
+  std::map<Path, int> dials;
+
+ private:
+  struct Probe {
+    Path path;
+    int steps = 0;
+    bool pinged = false;
+  };
+
+  void step(LaneId id, Probe& probe) {
+    if (!connects.contains(probe.path)) return;
+    if (++probe.steps == 1) finder.on_probe_connected(id, now);
+    if (probe.steps == 2) finder.on_probe_up(id, now);
+    if (carries.contains(probe.path) && std::exchange(probe.pinged, false)) {
+      finder.on_probe_frame(id, pong_for(padded_ping(now)), now);
+    }
+  }
+
+  void carry_out(const PathFinder::Effect& effect) {
+    if (const auto* dial = std::get_if<DialProbe>(&effect)) {
+      const Path path{dial->to.address == "fallback", dial->to.small_segments};
+      probes_[dial->probe] = {path};
+      ++dials[path];
+    } else if (const auto* ping = std::get_if<PathFinder::PingProbe>(&effect)) {
+      probes_.at(ping->probe).pinged = true;
+    } else {
+      probes_.erase(std::get<CloseProbe>(effect).probe);
+    }
+  }
+
+  std::map<LaneId, Probe> probes_;
+};
+
+TEST_F(Finding, AChannelThatAnswersIsNeverProbed) {
+  for (int ping = 0; ping < 100; ++ping) {
+    finder.on_asked(now);
+    EXPECT_FALSE(run(15ms));
+    finder.on_heard(kUrgentLane, now);
+  }
+  EXPECT_TRUE(dials.empty());
+}
+
+TEST_F(Finding, AHungStreamGivesWayToANewPortOnTheSameNetwork) {
+  finder.on_asked(now);
+  const auto choice = run(40ms);
+  ASSERT_TRUE(choice);
+  EXPECT_EQ(choice->path, kBest);
+  EXPECT_FALSE(choice->planned);
+  EXPECT_EQ(dials.size(), 1);
+}
+
+TEST_F(Finding, AChannelThatAnswersJustAfterTheProbeIsKept) {
+  finder.on_asked(now);
+  EXPECT_FALSE(run(25ms));
+  finder.on_heard(kUrgentLane, now);
+  EXPECT_FALSE(run(10s));
+  EXPECT_EQ(dials[kBest], 1);
+}
+
+TEST_F(Finding, ASlowPathThatCarriesPagesIsProbedTwiceAndNoMore) {
+  finder.set_addresses("main", "");
+  carries = {};
+  for (Duration wait = 30ms; wait < 10s; wait += wait / 8) {
+    finder.on_asked(now);
+    EXPECT_FALSE(run(std::min<Duration>(wait, 450ms)));
+    finder.on_heard(kUrgentLane, now);
+    finder.on_progress(now);
+    EXPECT_FALSE(run(2s));
+  }
+  EXPECT_LE(dials[kBest], 2);
+}
+
+TEST_F(Finding, OutagesAreNotTakenForASlowPath) {
+  for (int outage = 0; outage < 3; ++outage) resume_after_an_outage(5ms);
+  finder.on_asked(now);
+  EXPECT_TRUE(run(40ms));
+}
+
+TEST_F(Finding, ARationDoesNotDelayTheProbeOfAChannelThatHasBeenPrompt) {
+  resume_after_an_outage(5ms);
+  channel.congested = true;
+  finder.on_asked(now);
+  EXPECT_TRUE(run(40ms));
+}
+
+TEST_F(Finding, ARationedChannelThatOpenedSlowlyIsSparedProbes) {
+  resume_after_an_outage(100ms);
+  channel.congested = true;
+  dials.clear();
+  finder.on_asked(now);
+  EXPECT_FALSE(run(2900ms));
+  EXPECT_TRUE(dials.empty());
+  EXPECT_TRUE(run(200ms));
+}
+
+TEST_F(Finding, ARationedChannelThatHasAnsweredLateIsSparedProbes) {
+  resume_after_an_outage(5ms);
+  channel.congested = true;
+  finder.on_asked(now);
+  now += 100ms;
+  finder.on_heard(kUrgentLane, now);
+  finder.on_progress(now);
+  dials.clear();
+  finder.on_asked(now);
+  EXPECT_FALSE(run(2900ms));
+  EXPECT_TRUE(dials.empty());
+}
+
+TEST_F(Finding, ARationedChannelIsSlowToBlameThePacketsSizeHoweverPromptItWas) {
+  resume_after_an_outage(5ms);
+  channel.congested = true;
+  carries = {kSmall};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(2900ms));
+  EXPECT_EQ(run(1s).value().path, kSmall);
+}
+
+TEST_F(Finding, ACutIsNeverBlamedOnThePacketsSize) {
+  finder.set_addresses("main", "");
+  connects = {};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(60s));
+  EXPECT_EQ(dials, (std::map<Path, int>{{kBest, 1}}));
+}
+
+TEST_F(Finding, SmallSegmentsAreUsedUntilFullOnesPassAgain) {
+  finder.set_addresses("main", "");
+  carries = {kSmall};
+  finder.on_asked(now);
+  EXPECT_EQ(run(1s).value().path, kSmall);
+  EXPECT_FALSE(run(60s));
+  carries = connects;
+  const auto back = run(10s);
+  ASSERT_TRUE(back);
+  EXPECT_EQ(back->path, kBest);
+  EXPECT_TRUE(back->planned);
+}
+
+// The leader aborts a move that has been barred for 3 s, which is about as long as steadiness
+// takes.
+TEST_F(Finding, ABarredMoveGoesBackAsSoonAsAFullSizedProbeIsProved) {
+  finder.set_addresses("main", "");
+  carries = {kSmall};
+  finder.on_asked(now);
+  EXPECT_EQ(run(1s).value().path, kSmall);
+  channel.is_barred = true;
+  EXPECT_FALSE(run(500ms));
+  carries = connects;
+  EXPECT_EQ(run(10ms).value().path, kBest);
+}
+
+// Every resume brings a ration, so a network that flaps often fails under one.
+TEST_F(Finding, CongestionDoesNotDelayAMoveToTheOtherNetwork) {
+  channel.congested = true;
+  for (const Path other : {kFallback, kBest}) {
+    Pinger pinger;
+    pinger.set_congested(true);
+    carries = connects = {other};
+    const Time cut_at = now;
+    while (!pinger.poll(Pinger::Awaited::kFault, false, now)) ASSERT_FALSE(run(1ms));
+    finder.on_asked(now);
+    EXPECT_EQ(run(2s).value().path, other);
+    EXPECT_LT(now - cut_at, 500ms);
+  }
+}
+
+TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {
+  carries = connects = {kFallback};
+  finder.on_asked(now);
+  for (int answer = 0; answer < 30; ++answer) {
+    EXPECT_FALSE(run(50ms));
+    finder.on_heard(1, now);
+  }
+  EXPECT_EQ(dials[kFallback], 0);
+}
+
+// On a full link the urgent lane may lose the same packet several times.
+TEST_F(Finding, AnUrgentLaneIsGivenLongerWhileBulkArrives) {
+  const auto run_beside_bulk = [&](Duration limit) {
+    for (const Time end = now + limit; now < end; finder.on_heard(1, now)) {
+      if (run(5ms)) return true;
+    }
+    return false;
+  };
+  finder.on_asked(now);
+  EXPECT_FALSE(run_beside_bulk(300ms));
+  EXPECT_TRUE(run_beside_bulk(200ms));
+}
+
+TEST_F(Finding, AMoveThatHasNotBegunIsInNoHurryToLeaveTheMainNetwork) {
+  channel.guest_at_stake = false;
+  carries = connects = {kFallback};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(1900ms));
+  EXPECT_EQ(run(200ms).value().path, kFallback);
+}
+
+TEST_F(Finding, TheMainNetworkIsTakenBackOnlyOnceItIsSteady) {
+  move_to_the_fallback();
+  for (int flap = 0; flap < 10; ++flap) {
+    carries = connects = {kBest, kFallback};
+    EXPECT_FALSE(run(1s));
+    carries = connects = {kFallback};
+    EXPECT_FALSE(run(1s));
+  }
+  carries = connects = {kBest, kFallback};
+  EXPECT_EQ(run(10s).value().path, kBest);
+}
+
+TEST_F(Finding, EachReturnMakesTheNextOneLater) {
+  Duration last{};
+  for (int round = 0; round < 4; ++round) {
+    move_to_the_fallback();
+    carries = connects = {kBest, kFallback};
+    const Time healed = now;
+    EXPECT_EQ(run(60s).value().path, kBest);
+    EXPECT_GT(now - healed, last * 3 / 2);
+    last = now - healed;
+  }
+}
+
+TEST_F(Finding, AnUnsteadyMainNetworkIsBetterThanADeadFallback) {
+  move_to_the_fallback();
+  carries = connects = {kBest};
+  EXPECT_FALSE(run(500ms));
+  finder.on_asked(now);
+  EXPECT_EQ(run(40ms).value().path, kBest);
+}
+
+TEST_F(Finding, AnOldPongDoesNotWinAgainstANewSilence) {
+  move_to_the_fallback();
+  carries = connects = {kBest, kFallback};
+  EXPECT_FALSE(run(500ms));
+  carries = connects = {};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(10s));
+}
+
+}  // namespace
+}  // namespace ferry::transport

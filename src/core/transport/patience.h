@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace ferry::transport {
+
+// Promise 4: pages flow again within 10 s of a heal. That holds because no wait grows with the
+// length of the outage, and because the waits that can follow a heal add up to less than 10 s:
+//
+//  1. A channel that is silent is given up after 1.5 s, or after 6 s if its path is congested. This
+//     class keeps that limit. A probe (path_finder.h) usually replaces the channel much sooner.
+//  2. The destination then dials again within 120 ms, for ever, and never backs off.
+//  3. The source answers the blocked vCPUs first. If its network came back thin, it keeps to a
+//     ration (ration.h), in which each migration has a turn within 4 s (answer_queue.h).
+//
+// Both ends have one rule: a path is congested if the source had a ration when the other end was
+// last heard. A less patient source would close channels on which the destination still waits.
+//
+// Nothing in this folder sees a page or raises an epoch, so it can't break the other promises.
+class Patience {
+ public:
+  explicit Patience(Duration usual_limit) : usual_limit_(usual_limit) {}
+
+  // The other end has been heard, and the source has a ration or has none.
+  void on_heard(bool rationed, Time now);
+  // A connection opened and then got no answer, so the path is more likely overloaded than cut.
+  void expect_congestion(Time now);
+  void on_new_path() { congested_until_ = {}; }
+
+  // A late answer is then no sign that the path is broken.
+  bool is_congested(Time now) const { return now < congested_until_; }
+  // How long a wait that began at `since` may last.
+  Duration silence_limit(Time since) const;
+  Duration heartbeat_interval(Time now) const;
+
+ private:
+  Duration usual_limit_;
+  Time congested_until_;
+  bool rationed_ = false;
+};
+
+}  // namespace ferry::transport

@@ -1,0 +1,94 @@
+#include "core/transport/ration.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ferry::transport {
+namespace {
+
+constexpr double kFirstRate = 512 * kKiB;
+constexpr double kLeastRate = kPageBytes;
+// The ration ends at this rate for each migration, where its own pacer gets enough round trips to
+// take over. A host that has lost nothing must reach as much as a crowd would, since it
+// may just have been the first of one.
+constexpr double kAmpleRate = 1e6;
+constexpr uint32_t kLeastCrowd = 4;  // migrations
+constexpr Duration kLifetime = 4s;   // without a loss
+
+constexpr Duration kShortestPeriod = 20ms;
+constexpr double kLeastPeriodBytes = 4 * kPageBytes;
+constexpr Duration kQueue = 1ms;
+constexpr double kHeavyLoss = 0.2;
+constexpr double kToleratedLoss = 0.1;
+constexpr double kBackOff = 0.8;
+// Every host gains the same each second, which evens out their shares. After a while with no loss
+// it grows by a share in each period, as in TCP's slow start, to find a link that has recovered.
+constexpr double kGainPerSecond = 32 * kKiB;
+constexpr Duration kLongCalm = 1s;
+constexpr double kSlowStart = 1.5;
+constexpr double kMostAhead = 3;  // of what is delivered
+// Losses are reported late, and those of one flood must not be answered twice.
+constexpr Duration kBetweenCuts = 200ms;
+
+}  // namespace
+
+void Ration::expect_crowd(Time now) {
+  if (rate(now)) return;
+  rationed_ = Rationed{kFirstRate, now + kLifetime};
+  period_.reset();
+  lost_at_.reset();
+}
+
+std::optional<double> Ration::rate(Time now) const {
+  return rationed_ && now < rationed_->until ? std::optional(rationed_->rate) : std::nullopt;
+}
+
+void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
+  if (!period_) period_ = Period{now};
+  const auto lost = static_cast<double>(sample.lost_bytes);
+  period_->delivered_bytes += static_cast<double>(sample.delivered_bytes);
+  period_->lost_bytes += lost;
+  if (sample.round_trip > sample.least_round_trip + kQueue) period_->lost_in_a_queue += lost;
+  // Until the first loss, every page that arrives raises the rate, so that a healthy link is
+  // rationed for only a moment.
+  const bool is_spotless = rate(now) && !lost_at_ && period_->lost_bytes == 0;
+  const Duration length = now - period_->began_at;
+  if (is_spotless ? length == 0ns : length < kShortestPeriod) return;
+  const double bytes = period_->delivered_bytes + period_->lost_bytes;
+  if (bytes < (is_spotless ? kPageBytes : kLeastPeriodBytes) && length < kLongCalm / 2) return;
+  end_period(*std::exchange(period_, Period{now}), migrations, now);
+}
+
+// Light loss with no queue is not congestion, so it does not lower the rate.
+void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
+  const double sent = period.delivered_bytes + period.lost_bytes;
+  const double seconds = to_seconds(now - period.began_at);
+  const double delivered = period.delivered_bytes / seconds;
+  const bool is_heavy = period.lost_bytes > kHeavyLoss * sent;
+  const bool was_heavy = is_heavy && heavy_since_;
+  heavy_since_ = is_heavy ? heavy_since_.value_or(now) : std::optional<Time>();
+  const bool overloaded = was_heavy || period.lost_in_a_queue > kToleratedLoss * sent;
+  if (overloaded || period.lost_in_a_queue > 0) lost_at_ = now;
+  if (!rate(now)) {
+    // One overflow of a fast flow's own window is no overload, and is soon over.
+    if (!was_heavy || now < *heavy_since_ + kBetweenCuts) return;
+    rationed_ = Rationed{delivered, now + kLifetime};
+  }
+  if (lost_at_) rationed_->until = std::max(rationed_->until, *lost_at_ + kLifetime);
+  if (overloaded) {
+    if (now < cut_at_ + kBetweenCuts) return;
+    cut_at_ = now;
+    const double rate = std::clamp(delivered, rationed_->rate / 4, rationed_->rate) * kBackOff;
+    rationed_ = Rationed{std::max(rate, kLeastRate), now + kLifetime};
+  } else if (period.lost_in_a_queue == 0) {
+    double& rate = rationed_->rate;
+    const double wanted = !lost_at_ || now > *lost_at_ + kLongCalm
+                              ? rate * kSlowStart
+                              : rate + kGainPerSecond * seconds;
+    rate = std::clamp(kMostAhead * delivered, rate, wanted);
+  }
+  if (!lost_at_) migrations = std::max(migrations, kLeastCrowd);
+  if (rationed_->rate > kAmpleRate * migrations) rationed_.reset();
+}
+
+}  // namespace ferry::transport

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "core/transport/lane.h"
+
+namespace ferry::transport {
+
+// A limit on all that one host sends while its network is overloaded, as when a rebooted switch
+// comes back with a fraction of its uplink. Even one fault at a time from each guest is then too
+// much, and each migration gets too few round trips to find its own share. So the host finds one
+// rate from the losses on all of its lanes, and spaces all of its answers, faults included, to that
+// rate (answer_queue.h). This is Swift's pacing below one packet a round trip, done for a whole
+// host.
+class Ration {
+ public:
+  // A migration resumes, perhaps among a crowd and on a link that has lost most of its speed.
+  void expect_crowd(Time now);
+  void on_sample(const LaneSample& sample, uint32_t migrations, Time now);
+  // Bytes a second for the host, or nothing while there is no overload.
+  std::optional<double> rate(Time now) const;
+  // Losses have shown that the ration is more than a precaution.
+  bool is_needed(Time now) const { return lost_at_ && rate(now); }
+
+ private:
+  struct Rationed {
+    double rate;
+    Time until;
+  };
+  struct Period {
+    Time began_at;
+    double delivered_bytes = 0;
+    double lost_bytes = 0;
+    double lost_in_a_queue = 0;
+  };
+
+  void end_period(const Period& period, uint32_t migrations, Time now);
+
+  std::optional<Rationed> rationed_;
+  std::optional<Period> period_;
+  std::optional<Time> lost_at_;
+  Time cut_at_;
+  std::optional<Time> heavy_since_;  // every period since has had heavy loss
+};
+
+}  // namespace ferry::transport

@@ -1,0 +1,84 @@
+#include "core/transport/ration.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace ferry::transport {
+namespace {
+
+constexpr uint32_t kMigrations = 10;  // on each host
+
+// Hosts that would each send 10 MB/s, on one uplink that drops whatever it can't carry.
+class RationTest : public ::testing::Test {
+ protected:
+  // Gives the share of the bytes that were lost.
+  double run(Duration duration, double link_rate, double random_loss = 0) {
+    constexpr Duration kStep = 10ms;
+    double sent = 0;
+    double lost = 0;
+    for (const Time end = now + duration; now < end; now += kStep) {
+      double offered = 0;
+      for (const Ration& host : hosts) offered += rate(host);
+      const double loss = std::max(1 - link_rate / offered, random_loss);
+      for (Ration& host : hosts) {
+        const double bytes = rate(host) * to_seconds(kStep);
+        host.on_sample({.delivered_bytes = static_cast<uint64_t>(bytes * (1 - loss)),
+                        .lost_bytes = static_cast<uint64_t>(bytes * loss),
+                        .round_trip = offered > link_rate ? 5ms : 100us,
+                        .least_round_trip = 100us},
+                       kMigrations, now);
+      }
+      sent += offered;
+      lost += offered * loss;
+    }
+    return lost / sent;
+  }
+
+  double rate(const Ration& host) const { return host.rate(now).value_or(10e6); }
+
+  Time now{1000s};
+  std::vector<Ration> hosts{30};
+};
+
+TEST_F(RationTest, ACrowdSettlesOnAThinLinkAndIsFreedWhenItRecovers) {
+  constexpr double kThin = 6e6;
+  for (Ration& host : hosts) host.expect_crowd(now);
+  run(3s, kThin);
+  EXPECT_LT(run(10s, kThin), 0.15);
+  for (const Ration& host : hosts) EXPECT_GT(rate(host), kThin / 30 / 2);
+
+  run(3s, 1e9);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
+TEST_F(RationTest, ALinkThatSlowsWithoutAPauseIsRationedToo) {
+  run(2s, 6e6);
+  EXPECT_LT(run(5s, 6e6), 0.15);
+}
+
+TEST_F(RationTest, AMomentOfHeavyLossIsNotOverload) {
+  run(100ms, 6e6);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
+TEST_F(RationTest, LightLossWithNoQueueIsNotOverload) {
+  run(5s, 1e9, 0.1);
+  for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
+}
+
+TEST(Ration, AHealthyLinkIsRationedOnlyForAMoment) {
+  constexpr Time kStart{1000s};
+  Ration ration;
+  ration.expect_crowd(kStart);
+  Time now = kStart;
+  while (const std::optional<double> rate = ration.rate(now)) {
+    EXPECT_FALSE(ration.is_needed(now));
+    now += from_seconds(kPageBytes / *rate);
+    ration.on_sample({.delivered_bytes = kPageBytes}, kMigrations, now);
+  }
+  EXPECT_LT(now - kStart, 50ms);
+}
+
+}  // namespace
+}  // namespace ferry::transport

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace ferry::transport {
+
+// How much bulk the destination keeps asked for: what the source's pacer advises, within the
+// operator's cap. While the source is rationed, each fetch is small.
+class Window {
+ public:
+  // cap_mbit: 0 for none.
+  explicit Window(uint32_t cap_mbit) : operators_cap_mbit_(cap_mbit), cap_mbit_(cap_mbit) {}
+
+  // A second cap, of which the lower holds; 0 for none.
+  void limit(uint32_t mbit, Time now);
+
+  void set_cap(uint32_t mbit, Time now);
+
+  // A new channel starts with the smallest window. Time still owed under the operator's cap is
+  // kept.
+  void restart();
+
+  // The size of the next fetch, or 0 if it must wait for an answer or for ready_at().
+  uint64_t allowance(Time now) const;
+  Time ready_at() const { return ready_at_; }
+  bool is_rationed() const { return ration_bytes_per_s_ != 0; }
+  uint64_t in_flight() const { return in_flight_; }
+  uint32_t lanes() const { return lanes_; }
+
+  void on_asked(uint64_t pages, Time now);
+  void on_answered(uint64_t asked_pages, uint64_t data_pages);
+  // 0 for none.
+  void on_ration(uint64_t bytes_per_s) { ration_bytes_per_s_ = bytes_per_s; }
+  void on_advice(uint64_t window_pages, uint32_t lanes);
+
+ private:
+  static constexpr uint64_t kLeastPages = 8;
+
+  Duration time_at_cap(uint64_t pages) const;
+  uint64_t slice_pages() const;
+
+  uint32_t operators_cap_mbit_;
+  uint32_t limit_mbit_ = 0;
+  uint32_t cap_mbit_;
+  uint64_t pages_ = kLeastPages;
+  double data_share_ = 1;  // of the pages asked for lately
+  uint32_t lanes_ = 1;
+  uint64_t in_flight_ = 0;
+  Time ready_at_;
+  uint64_t ration_bytes_per_s_ = 0;
+};
+
+}  // namespace ferry::transport

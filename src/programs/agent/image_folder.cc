@@ -1,0 +1,70 @@
+#include "programs/agent/image_folder.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+namespace ferry::agent {
+
+namespace fs = std::filesystem;
+
+ImageFolder::ImageFolder(Runtime& runtime)
+    : runtime_(runtime), parents_{runtime.options.run_dir / "small_images"} {
+  if (!runtime.options.huge_dir.empty()) parents_.push_back(runtime.options.huge_dir);
+}
+
+Result<> ImageFolder::make_parents() const {
+  for (const fs::path& parent : parents_) {
+    std::error_code ignored;
+    fs::create_directories(parent, ignored);
+    struct statfs status{};
+    if (::statfs(parent.c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC) {
+      return fail(parent.string() + " must be a folder on a tmpfs, to hold guests' memory");
+    }
+  }
+  return {};
+}
+
+fs::path ImageFolder::find(const fs::path& name) const {
+  std::error_code ignored;
+  return (fs::exists(parents_.front() / name, ignored) ? parents_.front() : parents_.back()) / name;
+}
+
+ImageFolder::Charge ImageFolder::charge(uint64_t pages) {
+  pages_held_ += pages;
+  return {&pages_held_, [pages](std::atomic<uint64_t>* held) { *held -= pages; }};
+}
+
+Result<ImageFolder::Memory> ImageFolder::create(const fs::path& name, const wire::VmSpec& spec) {
+  const fs::path folder = (spec.huge_pages() ? parents_.back() : parents_.front()) / name;
+  std::error_code ignored;
+  fs::create_directories(folder, ignored);
+  Result<Memory> created = memory::GuestMemory::create(spec, folder);
+  if (!created) remove(name);
+  return created;
+}
+
+Result<ImageFolder::Memory> ImageFolder::open(const fs::path& name) const {
+  return memory::GuestMemory::open(find(name));
+}
+
+std::shared_ptr<memory::GuestMemory> ImageFolder::share(Memory memory, Charge charge) {
+  return {memory.release(), [this, charge](memory::GuestMemory* unused) mutable {
+            runtime_.background.post([unused, charge = std::move(charge)] { delete unused; });
+          }};
+}
+
+// It removes only the files that are ours, in case the operator keeps others on that tmpfs.
+void ImageFolder::remove(const fs::path& name, Charge charge) {
+  const fs::path folder = find(name);
+  const fs::path image = folder / memory::Image::kFileName;
+  // Without this descriptor, unlink() might free the memory itself, on this thread.
+  const auto held = std::make_shared<Fd>(::open(image.c_str(), O_RDONLY | O_CLOEXEC));
+  if (*held && !charge) charge = this->charge(::lseek(held->get(), 0, SEEK_END) / kPageBytes);
+  ::unlink((folder / memory::ControlBlock::kFileName).c_str());
+  ::unlink(image.c_str());
+  ::rmdir(folder.c_str());
+  runtime_.background.post([held, charge] { *held = Fd(); });
+}
+
+}  // namespace ferry::agent

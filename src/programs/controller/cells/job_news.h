@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "programs/controller/cells/leaders.h"
+
+namespace ferry::controller {
+
+// Tells each cell that is led here, twice a second, what the other cells of its jobs show. From
+// that its leader knows whether a roll is held, whose canary to wait for, and when its turn has
+// come. It also tells a roll when another of the same patch is held elsewhere. It lives on the loop
+// of `leaders`.
+class JobNews {
+ public:
+  JobNews(const Election& election, Leaders& leaders, net::EventLoop& loop);
+
+ private:
+  void look_for_jobs();
+  void pass_on(const api::Job& job, const std::vector<std::string>& own_cells);
+  std::string other_rolls_doubt(const api::Job& job) const;
+
+  const Election& election_;
+  Leaders& leaders_;
+  std::map<std::string, std::vector<api::Job>> held_rolls_;  // by cell, as it last answered
+  net::Timer timer_;
+};
+
+}  // namespace ferry::controller

@@ -1,0 +1,135 @@
+#include "programs/controller/services/files.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <ctime>
+#include <iterator>
+#include <sstream>
+
+#include "base/files.h"
+#include "core/fleet/model/rules.h"
+#include "programs/controller/crypto.h"
+
+namespace ferry::controller {
+namespace {
+
+constexpr size_t kKeyIdDigits = 64;
+constexpr size_t kShortestSecret = 16;
+constexpr std::array<std::string_view, 3> kRoleNames{"viewer", "operator", "admin"};
+constexpr std::string_view kWebhookKeyPrefix = "whsec_";
+constexpr size_t kShortestWebhookKey = 24;
+
+using Words = std::vector<std::string>;
+
+// Has `add` put each line's words into the table. It never sees a comment or an empty line.
+template <typename Table>
+Result<Table> read_table(const std::filesystem::path& file, Result<> (*add)(Table&, Words)) {
+  const auto text = file.empty() ? Result<std::string>("") : read_file(file);
+  if (!text) return fail(text.error());
+  Table table;
+  std::istringstream lines(*text);
+  std::string line;
+  for (int number = 1; std::getline(lines, line); ++number) {
+    std::istringstream stream(line.substr(0, line.find('#')));
+    const Words words(std::istream_iterator<std::string>(stream), {});
+    const Result<> added = words.empty() ? Result<>() : add(table, words);
+    if (!added) return fail(fmt::format("{}:{}: {}", file.string(), number, added.error()));
+  }
+  return table;
+}
+
+Result<> add_host(HostsFile& hosts, Words words) {
+  if (words.size() > 3 || !std::ranges::all_of(words, is_valid_name)) {
+    return fail("expected the names of a host, its rack and its cell");
+  }
+  words.resize(3, "default");
+  if (!hosts.homes.emplace(words[0], words[2]).second) return fail("this host is listed twice");
+  hosts.cells[CellId(words[2])].push_back({.name = words[0], .rack = words[1]});
+  return {};
+}
+
+Result<> add_revoked(std::set<std::string>& keys, Words words) {
+  const std::string& key = words[0];
+  if (key.size() != kKeyIdDigits || key.find_first_not_of("0123456789abcdef") != key.npos) {
+    return fail(fmt::format("'{}' is not the id of a key", key));
+  }
+  keys.insert(key);
+  return {};
+}
+
+// The end of a day, in UTC, that is written as 2027-01-31.
+std::optional<Duration> end_of_day(const std::string& day) {
+  tm date{};
+  const char* end = ::strptime(day.c_str(), "%Y-%m-%d", &date);
+  if (end == nullptr || *end != '\0') return std::nullopt;
+  return std::clamp<time_t>(::timegm(&date) + 24h / 1s, 0, Duration::max() / 1s) * 1s;
+}
+
+Result<> add_token(Tokens& tokens, Words words) {
+  const auto* role = std::ranges::find(kRoleNames, words[0]);
+  const auto expiry = words.size() > 3 ? end_of_day(words[3]) : Duration::max();
+  if (words.size() < 3 || words.size() > 4 || role == kRoleNames.end() ||
+      !is_valid_name(words[1]) || words[2].size() < kShortestSecret || !expiry) {
+    return fail(
+        fmt::format("expected viewer, operator or admin, a name, {}+ characters, "
+                    "and perhaps a last day such as 2027-01-31",
+                    kShortestSecret));
+  }
+  const User user{words[1], static_cast<Role>(role - kRoleNames.begin()), *expiry};
+  if (!tokens.emplace(sha256(words[2]), user).second) return fail("this secret is used twice");
+  return {};
+}
+
+Result<> add_webhook(std::vector<Webhook>& webhooks, Words words) {
+  if (words.size() < 3) words.resize(3);
+  Webhook webhook{.name = words[0], .url = words[1], .wanted = {words.begin() + 3, words.end()}};
+  if (words[2].starts_with(kWebhookKeyPrefix)) {
+    webhook.key = decode_base64(words[2].substr(kWebhookKeyPrefix.size())).value_or("");
+  }
+  const bool is_url = webhook.url.starts_with("https://") || webhook.url.starts_with("http://");
+  const bool is_new = std::ranges::count(webhooks, webhook.name, &Webhook::name) == 0;
+  if (!is_valid_name(webhook.name) || !is_new || !is_url ||
+      webhook.key.size() < kShortestWebhookKey) {
+    return fail(fmt::format("expected a new name, a URL, and {} with {}+ bytes in base 64",
+                            kWebhookKeyPrefix, kShortestWebhookKey));
+  }
+  webhooks.push_back(std::move(webhook));
+  return {};
+}
+
+}  // namespace
+
+Result<HostsFile> read_hosts(const std::filesystem::path& file) {
+  Result<HostsFile> hosts = read_table(file, add_host);
+  // An empty file is more likely a failed copy than a fleet with no hosts.
+  if (hosts && hosts->homes.empty()) return fail(file.string() + " lists no host");
+  return hosts;
+}
+
+Result<api::Rules> read_rules(const std::filesystem::path& file) {
+  const auto text = file.empty() ? Result<std::string>("{}") : read_file(file);
+  if (!text) return fail(text.error());
+  api::Rules rules;
+  const auto parsed = google::protobuf::util::JsonStringToMessage(*text, &rules);
+  const Result<> valid =
+      parsed.ok() ? fleet::check_rules(rules) : fail(std::string(parsed.message()));
+  if (!valid) return fail(file.string() + ": " + valid.error());
+  return rules;
+}
+
+Result<std::set<std::string>> read_revoked(const std::filesystem::path& file) {
+  return read_table(file, add_revoked);
+}
+
+std::string_view name_of(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+
+Result<Tokens> read_tokens(const std::filesystem::path& file) {
+  return read_table(file, add_token);
+}
+
+Result<std::vector<Webhook>> read_webhooks(const std::filesystem::path& file) {
+  return read_table(file, add_webhook);
+}
+
+}  // namespace ferry::controller

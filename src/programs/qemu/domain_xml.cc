@@ -1,0 +1,89 @@
+#include "programs/qemu/domain_xml.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <filesystem>
+#include <sstream>
+
+namespace ferry::qemu {
+namespace {
+
+std::string emulator_path() {
+  std::error_code ignored;
+  return std::filesystem::read_symlink("/proc/self/exe", ignored)
+      .replace_filename("ferry-emulator");
+}
+
+pugi::xml_node child_of(pugi::xml_node parent, const char* name) {
+  return parent.child(name) ? parent.child(name) : parent.prepend_child(name);
+}
+
+}  // namespace
+
+Result<Description> Description::parse(const std::string& text) {
+  const pugi::xml_document document = parse_xml(text);
+  const pugi::xml_node live = document.child("domain");
+  if (!live) return fail("the domain's XML is malformed");
+  return Description{to_text(live), to_text(live.next_sibling("domain"))};
+}
+
+uint64_t Description::digest() const {
+  const pugi::xml_document document = parse_xml(text());
+  pugi::xml_node domain = document.child("domain");
+  // A restarted libvirtd adds a label to what it shows.
+  while (domain.remove_child("currentMemory") || domain.remove_child("seclabel")) {
+  }
+  const std::string rest = to_text(document);
+  return XXH3_64bits(rest.data(), rest.size());
+}
+
+pugi::xml_document parse_xml(const std::string& text) {
+  pugi::xml_document document;
+  if (!document.load_string(text.c_str())) document.reset();
+  return document;
+}
+
+std::string to_text(pugi::xml_node node) {
+  std::ostringstream text;
+  node.print(text, "", pugi::format_raw);
+  return text.str();
+}
+
+std::vector<std::string> select(pugi::xml_node node, const char* xpath) {
+  const pugi::xpath_query whole_text("string(.)");
+  std::vector<std::string> found;
+  for (const pugi::xpath_node& each : node.select_nodes(xpath)) {
+    found.push_back(whole_text.evaluate_string(each));
+  }
+  return found;
+}
+
+std::string select_one(pugi::xml_node node, const char* xpath) {
+  return pugi::xpath_query(xpath).evaluate_string(node);
+}
+
+std::string under_ferry(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  pugi::xml_node devices = child_of(document.child("domain"), "devices");
+  for (const pugi::xpath_node& each :
+       document.select_nodes("domain/devices/emulator | domain/seclabel[not(@type='static')]")) {
+    each.parent().remove_child(each.node());
+  }
+  // Whenever one copy ended, libvirt would give the disks back to root, while the other used them.
+  // With this label it changes no file's owner, and still runs QEMU as the host's user for that.
+  pugi::xml_node label = document.child("domain").append_child("seclabel");
+  label.append_attribute("type") = "none";
+  label.append_attribute("model") = "dac";
+  devices.prepend_child("emulator").text() = emulator_path().c_str();
+  for (const pugi::xpath_node& disk : devices.select_nodes("disk[not(readonly | driver/@cache)]")) {
+    child_of(disk.node(), "driver").append_attribute("cache") = "none";
+  }
+  return to_text(document);
+}
+
+bool is_under_ferry(const std::string& xml) {
+  return select_one(parse_xml(xml), "domain/devices/emulator") == emulator_path();
+}
+
+}  // namespace ferry::qemu
