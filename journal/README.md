@@ -1,9 +1,24 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, and the wrong guesses.
-Older entries name files and tests as they were called then. Figures here are from the day of the decision, and most have no kept report;
-[performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have today's. The last column says
-where to find the options that lost. *Argued* means that they were weighed on paper and never built.
+One file for each key decision, with its date: the problem, the options with their numbers, and the wrong guesses. An entry tells how things were on that day,
+so its names and figures may be out of date; [performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have today's.
+
+## Read these ten first
+1. [where-state-lives](where-state-lives.md): why a move survives any crash of an agent, with no disk and no controller.
+2. [completion-proof](completion-proof.md): how one false report destroyed 8 guests of 8, and why no controller can do so now.
+3. [reconciliation](reconciliation.md): what two hosts must tell each other after a cut, and why that is not the whole bitmap.
+4. [paths](paths.md): one mechanism for a hung stream, a black hole and a dead switch.
+5. [rate-controller](rate-controller.md): how fast to send, when a guest's faults share a queue with its bulk.
+6. [hybrid-mode](hybrid-mode.md): copying memory first, without a longer blackout or a weaker promise.
+4. [libvirt](libvirt.md): how a stock libvirt domain is moved, and why libvirt's own post-copy would not do.
+5. [congestion](congestion.md): how fast to send, when a guest's faults share a queue with its bulk.
+6. [hybrid-by-default](hybrid-by-default.md): why copying memory first became the default, and what it costs a guest.
+7. [what-lost-means](what-lost-means.md): when a guest may be called lost, if every memory of it can be wiped.
+8. [one-health-rule](one-health-rule.md): how bad firmware got through a roll, and what stops it.
+9. [simulator](simulator.md): what it took to find bugs that show once in a million runs.
+10. [bugs-found](bugs-found.md): every bug, grouped by cause, with what each group taught.
+
+The tables below list every entry. Their last column says where to find the options that lost: *argued* means that they were weighed on paper and never built.
 
 ## Before any code
 | | |
@@ -18,7 +33,8 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [where-state-lives](where-state-lives.md) | a migration's record is in memory that the guest holds, not on a disk or in etcd | argued |
 | [completion-proof](completion-proof.md) | an agent frees memory only on evidence that it can check, never on a controller's inference | `d9a3d6e` |
 | [obeying-guests](obeying-guests.md) | the agent compares and corrects; a guest loads its state before the start is recorded | `d9a3d6e` |
-| [halting-orphans](halting-orphans.md) | a guest is halted before it is called lost; an image outlives its process and its folder | argued |
+| [halting-orphans](halting-orphans.md) | a guest is halted before it is called lost; a guest outlives its folder | argued |
+| [images](images.md) | an image is a named file, charged until it is free; a clone is told from a reboot by its IP and MAC addresses | argued |
 | [blackout](blackout.md) | short time slices instead of one round trip fewer; where a real VM's blackout and its client's wait go | `834f038` |
 | [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](../bench/qemu/README.md) |
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
@@ -26,14 +42,19 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [pacing](pacing.md) | keeping the network's queues empty, so that faults don't wait behind bulk | `9ddc473`, and [a patch] |
 | [seeing-queues](seeing-queues.md) | the average round trip may trim the rate, and only the quickest packet is believed | `3d6c364`, `2dd0f07` |
 | [congestion](congestion.md) | the fourth pacer: named states, one budget for a host, and storms | `d9a3d6e` |
+| [rate-controller](rate-controller.md) | the fifth pacer: four rules, and a tolerance that grows while yielding is in vain | `a26f6ca`, and [patches](experiments/congestion) |
+| [hang-after-resume](hang-after-resume.md) | an outage is no sign of a slow path, so it delays no probe | tried as switches, and not kept |
+| [storms-short-of-cpu](storms-short-of-cpu.md) | a flow with a packet or two in a queue does not yield to it; only time on small segments shows a black hole | tried, and not kept |
 | [thin-links](thin-links.md) | a rationed source queues its answers, and has one on its way at a time | `834f038` |
 | [paths](paths.md) | a hung stream, a black hole and a dead switch are all met by a probe that must beat the channel | argued |
 | [avoiding-faults](avoiding-faults.md) | busy pages first, read-ahead and polling | [a patch] |
 | [certificate-dates](certificate-dates.md) | a move outlasts an expiry or a step of the clock | argued |
-| [keys](keys.md) | revocation by a file of keys, renewal for the same key, rotation in three steps | argued |
+| [keys](keys.md) | a host makes its own key; revocation by a file of keys; rotation in three steps, each checked against the fleet | argued |
 | [data-path](data-path.md) | one install path, a faster cipher, and more lanes | [a patch] |
 | [hybrid-mode](hybrid-mode.md) | copying before the handover without lengthening the blackout | argued |
 | [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
+| [hybrid-by-default](hybrid-by-default.md) | hybrid as the default, protecting pages just before their copy, and taking turns | `b866a07`, `33fa711`; [patches](experiments/cpu-probe); argued |
+| [reported-stall](reported-stall.md) | the hypervisor measures the stall that Ferry reports, blackout included | argued |
 | [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [three patches](experiments/page-path/README.md) |
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [real-vms](real-vms.md) | a parent process drives stock QEMU; where its blackout and its client's wait go | `3909075`, `c2cdc0c` |
@@ -45,17 +66,22 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | | what was decided | the losers |
 | --- | --- | --- |
 | [planner](planner.md) | how many moves to start, and where to send them | [edits](experiments/planner-policies/compare.py) to `a5f45b0` |
+| [libvirt](libvirt.md) | a real VM is libvirt's domain, and Ferry moves only its RAM; three rules that keep `virsh` from running a second copy | our own launcher: `1594943`; libvirt's post-copy, measured |
 | [real-vms-in-the-fleet](real-vms-in-the-fleet.md) | kinds of host in the planner, the console's path, and judging a guest by its client | argued |
+| [one-health-rule](one-health-rule.md) | every patched host is on trial; a roll is held, then halts; an unseen patch runs again | argued |
 | [rolls-that-stop](rolls-that-stop.md) | a canary that carries guests, halts that reach every cell, and rules in a file | argued |
-| [forecast](forecast.md) | running the real protocol for 9 PiB without stepping its frames | `3d6c364` |
+| [forecast](forecast.md) | the real leader, and each move as a fluid; it once ran the real protocol | `3d6c364`, `1594943` |
+| [one-status](one-status.md) | one list of concerns, which every client only shows; a job judged by its guests | `1594943` |
 | [evidence](evidence.md) | when a guest's absence proves that it is lost | argued |
 | [what-lost-means](what-lost-means.md) | hosts are configuration, since every memory of them can go; a false loss is retracted | the roster, `354e4ac` |
 | [one-way-reconciler](one-way-reconciler.md) | the leader's rebuild: observed, intent and status; old against new | the mutable inventory, `c98eb10` |
-| [lying-hosts](lying-hosts.md) | disputes over a guest, and proof of a later leader | hidden moves, `fea1c97` |
+| [lying-hosts](lying-hosts.md) | disputes over a guest, since replaced; and proof of a later leader | hidden moves, `fea1c97` |
+| [conflict](conflict.md) | a contradiction is shown, and an operator settles it; deletions are remembered | disputes, `1594943`; signed grants, argued |
 | [guest-ids](guest-ids.md) | ids for life, which host is believed, and the patch lock | argued |
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
+| [smaller-house](smaller-house.md) | which mechanisms outside the core were removed, and which were kept | argued |
 | [many-machines](many-machines.md) | a lab with no conductor, what real links did to the pacer, and the run of 2,000 real-size guests | `9ddc473`, `73dbea6`, `66ba7de` |
 | [dashboard](dashboard.md) | where its curves are sampled, and how often it asks | `9be130d` |
 
@@ -68,11 +94,17 @@ where to find the options that lost. *Argued* means that they were weighed on pa
 | [host-core](host-core.md) | the agent's decisions are one library, which the simulator and the hollow hosts run too | the copies, `3d6c364` |
 | [spin-model](spin-model.md) | making the model small enough to search in full | built, but not kept |
 | [chaos-and-fuzzing](chaos-and-fuzzing.md) | verifying every move cheaply, seeing leaks, and fuzzing past the parser | `68827a2` |
+| [checks-of-rolls](checks-of-rolls.md) | bad firmware in the lab and the simulator; evidence belongs to a patch, not to a job | argued |
 | [test-time](test-time.md) | what `./dev test` may run side by side | the parent of `52fb76b` |
 
 ## Kept lists
 | | |
 | --- | --- |
 | [first-working-version](first-working-version.md) | the commit that later ones are measured against |
-| [bugs-found](bugs-found.md) | every bug: how it was found, its fix and its test |
+| [measurements-of-0.2](measurements-of-0.2.md) | that release's targets, every table, and the cause of each miss |
+| [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, and what the last measurement changed |
+| [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
+| [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
+| [fresh-debian](fresh-debian.md) | 0.2 on a bare Debian 12 with two cores, and its package under systemd |
+| [bugs-found](bugs-found.md) | every bug, by cause: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |

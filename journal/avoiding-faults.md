@@ -1,5 +1,7 @@
 # Fewer faults, and shorter ones
 
+*2027-01-04*
+
 **The problem.** Outside outages, stall is faults times their wait. A zipf guest of 1 GiB took 2,293
 faults in its 2.3 s on a 4 Gbit/s link. Medians of three runs, from
 [the prototype](experiments/page-path/README.md).

@@ -1,5 +1,7 @@
 # Where the blackout goes
 
+*2027-01-05*
+
 **The problem.** A benchmark put the model's blackout at 0.60 ms, against 0.35 in version 0.1, and a real VM missed all three of its speed
 targets. We logged the time of every socket call in the agents and guests, through a preloaded library. Unless it says otherwise, a figure
 is from a shared machine of 32 cores at a load of 20 to 40.

@@ -1,5 +1,7 @@
 # Resuming after a certificate has expired
 
+*2027-01-04*
+
 **The problem.** Each resume is a new TLS handshake, and OpenSSL checks the peer's dates against the wall clock.
 A certificate that expired in mid-move, or a clock that stepped back two days, therefore turned a 2 s cut into a
 guest frozen until somebody noticed. The architecture page said that no promise depends on a clock. It was found

@@ -1,5 +1,7 @@
 # Chaos and fuzzing
 
+*2027-01-04*
+
 **Every migration verified, cheaply.** A replay costs a process and holds the guest still, and a guest
 may have moved on before it starts. But a wrong page stays wrong, or spoils a digest, so any later replay
 vouches for every earlier move. Guests are replayed on arrival anyway: a fault may destroy one at any

@@ -1,5 +1,7 @@
 # Who may destroy memory
 
+*2027-01-04* Better inference and the hash lock were built. The other two options were only argued.
+
 **The problem.** A source that could not hear its destination was told by the leader that its move had completed, and freed its image.
 The leader inferred that from a name and a generation: "only one migration of a generation stays committed, so a whole successor is
 this one's doing". A reused name, a restored store or one host's false report each broke the inference. On real processes, a host

@@ -1,9 +1,11 @@
 # Replacing the pacer
 
+*2027-01-04*
+
 **The problem.** The [third pacer](seeing-queues.md) had 39 constants and no named states, and it had been tried only on empty
 links. Beside one bursty TCP flow a migration got 2 to 4% of that flow's rate. Under 5% loss a 128 MiB guest stalled for 7.5 s. When
 a switch came back with a thin uplink, 300 migrations paused 4,459 times, and the slowest resumed after 25 s.
-[congestion.md](../docs/internals/congestion.md) describes what replaced it.
+This entry is about the fourth, which [was replaced in turn](rate-controller.md).
 
 ## The storm
 The small storm has 80 migrations on 8 hosts, and 12 Mbit/s. Single runs, on a busy machine:

@@ -1,5 +1,7 @@
 # Getting the controllers to 6,000 hosts
 
+*2027-01-04*
+
 The figures are in [scale.md](../docs/scale.md). The machine was shared throughout, so where two
 versions are compared below they ran at the same time, side by side, on 1,500 hosts in three cells.
 
@@ -96,7 +98,13 @@ names first costs a second round, and gained less than we hoped. Medians in ms, 
 | 12 cells of 350: one round, two | 30, 25 | 23, 21 | 24, 27 |
 | 48 cells of 100: one round, two | 98, 44 | 42, 36 | 22, 29 |
 
-It stays because it bounds the work of the API's one thread as cells are added.
+It stayed at first, because it bounds the work of the API's one thread as cells are added. It was
+[removed later](smaller-house.md), as it gains nothing at 12 cells.
+
+**Why are 0.3's reads slower than 0.2's?** They took 35 to 38 ms at p99, against 30 to 33. We profiled both, on a machine too busy to time reads.
+With 1,500 hosts in 3 cells the controllers used 1.78 and 1.79 cores against 1.72, while answering 9% and 18% more reads, and no function had grown by more than 0.4% of the samples.
+With 2,400 hosts in 12 cells they used 2.86 against 3.05, with 16% fewer reads. The allocator takes about 15% in both versions, and turning off glibc's fast bins changed nothing.
+So we found no one cause. We suspect the removal of that second round, since 12 full cells build twelve pages for each one that is read, but we have not shown it.
 
 **All of it together,** one run each with the machine to ourselves. The earlier commit has its own light
 hosts, which did not run the agent's code.
@@ -129,3 +137,20 @@ At 24,000 hosts a write fell from 32 ms to 12, and the median read from 125 ms t
 read of one guest took 11 to 34 ms at the median. We think that the rest is waiting for a processor: the kernel shares the machine equally
 among 48 processes of hollow hosts and three controllers. The next step is to measure with the hosts elsewhere. If lists are still
 slow then, the second round need ask only the cells that have names on the page.
+
+## The bottlenecks, in the order in which they appeared
+1. Handshakes could silence the open connections on the same thread, and so cause more handshakes.
+2. Every read of a job listed all 40,000 waiting guests. It now takes a `limit`.
+3. A cell of 500 hosts planned every 20 ms, with reads waiting behind it. It now plans every 100 ms.
+4. Every connection's heartbeat woke its thread separately. Shared wake-ups cut idle cost by a third.
+5. 24,000 hosts never connected. This machine's OpenSSL prefers P-384, which made a handshake four times
+   as costly; threads queued for OpenSSL's locks; and half-done handshakes were buried under new ones.
+   They now connect in 10 s.
+6. Calls that waited for a handshake used up the descriptors, and the patch command could not start.
+7. A leader looked up every guest, host and migration by name, many times over. It now holds their addresses.
+8. Each cell sent a whole page for every page that was read. They are now asked for names first.
+9. A status counted every guest, and each report was judged in full. Counts are now kept up to date, and only what
+   a report changes is judged.
+10. Still there: every read asks every cell, and waits for that cell's pending write; each plan lays out the whole cell;
+   and every host's silence is looked at every 100 ms. A controller that is short of processor recovers slowly: on a
+   machine at a load of 120, a failover of 24,000 hosts had not ended after a minute.

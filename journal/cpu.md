@@ -1,5 +1,7 @@
 # What a move costs in CPU
 
+*2027-01-04*
+
 **The problem.** A draining host still serves tenants, and the agents burnt 8.2 CPU seconds a GiB in the main
 job, and about 30 on slow links. A profile put more than half in the two urgent threads, which polled for as long as
 a guest was split. Most of the rest was wake-ups: one for each paced packet, and two for each time stamp.

@@ -1,5 +1,7 @@
 # How the dashboard learns what it shows
 
+*2027-01-04*
+
 **Curves.** The API had only a job's present figures. Sampling them in the browser would give someone
 who is woken at 3 a.m. an empty chart, and a leader's samples would go with the leader, just when they
 matter. So every controller samples each second, and halves its series at 600 samples. The other two

@@ -1,5 +1,7 @@
 # The data path
 
+*2027-01-04*
+
 **The problem.** With no cap on the link, speed is what the threads can do. The first version took 0.89 s
 for 1 GiB (a single run on a busy machine), and a third of its time was in OpenSSL's AES-GCM.
 

@@ -1,5 +1,7 @@
 # Electing a cell's leader
 
+*2027-01-04*
+
 **The problem.** A leader must be replaced in two or three seconds, also on a store that has just
 been emptied or rolled back, and a frozen one must do no harm when it wakes.
 

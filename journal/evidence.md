@@ -1,5 +1,7 @@
 # When absence is evidence
 
+*2027-01-04*
+
 **The problem.** Most of what proves a guest lost is something missing: a host no longer lists an image.
 But a report can be older than the fact that it is compared with, a store can be old or empty, and a
 host's disk can forget an outcome. Each makes a healthy guest look gone.

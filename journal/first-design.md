@@ -1,5 +1,7 @@
 # Ferry: the original design
 
+*2027-01-04*
+
 This is the design that Ferry was built from, kept for its reasons and its list of traps. Its promises and states still
 hold; [the probes](first-probes.md) that it rests on are in the journal. [architecture.md](../docs/internals/architecture.md) and
 [protocol.md](../docs/internals/protocol.md) describe what was built, and the last section here lists where they differ.

@@ -1,5 +1,7 @@
 # Probes made before the design
 
+*2027-01-04*
+
 These decided the install path, the cipher, the heartbeats and the lab's tools, before there was any Ferry
 to measure (`5adb3a2` is the design that they led to). They are single runs on a 32-core AMD EPYC VM, and
 their programs were not kept, so repeat one before relying on it. `./dev bench` repeats two of them, the

@@ -1,11 +1,13 @@
 # The first working version
 
+*2027-01-04*
+
 It is commit **9ddc473**. It already had TLS, an urgent lane, parallel bulk lanes, huge pages and a
 window that follows delay. Busy pages first, paced bulk, polling and the faster cipher came after it.
 `./dev bench` builds it, and runs it in today's lab as the system `first`.
 
 These are its reports' main figures, from a VM with 32 AMD EPYC cores. Every run held all five promises,
-with no false pause. More figures are in [bench.csv](../docs/reports/bench.csv); the whole reports were
+with no false pause. More figures are in `docs/reports/bench.csv` as it was at `cd5ff09`; the whole reports were
 not kept. drain-rack and storm-300 ran beside each other, and only once.
 
 | scenario | seed | `stall_s.mean` | `calm_stall_s.mean` | `split_s.mean` | `job_s` | `blackout_ms.p50` | `fault_wait_us.p50` | `fault_wait_us.p99` | `resume_s.max` | `agent_cpu_s_per_gib` |
@@ -24,7 +26,7 @@ not kept. drain-rack and storm-300 ran beside each other, and only once.
 | one-guest-uncapped | 106 | 0.4254 | 0.4254 | 0.4476 | 0.755 | 0.3242 | 279.9 | 3663 |  | 3.46 |
 | storm-300 | 106 | 39.58 | 14.36 | 72.22 | 92.67 | 9.538 | 3376 | 18480 | 0.5534 | 31.09 |
 
-**What has changed since** ([performance.md](../docs/performance.md)). Over the main job's five seeds,
+**What has changed since** ([the measurements of 0.2](measurements-of-0.2.md)). Over the main job's five seeds,
 mean stall fell from 1.49 to 1.13 s, against a floor of 0.67, and stall outside faults from 0.68 to
 0.20 s. The price: CPU rose from 4.9 to 7.1 s a GiB, and the job from 73 to 79 s.
 

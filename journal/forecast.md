@@ -1,4 +1,6 @@
-# Running the real protocol for a whole weekend
+# Forecasting a whole weekend
+
+*2027-01-04* Every frame, and the real leader, were only argued; the rows of the table were built.
 
 **The problem.** `ferry plan` ran the real planner, but a migration was a fluid with guessed constants: a
 resume took 1 s, and a guest was blocked for 25% of its split, as in the first working version. Today's
@@ -41,3 +43,53 @@ reports, and it does not let time be skipped: a gap of over a second tells it th
   can't shift a mean.
 - Reboots were first drawn from the same generator as moves, so two variants of a job met different faults
   and could not be compared. They now have their own.
+
+## Back to a fluid
+
+*2027-01-05*
+
+**The problem.** Running the two state machines took stand-ins for their agents, their network and their memory, and a clock that could
+skip. Every change to the protocol or the pacer had to be made there too. What it bought was the time and the bytes of a resume, which the lab
+measures better. The table above had already shown that a fluid gets the same means. So a move is a fluid again, 470 lines shorter,
+and the leader stays real.
+
+Each cell is the old forecast (`1594943`), the fluid's, and the lab's. Uneven-drain was run once for this entry, and big-guest twice at `1594943`; the
+rest are the kept runs.
+
+| | job, s | split, s | stall, s |
+| --- | --- | --- | --- |
+| main-job, post-copy | 81.0, 73.1, **77.1** | 3.38, 3.11, **3.03** | 1.55, 1.24, **0.80** |
+| main-job, hybrid | 77.5, 74.0, **98.2** | 0.075, 0.017, **0.014** | 0.061, 0.0065, **0.0096** |
+| drain-rack | 70.6, 70.4, **77.1** | 5.37, 5.40, **5.58** | 2.1, 2.1, **1.36** |
+| one-guest-8gib | 7.75, 7.74, **7.61** | 7.33, 7.31, **7.27** | 6.77, 6.76, **6.58** |
+| long-cut | 69.4, 69.4, **69.9** | 69.2, 69.2, **69.7** | 68.5, 68.6, **69.1** |
+| uneven-drain, post-copy | 18.4, 18.4, **20.2** | 2.29, 2.29, **2.46** | 0.113, 0.114, **0.158** |
+| uneven-drain, hybrid | 19.0, 18.9, **20.8** | 0.030, 0.017, **0.005** | 0.0054, 0.0042, **0.0028** |
+| one-writer, hybrid | 2.49, 2.47, **2.93** | 0.030, 0.017, **0.016** | 0.017, 0.011, **0.010** |
+| big-guest, hybrid | 13.2, 13.1, **14.2** | 0.030, 0.048, **0.06** | 0.024, 0.045, **0.056** |
+
+The fluid's 15 ms for a hybrid move's last sync was fitted to main-job and one-writer, so those two splits test nothing. Our first fluid had
+no such time, and was seven times too low there. The fluid also charges a hybrid blackout 1 ms for each GiB, as a dry run does and the old
+model did not. That is closer on big-guest, and raises the weekend's hybrid stall from 0.044 to 0.25 s a guest.
+
+**Speed.** We expected the protocol to be the cost, and it was between a sixth and a third. The rest is the leader, which planned 3.4 times for each
+move, mostly in answer to its own orders. On one cell of the weekend:
+
+| when the leader may plan again | CPU, s, at three widths | hours, against the first row |
+| --- | --- | --- |
+| whenever it asks to | 4.3, 3.5, 6.0 | |
+| after 1% of a patch's time, if it has just released a move | 2.7, 1.8, 4.4 | up to 1.2% more |
+| **the same, whenever a move is under way** (chosen) | 1.9, 1.7, 2.5 | up to 3% more |
+| after 2%, and idle polls as rare | 1.4, 1.4, 3.5 | up to 3.7% more |
+
+The whole weekend in pure post-copy, once each on a machine that was very busy:
+
+| | `1594943` | the fluid | and the new leader, planning less eagerly |
+| --- | --- | --- | --- |
+| no canary and no ceiling | 74 s of CPU; 5 h 40 min | 62 s; 5 h 40 min | 48 s; 5 h 42 min |
+| a canary, and 300 hosts down | 67 s; 18 h 47 min | 44 s; 18 h 47 min | 36 s; 21 h 9 min |
+
+The last roll is longer mostly because the new leader widens a roll only as its hosts prove the patch.
+
+**The defaults.** An inventory used to have no canary and no ceiling unless it said so, so the example answered 5.7 hours for a roll that nobody would
+get. It now shares the controller's defaults, and passes its window to the leader, which answers 37 hours.

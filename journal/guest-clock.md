@@ -1,5 +1,7 @@
 # How the guest measures its waits, and stops quickly
 
+*2027-01-04*
+
 **Problem.** The leading number is stall, and it comes from the guest's own record. The QEMU
 baseline counts its slowest writes as faults, so a busy host inflates them. And whatever the guest
 spends on stopping and starting comes out of a blackout of 2 ms.

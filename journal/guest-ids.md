@@ -1,5 +1,7 @@
 # Ids for life, and which host is believed
 
+*2027-01-04* The options that lost were only argued, but for the one marked as built first.
+
 **The problem.** A guest was known by its name and generation, so an old record or outcome could be taken for a new guest of that name. Any
 host was believed about any guest. And a new leader ran the patch command again while the old leader's run went on. A check from outside
 showed all three.

@@ -1,5 +1,7 @@
 # Halting an orphan, and outliving a guest
 
+*2027-01-05*
+
 **The problem.** Chaos once showed a guest running after it was reported lost. An orphan was sent `Stop`, and its loss was reported
 without waiting, because a `Stop` saves the state and so can't finish while a vCPU waits for a page that will never come. Under QEMU it was
 worse: a monitor that is blocked on a page never reads the command, and the other vCPUs run on.
@@ -27,5 +29,5 @@ A source needs only the image, yet it got that from the guest's process, and gav
 | systemd's descriptor store | Ferry must also run without systemd |
 | **the agent's own mapping, and `/proc/PID/fd` after a restart** | chosen |
 
-So a split guest is still lost if its old process dies and that agent then restarts before the move ends. The same trick restores a removed
+So a split guest was still lost if its old process died and that agent then restarted, until [we named the files after all](images.md). The same trick restores a removed
 folder: the guest holds its socket's file open, and a socket can still be reached through `/proc` after its name is gone.

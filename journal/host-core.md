@@ -1,5 +1,7 @@
 # One state machine for the agent, the simulator and the hollow hosts
 
+*2027-01-04*
+
 **Problem.** The agent's decisions (orders, terms, room, the drain latch, outcomes, reports) were tied
 to processes and files, so they existed three times: in the agent, [mirrored](simulator.md) by hand in
 the simulator, and imitated by the hollow hosts. A million seeds checked a copy, and 6,000 hollow hosts

@@ -1,5 +1,7 @@
 # Hybrid mode
 
+*2027-01-04*
+
 **The problem.** A guest is exposed for as long as it is split. Copying first shortens that, but the
 destination must learn which copies are stale, and that list grows with the guest.
 

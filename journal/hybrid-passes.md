@@ -1,5 +1,7 @@
 # Hybrid mode's passes, reservation, and busy pages without accessed bits
 
+*2027-01-04*
+
 **The problem.** With [one pass](hybrid-mode.md), a busy guest of 32 GiB was still split for a second. Dirty tracking was free in the
 model, memory was reserved before the first byte, and the gain from busy pages rested on accessed bits that a real VM won't give.
 
@@ -44,8 +46,8 @@ each 2 GiB, up to eight. A guest with big-guest's workload, one run of each:
 | 16 GiB, eight threads; the same | 388,000; 109,000; 40,000; 20,000; 14,000 | 0.05 | 1.58 |
 | 32 GiB, eight threads; a machine whose cores waited 21 s for their host | 909,000; 277,000; 118,000; 81,000 | 0.28 | 1.56 |
 
-In the last run 1.4 s passed before the first byte, while the guest's memory was being write-protected. The next ideas are to copy the part that is already protected,
-and to scan one part of the memory while another is being copied. A large guest's scan now takes cores from its host for some tens of milliseconds, in the guest's process.
+In the last run 1.4 s passed before the first byte, while the guest's memory was being write-protected. The first pass now [copies the part that is already protected](hybrid-by-default.md).
+ A large guest's scan now takes cores from its host for some tens of milliseconds, in the guest's process.
 
 ## Outages that don't miss the split
 One run of the main job's guests in hybrid mode, at 8b78827 on a busy machine: with its four outages at random times the mean stall was 0.004 s, and with each aimed

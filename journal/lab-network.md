@@ -1,5 +1,7 @@
 # The lab's network, and faults from outside
 
+*2027-01-04*
+
 **The problem.** The lab judges the promises, so its links must behave like a switch, its faults
 must act on real packets, and it must need no root and leave nothing behind.
 

@@ -1,5 +1,9 @@
 # What one host's key can do to the leader
 
+*2027-01-05*
+
+The disputes below were later replaced by [one state, `conflict`](conflict.md).
+
 **The problem.** Four of three million seeds failed, each with a lying host. Earlier campaigns had each found one or two such seeds, and
 each had been mended by itself. A host could also end its cell's term once a minute, and keep a deleted guest listed.
 
@@ -31,8 +35,7 @@ now says that the guest was won in a dispute.
 
 **Former hosts.** The liar used to claim only guests that it had never had, though those that it has had are the ones whose ids it knows.
 With that limit lifted, 17 of 20,000 seeds failed. We read seven, and each had a store restored to a time when the guest was on the liar or being moved. No rule in the
-leader can tell that liar from an honest host, so the simulator leaves that one case out, and
-[fleet.md](../docs/internals/fleet.md#evidence) lists it as a limit. Signed grants are the cure.
+leader can tell that liar from an honest host, so the simulator leaves that one case out. Signed grants are the cure.
 
 ## Elections
 A host that has obeyed a later leader must be able to end a term, or a restored store would lock it out.

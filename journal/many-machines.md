@@ -1,5 +1,7 @@
 # Running on many machines
 
+*2027-01-04* What it says we could have done was only argued.
+
 ## One command on each machine, and no conductor
 The lab on one machine does its faults itself, and knows everything at once. Across machines it must
 not run commands remotely. So each share learns all it needs from Ferry's own API: when the fleet is
@@ -92,3 +94,20 @@ Two runs of the parallel tests, at `51fc6da` and `4b4527e`, each showed one more
 the second was probably the job that goes round a black hole, which `636af3f` fixed only in part. The first is unexplained.
 At `3678a11`, one of three runs of the parallel tests failed in `test_no_guest_is_handed_over_across_a_black_hole[out-HYBRID]`,
 which waited 30 s in vain for its diagnosis. It was the same livelock in hybrid mode, and `de247ad` fixes both ([bugs-found.md](bugs-found.md)). That test then passed in 4 runs of 4 on the cores where it had failed in 3 of 4.
+
+## The bottlenecks, in the order in which they appeared
+1. **First touch of memory.** Reserving 1 GiB took seconds on a fresh machine, with the link idle. Several
+   threads now share it.
+2. **The slowest pair sets the job's time.** The planner shares guests out by room and by moves under
+   way, not by the speed that each path has shown. Still there.
+3. **Prepares were given up too soon.** With 19 guests arriving at once, the last waited longer for its
+   memory than the leader allowed. The allowance now counts all that the destination is reserving.
+4. **A slow flow could stay slow for minutes.** Its answers came in pairs, and the pacer took each gap
+   for a stall and never measured again. Fixed.
+5. **The pacer took jitter for a queue,** and collapsed on poor paths. It now believes only a queue that delays
+   even the quickest packet, as the kernel times it.
+6. **Slow flows starved beside fast ones** on these long paths, and a capped run timed out. They are now
+   timed as well, and tolerate more queue. The run with 300 paused had taken ten minutes, and now takes three.
+7. **Paths fall silent by themselves,** now and then. No recorded fault explains it, so it counts as a false pause.
+8. **One mistimed packet made a path look queued for good,** and moves crawled on idle links. Fixed.
+9. **A stall of 100 ms looked like heavy loss,** and cut a host to a fraction of its link for seconds. Needless retransmissions no longer count as losses.

@@ -1,5 +1,7 @@
 # Guests that don't do as they are told
 
+*2027-01-04* The options in the tables headed "why not" were only argued.
+
 **The problem.** The agent sent its guest a command and assumed the result. That held for our model, and for nothing else. A real QEMU
 refused to stop, and the source committed anyway. Another could not load its state, which was learned after the point of no return. A
 `Resume` that was lost in an agent's restart left a guest stopped for ever, reported `running`. A broken socket was never replaced.

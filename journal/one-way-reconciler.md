@@ -1,5 +1,7 @@
 # The leader as a one-way reconciler
 
+*2027-01-04* Computing the status at each read was only argued.
+
 **The problem.** A third of the bugs in [the list](bugs-found.md), and over half of the serious ones, were in `src/core/fleet`. It was one
 inventory that any function could change, with seven files that included each other. A verdict was stored when it was reached, so
 each way of taking one back (reopen the move, uncount the move, uncount the loss) was code of its own, and each had had a bug.

@@ -1,5 +1,7 @@
 # Judging a resume without believing the agent
 
+*2027-01-04*
+
 **The problem.** `resume_s` came from the agents' own logs, and nothing limited `unblock_s`. The mutant `frozen-after-heal` installs pages after a heal but wakes no vCPU for 15 s. The lab of `d9a3d6e`
 passes it, with a resume of 0.14 s. Today's lab says 15.0 s, for both figures.
 

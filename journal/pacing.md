@@ -1,5 +1,7 @@
 # Keeping the network's queues empty
 
+*2027-01-04*
+
 **The problem.** The links have one queue and no priorities, so a fault waits behind any bulk in it.
 With three migrations on a 5 Gbit/s uplink and pacing all but off, a fault's median was 1,955 µs;
 over an idle link it is about 140. Nobody may type in the capacity, and migrations on different hosts

@@ -1,5 +1,7 @@
 # Probes beside the channel
 
+*2027-01-04*
+
 ## The problem
 Four faults looked separate, and the first version sat all of them out.
 
@@ -28,7 +30,7 @@ Only the chosen design was built. The others were weighed on paper, or were earl
 
 ## What was measured
 These runs were on a 32-core machine that others were loading to between 40 and 120 runnable threads, so they
-are pessimistic. [performance.md](../docs/performance.md) has the kept results.
+are pessimistic. [The measurements of 0.2](measurements-of-0.2.md) have the kept results.
 
 | scenario | figure | before | now | runs |
 | --- | --- | --- | --- | --- |
@@ -48,7 +50,7 @@ In the busy storm, the slowest moves had found their path overloaded, and so wai
 With a fallback network, the main job's longest block is the agent's crash of 3 s, which no path can go round.
 
 ## What the main job's stall is made of
-Outages aimed at a split guest account for [about 0.667 s](../docs/performance.md#what-outages-cost) of the mean, and probes can't lower that.
+Outages aimed at a split guest account for [about 0.667 s](measurements-of-0.2.md#what-outages-cost) of the mean, and probes can't lower that.
 What they removed is the hangs, about 0.15 s. Each further guest that the switch's reboot catches adds 0.46 s, so a seed's figure
 mostly says how many that was.
 

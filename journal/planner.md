@@ -1,5 +1,7 @@
 # What the planner starts, and where
 
+*2027-01-04*
+
 **The problem.** A guest stalls, and can be frozen by a fault, for as long as it is split across two
 hosts. The job must also be quick, and move few guests twice. These pull against each other.
 
@@ -82,3 +84,12 @@ its split. Moves, stall and split are for each guest; "frozen" is guests for eac
 - With no hints, 8 hosts of 500 Mbit/s behind an uplink of 2,000 settled on 5 moves at a time, one more than
   it serves, and took 1.15 times the links' bound.
 - A controller that was itself overloaded took thousands of hosts for flapping, and started nothing on them.
+
+**A rule that was removed.** *2027-01-05.* `ba8afabb` let a host whose backlog stood out go ahead of the others, to shorten `drain-rack`, and recorded no figures.
+We forecast 100 random uneven fleets of each kind with and without it ([the script](experiments/planner-policies/critical_hosts.py)). It took 50 lines and three constants.
+
+| without the rule | the job's time, mean | fleets over 1% slower | over 1% faster |
+| --- | --- | --- | --- |
+| a rack of 6 hosts is evacuated | +0.1% | 1 (by 8%) | 0 |
+| a rack of 20 large hosts | the same | 0 | 0 |
+| 18 hosts are rolled | +0.2% | 13 | 12 |

@@ -1,5 +1,7 @@
 # Push or pull
 
+*2027-01-04* Push was only argued, and measured in QEMU.
+
 **The problem.** Somebody must choose the next page. QEMU's source pushes them in address order, and
 treats faults as interruptions; Cloud Hypervisor and CRIU pull.
 

@@ -1,5 +1,7 @@
 # Real VMs in the fleet, and in the lab
 
+*2027-01-04* The options that lost were only argued.
+
 ## Which hosts can run a guest
 Checking every waiting guest against every host at each plan would be millions of string comparisons. Hosts that report the same
 hypervisor are one *kind*, a guest is checked once for each kind, and the planner sees only a short list of unfit kinds. A guest that can't

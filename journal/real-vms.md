@@ -1,5 +1,9 @@
 # Real VMs under stock QEMU
 
+*2027-01-04*
+
+The launcher, adoption, console and frame relay of this entry were [replaced by libvirt](libvirt.md).
+
 **The problem.** Every guest that Ferry had moved was one that we wrote. A throwaway probe showed that Debian's QEMU 7.2 can be moved
 by unchanged agents, if its RAM is the agent's image and something inside its process makes a userfaultfd. This is how that became
 [a part of the product](../docs/guides/hypervisor.md). Everything here ran under TCG. Unless it says otherwise, a figure is from a machine at

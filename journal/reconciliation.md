@@ -1,5 +1,7 @@
 # After a storm: the ledger against the whole bitmap
 
+*2027-01-04*
+
 **Problem.** When a switch comes back, every migration behind it must learn at once which pages
 arrived, over one uplink, while its vCPUs are blocked. QEMU sends the whole bitmap first: 16 MiB for
 512 GiB.
@@ -11,7 +13,7 @@ arrived, over one uplink, while its vCPUs are blocked. QEMU sends the whole bitm
 - *The whole bitmap* (commit c9689be, undone by a9da1a9): at each resume the destination streams the
   raw bitmap, and nothing is served until the source has it.
 
-**In the simulator** (`ferry-storm --uplink-mbit N`, from `tests/sim/storm`): the real cores of 300 guests
+**In the simulator** (`ferry-storm --uplink-mbit N`, from `tests/sim/storm` at `1594943`; it checked nothing, and has since gone): the real cores of 300 guests
 of 512 GiB, each half moved and with 20,000 scattered pages besides, four vCPUs blocked, one evenly
 shared uplink, a cut of 15 s. Seconds from the heal until the last guest's vCPUs all run again:
 

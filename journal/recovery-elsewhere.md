@@ -1,5 +1,7 @@
 # Recovery, fencing and reconciliation: what others do, and what we chose
 
+*2027-01-04*
+
 **The problem.** A post-copy guest depends on two hosts and the path between them. Of the systems in
 [prior-art.md](prior-art.md), only QEMU survives a cut at all, and only with an operator. Left
 alone after a 60 s cut, it resumed 46 to 73 s after the heal ([bench/qemu](../bench/qemu/README.md)).

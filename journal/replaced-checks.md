@@ -1,471 +1,175 @@
 # Replaced checks
 
-A fault test that is itself wrong may be replaced only by one as strict, and someone who did not make
-the change must review it. These are the reviews, by the author of [the audit](../tests/audit/README.md).
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| Promise 3 reads only lines that have an epoch (`6e4bd95`) | yes, it crashed | yes, the same rule |
-| Pages may flow before `reconciled` in one epoch (`01f13a7`) | yes: faults are served during a full map | **no; mended.** An epoch that was given up in the middle of its map could be used again unnoticed. The destination's pause now uses an epoch up |
-| Promise 1 allows the measured doubt between two clocks (`049ff54`) | for merged runs, yes | yes. It is 0 on one machine, and the steps must still match exactly |
-| A power loss from outside excuses uncollected counters (`049ff54`) | yes: nobody could have read them | yes, only merged runs have such a fault |
-| A roll may end without a host that keeps a lost guest's image (`b0f21b2`) | yes: the design forbids rebooting it | yes: it must hold nothing else, and be named |
-| `percent_of_migrations` takes paths until the share is hit (`c3c703c`) | yes, it hit far more than the format says | it is a lighter fault, but the one that the format defines. The heavier one had passed, so it hides no failure. Figures of `main-job`, `odd-faults` and `in-flight-2000` from before and after can't be compared |
-| `slow` gives the link a new queue (`78889c9`) | yes, it could block a link for good | yes: the same rate and limit, and it now drops what was queued too |
-| A kept image is served again, in the agent and in Spin (`2807bff`) | the design changed, not a check | yes: no property or test was dropped, the mutant is caught by the same property, and only the receiver of the commit can reopen |
-| The late frame waits for the destination's pause (`2f91694`) | yes: the frame was not always stale | yes, it only adds a demand |
-| The emptied-store test names hosts, not their rack (`32297ba`) | yes: a rack's job stays open for 60 s by design | yes: the same limit, old disks as well, and the rack has a test of its own |
-| A hang that the channel outlives is timed to its next page (`a6ff4da`) | yes: a hang below the silence limit needs no new epoch | yes: it is still timed from the hang's start, and the last bytes of a channel that is then given up don't count |
-| Chaos keeps a tenth of the history, and spares hosts in both cells (`0d13e4e`) | yes: a bounded history that was still filling looked like a leak | yes for leaks, with the same limits. Growth up to the default bounds is no longer exercised there |
-
-## Replaced by the reviewer
-[The second review](#the-second-review) covers these.
-
-**"Rejected frames without counting them"**, in one `main-job` run, was a race in the check. A hang on
-r1h2 ended at 54.4 s and the lab patched that host at 54.5 s. The lab reads an agent's counters, then
-unplugs it, then kills it, so frames that wake in between are logged after the last reading. That run's
-records were not kept: this rests on its narration, and on the agent, where every such line of the log has
-its count beside it. The old check wanted any count above zero. The new one wants each reading to cover
-*every* frame logged before it was asked for, and the agent now counts before it logs.
-
-**A resume inside a reset.** `foul-weather` in hybrid mode failed with "had not resumed 20.9 s after". The
-logs show pages flowing 0.2 s after that reset began, while the lab was still resetting other hosts. The
-check took the new epoch for the one that was hit, and waited for another. Now an epoch that first shows
-while a fault is landing counts as new if it still delivers 3 s later, or to the end. The limit is the
-same, and a test shows that an epoch which was hit too is still caught. The same record was judged
-again, not run again. The old check had also left those 20 s out of `calm_stall_s`.
-
-**The audit's own checks** were wrong five times in its first runs. Those records were judged again.
-
-| the old check | what the record showed | the new check |
-| --- | --- | --- |
-| took "safe to reboot" for a word on the new boot | it came 10 to 40 ms after the host was back, and named the old one | holds each word to its own boot, and still wants the host empty at that moment |
-| then gave a word to the boot before, if the request that first showed its boot was slow | the host was empty from the answer on | dates a boot by that answer, which is stricter |
-| took a pause for the fence | installs under way ended within 1 ms, before the next epoch, as the protocol allows | fences at the first sign of a later epoch |
-| found no cause for a loss | the process that `kill_guest` named was still listed just after its SIGKILL | allows a second for dying; the fault must still have hit that process |
-| forbade `creating` and `failed` for a lost guest | the whole store had gone back to its creation, a case that fleet.md describes | allows them after a lost store only; never `running` |
-
-## The second review
-By someone who wrote none of Ferry or its checks. Five were looser than they needed to be, and were
-mended in `951ecaa`; those mends only add demands. The kept records of four audits, twelve scenarios and
-two chaos runs were then judged again, and [fresh runs](../docs/reports/final-check.md) made. No gap had
-hidden a breach in them.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| A hang that the channel outlives | yes: in the failed chaos run, pages flowed 0.47 s after the hang began, and it said 11.4 s | **no; mended.** One late page passed for a resume if the channel then lay dead for over 3 s before it was given up. It must now deliver 3 s after the hang, or last to the next fault |
-| A resume inside a reset | yes | for resets, yes. **For hangs, no; mended.** An epoch that slept through a hang counted as spared, as it delivered afterwards |
-| Rejected frames are counted | yes, by reading the code; the record is gone | stricter for every frame before a reading. One after an agent's last reading can't be judged |
-| The audit: a word on the boot before, and dating a boot | yes | yes: the host must be empty either way. It sets no limit on how old that word may be |
-| The audit: the fence | yes: the protocol waits for installs after a pause | yes, it is the promise as written |
-| The audit: a second for dying | yes | **no; mended.** It also excused the death of a process that began just after the fault |
-| The audit: `creating` or `failed` after a lost store | yes, by fleet.md | yes: a guest that ran again would fail two other checks |
-| The simulator: start, finish and complete in one step | yes | yes: all the demands of a start are made of it |
-| The simulator: a second control block may abort | yes | **no; mended.** It excused every destination, even the very block that had started |
-| The simulator: the last job is submitted again | yes: it had not been confirmed | yes: it must still end, and empty its host. That confirmed jobs are kept is the audit's to check |
-| The simulator: a move passes for its retry after a rollback | the API's answer is wrong there, so this is a [limit](../tests/sim/README.md) and not a wrong check | **wider than that limit; mended.** It also excused moves planned after the rollback |
-| The lab looks into hosts that an evacuation calls safe (`bf42182`) | it had a gap | stricter, and chaos still has it |
-| Chaos's workload (`0d13e4e`) | yes: one cell emptied | faults and limits are the same, and it verifies nearly twice the moves a minute. Two changes had not been declared: six hosts are never killed, not four; and at most half of a cell is evacuated at once |
-| `paused-300` caps each move at 100 Mbit/s (`9e23bde`) | yes: it broke no promise, but 17 moves had ended before the cut, so it never paused 300 | yes for what it is for: the same expectation, seed and cut, and 304 paused, not 287. The traffic is lighter, so it says nothing of an uncapped storm; the first try does, with 287 resumes within 0.83 s. Its time limit had gone from 400 to 900 s before either run, and both needed that |
-
-Two things follow for the chaos runs. The one that passed had the seed and the check of the one that
-failed, but the new workload. And the failed one passes today's check, for a transfer that crawls has
-resumed: a collapse of the pacer now shows only in its unit tests and in the figures.
-
-## Replaced in the final check
-In `df00ce4`; someone else read it, and found that it still covers the whole boot that gave the word. The audit held a "safe to reboot" good until
-the lab had *finished* noting that the host's power was back. On a busy machine that took 1.7 s, and the
-new boot's agent had been up for 0.6 s and in service when it rightly took a guest. The word now ends when
-the lab *begins* to restore the power, by when the boot that gave it is certainly over. The same record
-was judged again, not run again.
-
-## With the drills
-**A crawl no longer passes for a resume** ([crawl.py](../tests/lab/check/crawl.py)). It only adds a demand. The
-simpler rule, some share of the link in every second, is unsound: agents log progress in 64ths of a guest,
-hold points stop bulk on purpose, and pages that a hybrid move copies again are not counted. So it takes the
-most that can have arrived, and misses a crawl that is shorter than 10 s or than one such step.
-
-**`old-store-new-boot`** was wrong in its first run. It cut the power of the source's whole rack, the
-planner had chosen a destination in that rack, and the guest was rightly lost. Now there are two hosts and
-only the source loses power, so every host that answers has still rebooted. Seed and expectation are the same.
-
-**`outcomes_are_true`** met a move that had completed and was later called lost. Its guest had been deleted,
-and the store then restored to the middle of the move, so nothing in the fleet knew better. Only that case
-is excused: a restored backup, a move begun before it, a deletion asked for by then, and the word `lost`.
-Once a false loss came to be retracted in full, the same check let a move be `lost` between a false
-`declare-dead` and its true end, and began to demand that true end. The first kind of run declares nothing.
-
-**The drills themselves** twice waited for what a restore had rightly undone: for the state of a guest
-that the backup predated, and for a move to a host that an old declaration had quarantined again. The
-operators now accept the first and uncordon the second; `lists_are_whole` still forbids any other forgetting.
-`quarantine_holds` wanted such a host to be `dead` whenever it was not heard, but a new leader says `unreachable`
-until the first report, as fleet.md allows. When heard it must still be quarantined, and never gain or lose a guest.
-`patches_are_safe_and_come_once` went by a list of processes up to 0.1 s old; a guest on it must now have ended its
-move off that host, by the agent's log, before the command began. `a_loss_is_presumed_only_after_silence` takes any
-silent host of the cell as the cause for a deleted guest that a backup brought back, as the resync does. Those
-records were judged again. A second reader found two of these looser than they needed to be, and both were
-tightened: the list of processes is again the last up to 0.1 s after the command, and a quarantined host may let go of
-an image (a finished source's, or an aborted destination's) only if that move ended after the declaration.
-
-**Lost by the hosts file.** These are the auditor's reviews.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| Four `AfterAmnesia` tests became `census_test.cc` | they tested timers that are gone | stricter: every memory is wiped, and no loss may come in 1,200 s and two terms, with the file or without |
-| The checker excuses only guests on a host wrongly declared dead (`7d6057e`, `5137dea`) | it had excused every guest of such a run | stricter, though that host's later guests are excused too. A guest that its operator gives up must be truly gone |
-| The lab gives its controllers a hosts file | no | **no; mended.** Nothing on real processes ran without one any more, which is the default. `test_forgotten_host.py` now runs both ways, and so can the audit |
-
-## The simulator's "back in service"
-Before its last evacuation, the simulator waited until the leader showed every host in service. In 1 seed
-of a million it took that from a leader that had not stored the uncordon, never answered it, and was deposed 2 ms
-later; the last job then rightly found no room. A real controller holds such a read back until it is stored. The wait now
-also demands that each host has really lifted its cordon, and still asks nothing of a host that is shown in service.
-The auditor reviewed it: the operator does the same as before, and the wait only adds a demand.
-
-## The event of a retraction
-`false_losses` counted the retraction's events as soon as the guest ran, and once found none: events reach the log in
-batches, 150 ms apart. It now waits for the move's later `completed` event, and then demands exactly one, as before.
-The auditor reviewed it: the same count is demanded, of a log that is known to be complete up to a later event.
-
-## The audit trail after a crash
-`the_audit_trail_is_whole` missed a job whose controller lost power 7 ms after confirming it. The job was kept and
-completed. controller.md has always said that a crash can lose the last fraction of a second of events, and that the
-log is their lasting home, so the check asked more than is promised. It now allows that only if that very controller
-was killed within a second of its answer, and then demands the entry in its log. The record was judged again.
-
-## Slow samples in the last audit
-Two checks failed at `9c17d67` on a crowded machine, both by trusting the list of processes for a moment that it did not
-cover. Both now also use the time of birth in each guest's own record, and the same records were judged again.
-
-| check | what the record showed | now |
-| --- | --- | --- |
-| `safe_to_reboot_is_true_and_latched` | a word on the boot before; the list took 50 ms, and caught two guests that the new boot made after that answer | a process born after the answer doesn't count against that answer |
-| `completed_means_done` | the host was empty, and rebooting, as its job began; no list was made until the new boot had a guest | an empty list just before the job counts, if nothing was born there in between |
-
-A second reader found both as strict: each demands what it did before, of a moment that is now known exactly.
-
-Someone else reviewed these two, and the audit trail's above, and found each as strict as its promise.
-
-## A refusal on a host wrongly declared dead
-`Referee::on_false_testimony` (`5137dea`) also excuses a guest whose dead, unstarted receiver was on that host. This review
-is by someone who wrote none of Ferry or its checks.
-
-**The old check was wrong**: that host keeps the receiver's binding refusal, which rightly gives the guest back when the host
-returns. **The new one is as strict as before on promises 1 to 5**, which never look at the excuse. **On losses it was looser than
-the promises**, in three ways. A copy of the checker without them ran seeds 30,000,001 to 30,220,000, at `7466232`.
-`28294ec` took the third excuse out of the checker itself; the first two remain.
-
-| what it excuses | what is promised | without that excuse |
-| --- | --- | --- |
-| a dead receiver, even if the source has not committed to it | only a refusal after a commit undoes a loss | no seed failed |
-| the destruction of such a guest, even if it is whole (older than this change) | a guest that is still whole carries on | no seed failed |
-| every guest that comes to that host later, even after an uncordon (also older) | lost needs evidence | **seed 30029978 failed** |
-
-In that seed a live host is declared dead, returns, is uncordoned and takes a new guest. While that guest is moving away, the
-store goes back to the time of the declaration. The host is silent when the next leader starts, so the leader believes the
-withdrawn declaration, and the guest is lost and its destination's image destroyed, though both halves were alive.
-`28294ec` fixes it: a declaration that only the store remembers [proves nothing](../docs/internals/fleet.md#evidence) to a new leader.
-Its author ran the same 220,000 seeds on it with the stricter checker, and none failed.
-
-## The checks that changed with that fix
-Reviewed by someone who wrote neither the fix nor these two changes.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| `ARetractionReopensAMoveThatWasLostBeforeAnotherWasHeardOf` declares the host dead to the new leader, not in the store | its set-up relied on the bug | yes: it expects the same, and fails if either fix that it pins (`dcd35e2`, `9c17d67`) is taken out |
-| The checker no longer excuses guests that come to a host after its false declaration | it hid the loss above | stricter: on the code before the fix it fails seed 30029978, as the new unit test fails there too |
-
-**The checker was then too strict.** In fresh seeds (40013040, 40094493) an order to create a guest was on its way when its live host was
-declared dead. The leader called the guest `failed`, on the operator's word, and it was born 5 to 10 ms after the declaration. Born a moment
-sooner, it would have been excused; and no leader can call back an order. The checker now excuses a guest that was asked for before
-the false declaration and born on that host, and no other newcomer. That changes no trace. Those seeds pass with it, to their ends, and
-seed 30029978 still fails on the code before the fix.
-A second reader, who wrote the fix but not this change, found it as strict as the promise: only that guest, on that host, is excused.
-
-## A slow answer about the boot before
-`safe_to_reboot_is_true_and_latched` failed at `28294ec` (hybrid, seed 156501). In seconds after the request was sent:
-
-| when | what |
-| --- | --- |
-| 0 | the host is empty, and its power is coming back; a member of the store is frozen |
-| 0.04 | the new boot's agent is up |
-| 0.07 | a guest's image is made there, and starts at 1.51 |
-| 1.73 | the answer arrives: safe, naming the boot before |
-
-The answer was true when it was asked for, and a leader holds a read back until what it shows is stored. For a word on a boot that
-has ended, the check demanded an empty host when the answer *arrived*, which nothing can promise, since any answer may be delayed.
-It now demands it as of the request: a process born before the request counts, whether it is seen then or at the answer, and one born after
-it does not. A word on a boot that has not ended is judged as before. The six records were judged again, and the same record fails
-if that request is dated after the guest's birth.
-A second reader found it as strict as the promise, which is about the `incarnation` that the answer names. No service can keep an
-answer true while it travels; a client that reboots hosts must compare that name.
-
-## Two guests of one name, taken for one guest started twice
-The audit that ends every test of agents grouped guests' processes by name, so it failed the first test in which two guests
-share one. Promise 1 is about a guest, not a name. That test now tells the audit which guest each process was, from the id in
-its folder's name, and a process that it has not noted fails the audit. Every other test is judged by name, as before.
-
-## A move to a revoked key
-The first draft of `keys: an_agent_hands_no_guest_to_a_revoked_key` slept 3 s after the revocation and expected the
-source to abort for that reason. The move was aborted, but by the leader, for the destination's silence, so the test
-never reached the agent's rule. It now gives the source the same 3 s to hear of the revocation, and then freezes the
-controller. Its assertions are unchanged.
-## A verdict no longer ends a split guest
-`endings: the_source_host_stays_dead_and_a_verdict_says_so` and `TheEnd.TheSourceDiesWithPagesSentButNotInstalled` demanded that a
-controller's word that the source is dead destroys the guest. That was [the fault](completion-proof.md). They demand the same report of the loss, with
-the same missing pages and no further step by the guest, and now that it is kept until it is deleted, after which nothing is left.
-`a_guest_moves_on_before_its_last_source_has_heard` now gives the proof with its verdict. The simulator lets a stopped orphan of a guest that
-a fault has doomed stay at rest, as it did a kept image, and no longer lets either stay, or any needed image be destroyed, after a mere false declaration.
-
-## A fleet that had not settled
-`api: idle_connections_lock_nobody_out` once counted 4 hosts in service, not 8: one of the two cells was missing from
-the status. Its logs were not kept, so the cause is inferred. In 5 of 15 starts one controller took both cells, and it
-hands one over 5 s later, in the middle of whichever test is running; for that moment the status rightly marks the cell
-unavailable. The fixture `small_fleet` now waits until each cell has its own leader. No assertion or limit changed, and
-handovers under load have their own tests in `controller_failures`.
-
-## Waits while huge mappings come back
-`Guest.FaultsOnEveryPartOfAHugePage` serves 1,500 faults and allows at most 1,500 recorded waits. Once the guest began
-to rebuild its huge mappings after a move, it twice counted 1,501 or 1,502: a vCPU that touches a huge page while the
-kernel is remapping it really does wait, and that rightly counts as stall. The test now counts the waits, with the same
-limits and after as many further steps, before the userfaultfd is released and the remapping begins.
-## The pacer's tests, eased without review
-`2dd0f07` rewrote the pacer's tests on a model of a shared queue, and nobody checked that they were as strict. A reader who
-had no part in that change has now compared them. The model is a better one, and it added five tests, but four checks were eased:
-
-| test | before | after `2dd0f07` |
-| --- | --- | --- |
-| a link that stays slow is believed | 200 kB/s, and a rate under 400 kB/s | 2 MB/s, and under 4 MB/s: it no longer reached the slow end, where rounds are long |
-| a latecomer backs off on loss | under twice the link's rate within 1 s | a mean queue under twice the buffer, after more than 3 s |
-| a short stall is not a slow link | half the rate back within 200 ms | four fifths, but from 500 to 700 ms after the stall began |
-| a slow flow whose answers come in pairs | the regression test of a move that crawled for minutes | dropped |
-
-The test of climbing back also lost its false queues of up to 200 ms. All five are back in `pacer_rate_test.cc`, with their own link,
-limits, times and seeds; only the calls to the pacer differ. The later tests stay too, with their limits and seeds.
-The restored slow-link test earned its place at once: it failed two drafts of the [new pacer](congestion.md) that passed the eased
-one, and in which a link that had slowed was taken for other traffic.
-## Probes, in the wiretap and the simulator
-No assertion changed. The wiretap took each connection's first frame for its hello; it now passes a probe's pings
-through, and lists a connection as a lane from its hello. The simulator's lanes delivered a frame of many pages all at once,
-after up to a second of nothing, so a probe beat them and "no false pause" failed in 5 seeds of 224. A real lane reports each segment
-as it arrives, and the simulated urgent lane now does too. The same failure showed a fault in the core, which is fixed: it took the time spent
-installing an answer for silence.
-
-## A hang that holds nothing for the destination
-`link_faults: a_hung_stream_delivers_its_pages_late[WARM]` waited in vain for a stale frame at the destination. The logs showed that none
-had been sent: the hang fell between two faults, and the channel was replaced after 40 ms, before the source's next heartbeat. The
-test had relied on heartbeats piling up for 1.5 s. It is now `a_hung_stream_delivers_its_frames_late`, with the same assertions in two forms. One lands the
-hang as before, and looks for the stale frames at the source. The other freezes the source until a fault waits in its socket, so that the
-hang is sure to hold pages, and looks at the destination.
-## A liar that knew too much
-The simulator's first lying host knew every guest's id, and failed 31 of 566 seeds. None of the failures was a destroyed or wrong guest. Most were the checker's own confusion
-of ids and names. In the rest, the claim reached a leader that had not yet seen the guest, or had deleted it. Such a report is, byte for byte, what an honest host sends after
-a move that the store has forgotten, so no leader could refuse one and believe the other. A real stranger does not know the id either, which is random and which
-only the guest's own hosts are told. The liar now knows the id of every guest that the leader has seen run, and claims the others by name under ids of its own. Every check on real
-guests and moves is as it was.
-
-## Faults served on the fallback network
-The first draft of `fallback: a_split_guest_runs_through_a_cut_and_its_move_goes_back` waited for a fresh `flowing` line. That is logged only after 100 ms
-without a page, so it never came while faults were served steadily. The test now demands ten more pages within 10 s, where it had demanded one within 180 s.
-Its rig also took a job that was still `cancelling` for ended, and now waits for the end; no assertion changed.
-
-## A failed patch halts its roll
-`Jobs.ASignalEndsAPatchAndAFailureEndsTheRoll` demanded that a failed patch ends the job. [It now halts it](rolls-that-stop.md), so the test demands that, with the same reason, that no other host
-goes down in the next 300 s, and, as before, that the next host is back in service once the job has ended. The audit, the scenarios and the benchmarks ask for rolls without a canary or
-halts, as they had, and one test of the patch command asks for no soak.
-
-## Chaos deleted a lost guest by its name
-Its client sent `DELETE /v1/vms/NAME` to a controller that was cut off, gave up, deleted the guest through another, and created a new guest of that
-name. The first request arrived when the cut healed, 7 s late, and deleted the new guest, as it asked. The run called that guest stranded. The
-client now deletes by the guest's id, as `ferry vm delete` does. The review below rightly said that this only avoided the fault. So the API now refuses a
-`DELETE` by name (`identity: a_late_deletion_by_name_destroys_nothing`), and every test that deleted by name gives the id. No check was changed.
-
-## The review of this round's replaced checks
-By someone who wrote none of Ferry or its checks, from the whole difference to `d9a3d6e`.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| The agents' audit groups processes by guest, not by name | yes | yes: only tests that reuse a name tell it how |
-| A verdict no longer ends a split guest | yes, it demanded the fault | stricter: the checker has lost its excuse for a false declaration |
-| A move to a revoked key | yes: it never reached the agent's rule | yes, with the same 3 s and assertions |
-| The small fleet waits for balanced leaders | yes, though its cause is only inferred | yes |
-| Waits are counted before huge mappings come back | yes: those waits are real | yes, with the same limits. Nothing limits the waits during the remapping |
-| The pacer's five restored tests | they had been eased | yes: each limit, time and seed is that of the commit before `2dd0f07` |
-| Probes in the wiretap and the simulator | yes | yes: no assertion changed |
-| A hung stream's late frames | yes | stricter: it looks at both ends |
-| The fallback test demands ten more pages; `ends()` waits out `cancelling` | yes | stricter |
-| A crawl's fair share counts cross flows | it had no such case | the same wherever there is no cross traffic |
-| A failed patch halts a roll, and does not fail it | the behaviour changed on purpose | stricter: the next host must stay up. The audit switches the roll's guards off, so it does not check them |
-| The simulator's liar knows fewer ids | yes | **no; mended.** The checker also skipped every event that named a made-up move, even the loss of a real guest. It now skips only made-up guests, and 20,000 seeds pass |
-| `AHugeMappingGetsDirtyOnePageAtATime` was deleted without a note | not shown | its successor, on a real VM, demands that huge mappings are split while writes are tracked. It does not count dirty pages, but no promise rests on that |
-| The chaos client deletes a guest by its id | partly: the API did what it was asked | every check is the same, but **the workload is easier**. A `DELETE` by name that is delayed in the network can still delete a later guest of that name. The CLI is safe, and the API's description warns of it |
-| A benchmark's test went with the function that it tested | it had nothing left to test | no check on Ferry changed |
-| A draft step of `a_refusal_in_one_cell` expected the wrong host to be the canary | yes, by rolls.md | yes: the step was new |
-| `DELETE` now needs the id, which closes the hole in the chaos client's row; the audit sends it | yes | yes: no check changed |
-| The patching drill retries a failed host, and resumes its halted roll | yes: a roll now halts on purpose | yes: the host must stay out until a retry, as before until an uncordon |
-| The jitter test times datagrams | yes: TCP's ACKs drew delays too | yes, with the same count, seed and limits |
-| A draft of `full_storage_stops_the_vm…` waited for a boot that a full disk may prevent | yes | stricter: it demands the error's text |
-
-The liar also never claimed an image that had not started, or a move that had not committed. Both [hid a loss](bugs-found.md).
-One test had never run, because pytest passed over it with a warning. It passes, and such a warning is now an error.
-
-The reviewer replaced two drafts of their own. `a_host_cannot_invent_guests…` added the status's total to its parts, and now reads the total.
-`a_host_that_claims_to_know_a_later_leader…` waited for the liar to be
-sent orders, but the leader rightly hangs up first. It now waits for the first term to end, with the same assertion.
-A step added to `api: a_refusal_in_one_cell…` skipped the canary, retried it, and demanded that it be patched next. But the roll rightly takes another canary as soon as the first is skipped.
-The step now demands that exactly one host goes down, and that it is the job's canary.
-
-## The jitter test times datagrams
-`lab_network: jitter_varies_the_delay…` failed in a full run: the quickest of 60 round trips took 10.2 ms, against a limit of 10. With up to 20 ms each way, one
-round trip in eight should be under that limit. But the test used TCP, whose ACKs draw delays too and hold up the data behind them. In three runs exactly one round
-trip was under 10 ms, and the next quickest took 10.2 to 12.1, so one late wake-up failed the test. It now sends one datagram each way, and six of 60 are under 10 ms.
-The count, the jitter, the seed and both limits are unchanged.
-
-## The audit's patching drill resumes a halted roll
-A failed patch used to end its job, and the drill waited for that. It now halts the job on purpose, so the drill waited for ever. It now does what the runbook says: it leaves the halt
-alone for 2 s, as it did the failed job, retries the host and resumes. `a_failed_patch_keeps_its_host_out` therefore ends at the operator's `retry`, as it did at `uncordon`. The first job of
-each level now completes, so it must also have patched every host. The faults, the seed and the length of the run are unchanged.
-
-## A draft of the test of full storage
-The draft of `real_vms: full_storage…` waited for the VM to finish booting, which a VM that its full disk stops may never do. It now waits only for the VM's creation,
-and demands the error's text in the report, where the draft took any trouble. The stop went unreported all the same, which was [a real fault](bugs-found.md).
-
-## An orphan that seemed to run
-`dead-or-quiet` failed promise 5 with "reported lost, but still runs". The check took a process for running if its record showed no stop.
-That was right while a lost guest was destroyed. Now it is kept as an orphan, and a vCPU that waits for a lost page never finishes its `Stop`.
-Such a process is excused only if its agent logged `orphaned`, a vCPU is blocked, and no vCPU made an access more than 1 s after that line.
-The scenario is unchanged.
-
-Someone else read that change, and the reviewer's two drafts in `test_lying_hosts.py`. The orphan's excuse needs all three
-conditions, each has a case in `report_test.py`, and a guest that touches a page after being orphaned still fails. The two drafts kept their assertions.
-
-## An empty cordoned host
-
-`test_a_cordon_and_its_reason_outlast_a_reboot` expected the state `cordoned`. But its host is empty, so it rightly moves on to
-`safe_to_reboot`. The test now allows either state at first, then waits for `safe_to_reboot`, and checks the reason both times.
-Someone else read the change, and confirmed that a lost cordon or a lost reason still fails it.
-
-## The host that fed the canary
-
-`RollPolicy.OneCanaryIsPatchedLoadedAndSoakedBeforeWavesGrow` expected a roll to begin one more host while its canary was being loaded. That host no longer
-exists in the design, so the test now expects none, which is stricter. Its other steps are unchanged.
-
-## The last job began between two reboots
-
-The simulator's operator reopens every host that has power before it submits its last job, which must complete. With the new patch command, a host could be
-off just then, and come back cordoned, so the job had no room (6 of 100,000 seeds). The operator now also waits for the command to end. What the job must do is unchanged.
-## Checks that expected a guest's mishap to be fatal
-Each of these asserted a limit that has been cured, or let one pass.
-
-| check | it expected | now |
-| --- | --- | --- |
-| `endings: a_frozen_guest_on_a_restarted_source…` | no resume, and no loss, until the guest thaws | the move resumes within 10 s and completes while the guest is still frozen |
-| `endings: the_sources_guest_dies_with_pages_missing` | a loss | the same outcomes once the agent has crashed too; without that, `guest_mishaps` demands completion |
-| `disobedient_guests: a_guest_whose_socket_is_missing…` | an unresponsive guest until the test put the socket back | `guest_mishaps: files_are_removed…` demands completion with nothing put back |
-| `cells-no-probe`, `deaths-in-recovery` | a loss from `kill_guest` on the source | a crash of that agent is added at the same moment, so that the loss still happens. The rest is unchanged |
-| the lab's `losses.py` | any `kill_guest` on a source explained a loss | only if the agent was disturbed too, or the guest had not started. A unit test that needed a true loss now kills the destination |
-| the lab's excuse for [an orphan that seemed to run](#an-orphan-that-seemed-to-run), and the Supervisor's unit test of it | an orphan might never record a stop | deleted: every lost guest must have recorded one |
-
-## The kernel's evidence, by process
-The lab told guests of one name apart by the time of each observation. So the end of an old guest's process, seen after its name had been used
-again, could confirm a resume of the new guest. Each observation now carries the process id, and that process's own record says whose it is.
-`recovery_test: an_earlier_guest_of_the_same_name_is_no_evidence` is the case. No limit changed.
-## A host that claims a later leader
-`a_host_that_claims_to_know_a_later_leader_ends_only_one_term` demanded that such a host end exactly one term, which was the fault
-that remained. Its replacement demands that it end none, over 20 connections, with no proof, with the present leader's, with an altered
-one, and with one that it signed itself. `one_host_can_prove_that_it_obeyed_a_leader_whom_the_store_forgot` checks the honest case.
-*Review, by someone else: accepted.* The old figure described the old design and promised nothing. The new one allows less, and the test still
-demands that the soak waits for a guest.
-
-## An abandoned copy excused any later loss
-`test_a_tampered_record_is_caught[a_live_guest_is_called_lost]` failed in 1 of 8 runs. The test was right, and the audit's check was too lax: it excused a
-loss if any copy on the last destination had been killed before it ran, even one from an earlier, aborted move. Now only the copy that the latest commit chose counts.
-The kept record passes as it is, and is caught when tampered with.
-
-## When a canary passed
-
-The simulator's new check, that no canary passes empty while guests wait, looked at the job when its event came out. An event waits for the store, so a guest that was
-created just after the decision failed the check (11 of 1.6 million seeds). It now looks after the very poll in which the canary passes, and asks the same of it.
-## The rationed window, and a draft of the wide storm
-
-`RationedWindow.FaultsGoBeforeBulkAndNeverWaitLong` tested a destination that spaced its own fetches. The source now holds its answers instead, so that
-code is gone. `answer_queue_test.cc` demands the same of the queue: the earliest rank goes first, and nobody waits over 4 s whatever the rate.
-`Channel.ARationedSourceSendsAFaultBeforeBulk` checks that a fault outranks bulk.
-
-The draft of `storm-thin-wide.json` rebooted its switch for 4 s, and expected all 40 moves to pause. But moves that have found their uplink overloaded rightly
-wait 6 s before they pause: 24 of the 40 did not pause during the reboot at 834f038, and 6 with the fix. The reboot now lasts 7 s, and the link stays thin for the
-same 16 s after it. Every expectation is unchanged, and 834f038 fails the 10 s promise in both forms.
-
-## Review of the checks that changed with the second attack from outside
-By someone who wrote neither the changes nor the code that they check.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| The simulated operator waits for a patch command before its last job | yes: it took a host between two reboots for one that would stay off | yes: the job must do the same |
-| A host that claims a later leader ends no term | yes, it demanded the fault | stricter, in four forms |
-| The simulator's liar may be a former host of the guest | no | stricter: it only adds lies |
-| A frozen or killed source, and a missing socket | they demanded limits that are cured | stricter: each now demands completion, and the loss keeps a test of its own |
-| `cells-no-probe` and `deaths-in-recovery` also crash the source's agent | they demanded a loss that no longer happens | yes: a fault was added and none removed, so they still test a loss in recovery |
-| The lab's excuses for a killed source and for an orphan that seemed to run | they were right for the old design | stricter. The audit has dropped the first excuse too |
-| The Supervisor's tests of an orphan's Stop | Stop became Halt | stricter: the guest must confirm it |
-| The kernel's evidence goes by process | yes, a namesake could confirm a resume | stricter |
-| The simulator judges a canary in the poll in which it passes | yes: it counted guests that were created afterwards | yes: the demand is the same, at the moment of the decision |
-| `RationedWindow` gave way to `AnswerQueueTest` | its code is gone | yes: the same order, and the same 4 s |
-| The draft of `storm-thin-wide` reboots for 7 s, not 4 | yes: it demanded 40 pauses, which nothing promises | yes, and the outage is longer. The reviewer also ran the 4 s form without that demand: it passed, and the slowest resume took 4.1 s |
-## Reading the logs before they were written
-On two cores, `rolls: rules_and_the_commands_around_moves_hold_across_a_change_of_leader` counted three finished moves
-after a job of four had completed. The agents' logs, printed with the failure, had all four, and none overlapped. The test had read its copy of
-those logs as soon as the API answered, but an agent writes its log on another thread, and the test polls it every 10 ms.
-The test now waits for the fourth line, and then makes the same assertions.
-## A draft of the test of a frozen orphan
-The draft restarted the agent of a frozen orphan that ran behind `disobedient_guest.py`, and the new agent never heard from it. That rig answers from a
-child process, whereas a new agent wakes only the guest's own process, so that a frozen QEMU stays frozen. The restart is now made with a real VM whose
-`ferry-qemu` hangs. It demands the same completion, and also that QEMU is still frozen after the restart.
-
-## A page's fault that was reported twice
-`Guest.FaultsOnEveryPartOfAHugePage` failed once, on a machine that was compacting its memory, because the kernel reported a fault on a page that had been served.
-It did not fail again in 600 runs, so the cause is not proven. But the kernel does not promise one report: it may wake a vCPU early, or drop a mapping, and the agent
-has always mapped such a page again. The test exists to show that the guest sees no page without a fault, and still demands a fault for each of its 1,500 pages.
-It now serves a repeated fault, for up to one huge page's worth.
-## A cordon that came back with a backup
-On two cores, the drills' `what_is_promised_comes` failed at `834f038`: an evacuation was refused for 90 s, as no host in service had room.
-The backup had been taken in the moment between one evacuation's end and its uncordon, so the restore cordoned that rack again, and it was the
-next job's only destination. The refusal was true, and erring toward a cordon is the safe side. The runbook, which the drill follows, did not
-mention such cordons. It now does, and the drill's operator lifts them if its job is refused, but only once for each restore. Every limit is unchanged.
-## An image that outlives its process
-An agent serves a handed-over image even after its guest's process has been killed. The simulator knew that only if the destination had
-already started the guest. If the kill came a moment earlier, it took the image for gone. So when that live host was then wrongly declared
-dead, the checker did not count the declaration, and failed the true retraction that followed (38 of 4.5 million seeds). A declaration now
-counts for such an image too, while its agent lives. Nothing else that the checker demands has changed.
-
-The liar was also meant to forget the id of a deleted guest, but did so only if it reported in between. It now forgets at once.
-
-## A draft of the test for a verification after a move
-Its first draft had the source report the end while the model destination, still short of pages, went on reporting. The leader rightly
-told that destination that its source was gone, and the guest was lost. The test now delays the destination's report, which is the case that it
-is about. It fails without the fix.
-
-## Review of the later changes
-By someone who wrote neither the changes nor the code that they check.
-
-| what changed | was the old one wrong? | is the new one as strict? |
-| --- | --- | --- |
-| The rolls' test waits for the agents' logs | yes: it read them before they were written | yes: it still demands exactly four moves, none overlapping |
-| A frozen orphan's agent is restarted with a real VM | yes: the rig answered from a child process | stricter for a real VM. The reviewer ran the model's case with the plain model guest, and its move completed |
-| The drills' operator lifts cordons that a restore brought back | yes: the refusal was true | yes: only after a restore, once, and with the same limits |
-| A guest's fault may be reported twice | yes: the kernel promises no single report, although that it was the cause here is not proven | on its purpose, yes: every page must still fault. It is looser about repeats, which nothing promises |
-| A false declaration counts for an image that outlives its process | yes: the retraction was true | yes: it needs a wrong declaration of a host that still had the image |
-| The liar forgets a deleted guest's id at once | yes, it knew more than the simulator's page says | it is the liar that the page describes |
-| The destination of an aborted move no longer lies about that guest | not shown | **no.** It is as strict as in the last release, but weaker than the campaign before it. See [what a liar can still do](../docs/internals/fleet.md#evidence) |
-| The draft of the test for a verification after a move | yes: its false report really lost the guest | yes, and it fails without the fix |
-
-## The lab stopped looking
-
-`in-flight-2000` failed once: all 20 moves of one pair "had not resumed 10.3 s" after a hang. Its records were not kept, so the cause is inferred. No move was shown as paused meanwhile, the figures were the
-same for all, and the hang came while 2,000 guests were starting. In the next run, one look of the lab's kernel sampler took 13 s at that point, because it was a thread that had to win
-Python's lock back after each system call. The checker dates a resume at no earlier than 2 s before the next sample, so such a gap alone gives that verdict. A replay of that run with one sample left out gave the same 40 violations. Another 120 hangs of a pair showed no resume over 3.5 s.
-
-The checker and its limits are unchanged, and a gap still excuses nothing. The sampler is now a process of its own, and rests for half a second at most. Its longest gap in that scenario fell from 20 s to 2.5 s.
-
-*Review, by someone else: accepted.* The sampler was at fault, as the replay shows, although the failed run's own records are gone. The checker is
-unchanged, and gets the same evidence more often.
+When a fault test fails, we fix the system. A test that is itself wrong may be replaced only by one as strict, and someone who did not make the change
+must review it. This table lists every such change, oldest first. In the last column, *mended* means that the reviewer found the new check too loose, and it was
+tightened. Where a run's records had been kept, they were judged again, and the run was not repeated. The reviews in full are this file as of `1594943`.
+
+| the check | why the old one was wrong | the new one | review |
+| --- | --- | --- | --- |
+| The lab's promise 3 (`6e4bd95`) | it crashed on a line without an epoch | the same rule, on lines that have one | as strict |
+| Pages before `reconciled` (`01f13a7`) | faults are served during a full map, on purpose | allows them within one epoch | **mended:** an epoch given up in mid-map could be reused unnoticed, so a pause now uses one up |
+| The lab's promise 1 on several machines (`049ff54`) | their clocks differ | allows the measured doubt, which is 0 on one machine; steps must still match exactly | as strict |
+| Counters after a power loss from outside (`049ff54`) | nobody could have read them | excused, only in merged runs | as strict |
+| A roll must patch every host (`b0f21b2`) | the design forbids rebooting a host that keeps a lost guest's image | that host must hold nothing else, and be named | as strict |
+| `percent_of_migrations` (`c3c703c`) | 1% hit about 15% | takes paths until the share is hit | lighter, but as the format says; the heavier form had passed. Figures from before and after can't be compared |
+| The fault `slow` (`78889c9`) | it could block a link for good | a new queue, with the same rate and limit | as strict |
+| A kept image is never served again (`2807bff`) | the design changed | the receiver of the commit may reopen it | as strict: no property was dropped, and the mutant is still caught |
+| The late frame (`2f91694`) | it was not always stale | waits for the destination's pause | stricter |
+| The emptied store (`32297ba`) | a rack's job stayed open for 60 s by design | names hosts, with the same limit, and adds old disks | as strict; the rack has its own test |
+| A hang that its channel outlives (`a6ff4da`) | it needs no new epoch: pages flowed after 0.47 s, and the check said 11.4 s | timed to the next page | **mended** (`951ecaa`): one late page passed for a resume. The channel must deliver 3 s later too |
+| Chaos's workload (`0d13e4e`) | a bounded history that was still filling looked like a leak, and one cell emptied | a tenth of the history; six hosts are spared, not four; at most half a cell is evacuated at once | as strict for leaks. Growth up to the default bounds is no longer exercised, and the last two changes had not been declared |
+| Rejected frames are counted | frames could wake after the lab's last reading of an agent | each reading must cover every frame logged before it | stricter, but for frames after the last reading |
+| A resume inside a reset | it took the new epoch for the one that was hit | an epoch that shows while a fault lands is new if it delivers 3 s later | **mended** (`951ecaa`): an epoch that slept through a hang counted as spared |
+| The audit: "safe to reboot" | it took a word on the old boot for one on the new, and dated a boot by a slow request | holds each word to its own boot, dated by the answer | as strict |
+| The audit: the fence | it took a pause for the fence, but installs under way may end | fences at the first sign of a later epoch | as strict |
+| The audit: the cause of a loss | a killed process was still listed just after SIGKILL | allows a second for dying | **mended** (`951ecaa`): it also excused a process that began after the fault |
+| The audit: a lost guest is never `creating` or `failed` | the store had gone back to its creation | allowed after a lost store only | as strict |
+| The simulator: a start and its end are separate steps | one step may start, finish and complete | makes all the demands of a start of that step | as strict |
+| The simulator: no abort after a start | a second control block may abort | excuses that block | **mended** (`951ecaa`): it excused every destination |
+| The simulator: the last job ends | its leader fell before confirming it | submits it again | as strict |
+| The simulator: a move is told from its retry | after a rollback the API could not | excuses that case | **mended** (`951ecaa`): it also excused later moves. The bug was later fixed |
+| The lab looks into hosts called safe (`bf42182`) | it looked only in rolls | in evacuations too | stricter |
+| `paused-300` (`9e23bde`) | 17 moves ended before the cut, so it never paused 300 | each move is capped at 100 Mbit/s, and 304 pause | as strict for its purpose; it says nothing of an uncapped storm |
+| The audit: when "safe to reboot" ends (`df00ce4`) | it lasted until the lab had noted the power's return, 0.6 s into the new boot | ends when the lab begins to restore power | as strict |
+| A resume | a crawl passed for one | `crawl.py` demands a share of the link | stricter; it misses a crawl of under 10 s |
+| `old-store-new-boot` | it cut the power of both ends, so the guest was rightly lost | two hosts, and only the source loses power | none recorded |
+| The audit: `outcomes_are_true` | a store restored to mid-move could not know of a completed move whose guest was since deleted | excuses only that, and a loss between a false `declare-dead` and the true end, which it now demands | none recorded |
+| The drills, after a restore | they waited for what the restore had rightly undone, or for `dead` where a new leader says `unreachable` | the operators accept the first; a quarantined host must still never gain or lose a guest | **mended** twice: the age of the list of processes, and when a quarantined host may drop an image |
+| Four `AfterAmnesia` tests | their timers are gone | every memory is wiped, and no loss may come in 1,200 s | stricter |
+| The simulator's excuse for a false declaration (`7d6057e`, `5137dea`) | it excused every guest of the run | only guests with an image or a refusal on that host | **mended** (`28294ec`): it also excused guests that came later, which hid a real loss in seed 30029978. Two small excuses remain that no seed of 220,000 needed |
+| The lab gives its controllers a hosts file | it was not wrong | | **mended:** nothing on real processes ran without one any more |
+| The simulator's "back in service" | it believed a leader that had not stored the uncordon | each host must really have lifted its cordon | stricter |
+| `false_losses`: the retraction's event | events come in batches, 150 ms apart | waits for a later event, then demands exactly one | as strict |
+| `the_audit_trail_is_whole` | a crash may lose the last moment's events, as documented | allowed if that controller died within a second, and its log has the entry | as strict as the promise |
+| `safe_to_reboot_is_true_and_latched`, `completed_means_done` | they trusted a list of processes for a moment that it did not cover | they also use each guest's time of birth | as strict |
+| `ARetractionReopensAMove…` | its set-up relied on a bug | declares the host dead to the new leader | as strict: it fails without `dcd35e2` or `9c17d67` |
+| The simulator: no excuse for any newcomer | no leader can call back an order to create (seeds 40013040 and 40094493) | excuses a guest that was asked for before the false declaration | as strict as the promise; seed 30029978 still fails on the old code |
+| `safe_to_reboot_is_true_and_latched`, for a boot that has ended | it demanded an empty host when the answer arrived, and any answer may be delayed | demands it as of the request | as strict as the promise, which is about the boot that the answer names |
+| The agents' audit | it took two guests of one name for one guest started twice | groups processes by guest | as strict |
+| A draft of `an_agent_hands_no_guest_to_a_revoked_key` | the leader aborted first, so it never reached the agent's rule | freezes the controller after the same 3 s | as strict |
+| A verdict destroys a split guest (`endings`, `TheEnd`) | it demanded [the fault](completion-proof.md) | the same report of the loss, and the guest is kept until it is deleted | stricter |
+| The fixture `small_fleet` | a cell could change leaders in mid-test (inferred: the logs were gone) | waits until each cell has its own leader | as strict |
+| `Guest.FaultsOnEveryPartOfAHugePage`: waits | a vCPU really waits while its huge page is remapped | counts before the remapping, with the same limits | as strict; nothing limits the later waits |
+| The pacer's tests (`2dd0f07`) | they were not wrong | a new model of a queue eased four checks and dropped one, **without review** | **mended:** all five came back with their own limits and seeds, and one at once failed two drafts of [the next pacer](congestion.md) |
+| Probes, in the wiretap and the simulator | a probe was taken for a hello, and a simulated lane was silent in mid-frame | both behave as real lanes do; no assertion changed | as strict |
+| `a_hung_stream_delivers_its_pages_late` | it relied on heartbeats piling up for 1.5 s | two forms, which look for stale frames at each end | stricter |
+| The simulator's first liar | it knew every guest's id, which no stranger can | knows the ids of guests that the leader has seen run | **mended:** the checker also skipped real guests' events that named a made-up move |
+| A draft of the fallback test | it waited for a line that is logged only after a gap | ten more pages within 10 s | stricter |
+| A crawl's fair share | it had no case of cross traffic | counts cross flows | the same where there are none |
+| A failed patch ends its roll | it now halts it, on purpose | the same reason, and no other host goes down in 300 s | stricter |
+| The audit's patching drill | it waited for a failed job to end | retries the host and resumes, as the runbook says | as strict |
+| Chaos deletes a guest by name | a late `DELETE` destroyed a later guest of that name | deletes by id | **mended:** that only avoided the fault, so the API now demands the id |
+| `AHugeMappingGetsDirtyOnePageAtATime` | not shown: it was deleted without a note | a real VM's huge mappings must be split while writes are tracked | it no longer counts dirty pages; no promise rests on that |
+| Drafts of `a_refusal_in_one_cell`, `a_host_cannot_invent_guests` and `a_host_that_claims_to_know_a_later_leader` | they expected the wrong canary, added a total to its parts, and waited for orders that a liar rightly never gets | the same assertions, of the right things | as strict |
+| `jitter_varies_the_delay` | TCP's ACKs drew delays too | times datagrams, with the same count, seed and limits | as strict |
+| A draft of `real_vms: full_storage` | it waited for a boot that a full disk may prevent | waits for the creation, and demands the error's text | stricter |
+| The lab: a lost guest has recorded a stop | an orphan's blocked vCPU never finished its `Stop` | excused under three conditions; the excuse went when [`Halt`](halting-orphans.md) came | as strict, and now as it was |
+| `a_cordon_and_its_reason_outlast_a_reboot` | an empty cordoned host rightly becomes `safe_to_reboot` | allows either, and checks the reason both times | as strict |
+| `OneCanaryIsPatchedLoadedAndSoaked…` | the host that fed the canary left the design | expects no second host | none recorded |
+| The simulator's last job | it took a host between two reboots for one that would stay off | waits for the patch command to end | as strict |
+| A frozen or killed source, and a missing socket | they demanded losses that have been cured | each demands completion, and the loss keeps a test of its own | stricter |
+| `cells-no-probe`, `deaths-in-recovery` and the lab's `losses.py` | killing a source's guest no longer loses it | its agent crashes too | as strict |
+| The kernel's evidence of a resume | an earlier guest of the same name could confirm it | goes by process | stricter |
+| `a_host_that_claims_to_know_a_later_leader` | it demanded that a liar end one term | it ends none, in four forms | stricter |
+| The audit's excuse for an abandoned copy | a copy from an earlier, aborted move excused any later loss | only the copy that the latest commit chose | none recorded; it only removes an excuse |
+| The simulator: no canary passes empty | it counted guests created after the decision | looks in the poll that decides | as strict |
+| `RationedWindow` | its code is gone | `AnswerQueueTest`, with the same order and the same 4 s | as strict |
+| A draft of `storm-thin-wide` | it demanded 40 pauses from a 4 s reboot, which nothing promises | a 7 s reboot, with the same expectations | as strict; the 4 s form passes without that demand |
+| `rolls: rules_and_the_commands_around_moves` | it read the agents' logs before they were written | waits for the fourth line | as strict |
+| A draft of the test of a frozen orphan | its rig answered from a child process, which a new agent does not wake | uses a real VM | stricter |
+| `Guest.FaultsOnEveryPartOfAHugePage`: repeats | the kernel may report a fault twice (not proven to be the cause) | serves repeats; every page must still fault | as strict for its purpose |
+| The drills' `what_is_promised_comes` | a restored backup brought a cordon back, so the refusal was true | the operator lifts it once, as the runbook now says | as strict |
+| The simulator: an image outlives its process (`cdcadf5`) | it took the image for gone, and failed a true retraction | a false declaration counts for that image too | as strict |
+| The liar forgets a deleted guest's id at once (`cdcadf5`) | it knew more than the simulator's page said | forgets at once | the liar that the page described, but weaker than before |
+| The destination of an aborted move no longer lies about that guest | not shown | that lie was left out | **not as strict** as the campaign before it |
+| A draft of the test of a verification after a move | its false report really lost the guest | delays the destination's report | as strict; it fails without the fix |
+| The lab's sampler | it could look away for 13 s, which failed 40 resumes (shown by a replay) | a process of its own; the checker is unchanged | as strict |
+| `ASlowFlowGivesACrowdTimeToYieldBeforeItCompetes` (`da4a1d6`) | not shown: the pacer was changed to be patient only on a crowded host | the test's host got nine migrations, and the old form failed from then on | **none at the time.** It changed a workload to fit the code, and a check from outside found it. The test now runs both forms, and [the new pacer](rate-controller.md) passes both. Reviewed since: the change was not justified, and with both forms the test is stricter than either was |
+| `endings: the_sources_guest_and_then_its_agent_die…` (`1aef6d8`) | it demanded the loss of a guest that can now be saved | `images: the_sources_guest_and_agent_both_die…` demands that it is saved. The old test's demands stay, for an image whose files are removed too | stricter |
+| `attacks: a_drain_that_met_a_full_disk…` (`1aef6d8`) | it demanded that a host with a full run folder ignores a drain | the same demands, with a read-only folder. `images: a_host_whose_run_folder_is_full…` demands that a full one obeys | as strict, and the full folder has a stricter test |
+| The simulator's killed source (`1aef6d8`) | it excused a loss whenever a handed-over guest's process and its agent had both died, or the process died before the guest started elsewhere | only a power loss excuses it, or a refusal that gives back a guest whose process is dead | stricter; a new mutant shows it |
+| A job that lost guests must be `completed`: the lab's `conduct._job` and `chaos._jobs`, `cell_test`, `AHaltOutlastsItsLeader…` and the test of firmware that kills guests (`119a3d0`) | such a job now fails, since "completed" with a dead guest was a false answer | it must be `failed` if it lost a guest, with none waiting, none sick and no failed host; otherwise `completed` | stricter, though chaos does not object to `completed` with a loss |
+| A halted job's state is `paused` (the rolls' rig, the audit, the simulator's conduct) (`eaaa072`) | it is now `halted` to every client | the same checks, on that name | as strict |
+| The suite's runs of `drain-rack`, and of `main-job` in pure post-copy (`6a8037f`) | not wrong, but duplicates, dropped to make time for both modes: the demo has the first's faults, and `linux-roll` is the second at a smaller size | every other scenario with faults in both modes, `main-job` in hybrid mode, and `storm-300-fallback`; `./dev bench` still runs the two | **mended:** both are back in the suite |
+| `roll_policy_test`, and the tests of bars and of `max_failed_moves` in `rolls_test` and `test_rolls` (`1415558`) | their mechanisms are gone | `rolls_test` checks widening, holds and halts on a whole cell. A host on which a guest dies gets no more; one that refuses guests fails if it is patched, and does not stop an evacuation; failing moves make a job stuck, and patch nothing | **mended** (`53c050b`): two rules that remain had lost their tests. A canary is not blamed for one or two guests, and soaks afresh after it was unwell |
+| `AnotherCellsHaltIsHeededOnce`, and the tests in `test_rolls` and `test_bad_patches` that wait for a halt's event in each cell, or for one cell's end (`1415558`) | a halt in one cell now holds the others, and no part ends before all are through | both cells must announce the hold; a loss in a cell whose hosts are all patched must halt the roll. Tests of several cells now give `max_hosts_down`, which used to be unlimited | as strict |
+| `test_firmware_that_hangs_guests_does_not_pass_its_canary` (`026f1c1`) | a hung guest now holds the roll, and halts it only at the deadline | the same demands, with a deadline longer than the soak | as strict: the soak would still end before the deadline |
+| Rolls with no limits, in `cell_test`, `AGuestThatTheCanaryRefusedOnce…`, the simulator's operator and the lab (`1415558`) | an absent limit was none, and the one tolerance is now 0 | they give `max_failed_hosts: -1`. The simulator's guarded rolls draw 0 or 1 where they drew `max_failed_moves` | as strict: -1 is what no limit was |
+| The simulator's "only a canary is patched" and "passed empty, though guests were waiting" (`15c526d`) | they knew one kind of hardware: a proven kind may go on while another is tried, and one may pass empty long before the other passes | the first skips a host whose kind is not on trial; the second is judged when the job first says that it soaked empty | **mended** (`53c050b`): the first believed the leader about which kinds are on trial. A kind must now have passed. With one kind, both are as they were |
+| The simulator's "cheap resume" (`15c526d`) | a refused, older move of the guest that reconciled in a higher epoch took away the present move's right to a full map | only the present move's reconciliation does | as strict: the old one blamed a rightful full map |
+| A draft of the simulator's "bad patch" (`15c526d`) | it blamed the leader when a host lost its disk between the order to patch it and the command's start, and the store then went back | that loss excuses, as a later one did | sound: it excuses only a host whose mark and whose record are both lost |
+| A draft of the scenario `bad-firmware` (`1add984`) | it wanted a halt within 180 s, but left the roll its default patience of 300 s, which the roll spent rightly held | the lab gives such a roll a deadline of 15 s beyond its patch | sound: the limit of 180 s stands, and harm may still spread for only 5 s |
+| The audit's `patches_are_safe_and_come_once` (`3579b6c`) | it forbade a second run after any successful one, but a run whose end no leader saw must now be repeated | a second run is allowed only if the cell's leader changed after the first began, and the API had not shown the host as patched | as strict wherever one leader saw the run |
+| The tests of running without a hosts file: two in `resync_test`, half of `forgotten_host`, the audit's `--no-hosts-file`, three seeds in ten (`e0beb23`) | the file is now required | the same scenes with the file. An operator ends a resync by a declaration, not by a deletion. The rack's job waits for its listed host, and has 60 s less to end | as strict; two are stricter |
+| The tests of disputes, in `lies_test` and `VerdictsOnALie` (`c82b75b`) | they demanded that the leader pick the true host by itself | the same lies must give `conflict` with both claims, no invented move, no loss, and the truth once settled. Three that needed a liar to win first became one in which it can't | **mended** (`53c050b`): a liar that withdraws, with no record, had lost its test. **Not as strict** in one respect, by design: a liar can have a lost guest shown as `conflict`, though never as running |
+| The simulator, with a liar (`cc1f29a`) | `conflict` did not exist | it is accepted only for a guest that a host lied about, and the operator settles it. The destination of an aborted move lies again, as before `cdcadf5`. Three intruders in ten are insiders, who tell lies that were left out before; the API's events about the guests that they can mislead it on are not checked, and those guests count against no budget (seed 703056431 of a draft) | as strict for seven intruders in ten, who also tell more lies. Only the new insiders are excused |
+| The simulator's calm (`d7845a3`) | the last job could pick a made-up guest that was about to vanish, and a job that loses a guest now fails (seed 5254) | the calm also demands that every made-up guest is shown as lost | stricter |
+| `AnInterruptedDeletionLeavesALostGuestLost`; the stray image in `AStrangerCannotKeepADeletedGuestListed` (`c82b75b`) | a remembered deletion now goes on, and frees only images that can't run | the guest is never shown alive, and is gone with its image in the same 5 s; the stray image is a kept one | as strict, but a stray image that says that it runs is no longer destroyed, which is the safer rule |
+| Chaos, with its intruder (`2a6caec`) | a conflict would wait for ever | a client settles it, and one between honest hosts fails the run | as strict |
+| Drafts of `ACreationHasNotFailed…`, `ForgottenOrphan` and the conflict's test on processes (`c82b75b`, `ffb14bb`) | the scenes were not set: no order was repeated, the host was in service and so gave no reason, and the leader knew enough to refuse the lie | a stale report prompts the repeat; the host is cordoned; the lie goes to a new leader. The demands are unchanged | sound as committed; the drafts were not kept |
+| `incidents.test.ts`, the browser test's three tiles, the tests of nine alert rules, and the CLI's "LOST: db" (`a005685`) | they tested the clients' own judgements, which are deleted | `outages_test.cc` and `words_test.cc` (grouping, order, no page for a switch's reboot, the runbook's sections); the browser and Prometheus tests follow the same story through the list | **mended** (`53c050b`): nothing demanded that a lasting silence, a dead controller, a leaderless cell or a quarantine raises an alert |
+| `test_identity.py` expected one concern (`a005685`) | a quarantined host is now in the list too | it demands both, with their subjects | stricter |
+| Drafts of `PausesBehindOneSwitchAreOneConcern` and of `test_status.py`'s event checks (`591abcd`) | the model's source never reports a pause; the events were asked for with a parameter that the API refuses, and without waiting for the watch's next second | the source reports it, as a real one does; the same events are demanded within 20 s | sound: the demands are the same |
+| The simulator's "begun though its job is paused" (`bf9fc82`) | it went by events alone, and a resume's event can die with its leader | a new leader's stored jobs correct the list | as strict: a job that is stored as paused is still held to it |
+| The simulator's faults (`c8c5ffb`) | the rare path "refused for want of room" came about once in 20,000 seeds, so a run that missed it failed by chance | a further fault starts a guest behind the leader's back; the path is still demanded | as strict |
+| The lab's killed source (`8e8ba54`) | it excused the loss of any guest whose source's process and agent had both died | it does so only for a sparse image | stricter |
+| The forecast's checks of `exact`, `resume_s` and `reconcile_bytes` (`5d15e0d`) | they tested the forecast's copy of the protocol, which is gone | the same cuts must still give a pause and the same stall. `recovery` checks a real resume's time and bytes | as strict for what remains; the stall is now held to a fixed number |
+| Three of `forecast_test`'s inventories, and `small.json` (`6dbd92d`) | they relied on a roll having no canary and no ceiling by default | the three say so, and expect the same numbers. `small.json` allows two hosts down and three hours, and must still need one spare. A new test covers the defaults | as strict |
+| `agent_options`: a number out of range (`96e4fa3`) | its flag, `--silence-limit-ms`, is gone | the same mistake with `--cpu-budget` | as strict |
+| `real_vms: a_frame_that_reaches_the_stopped_vm…`, `adoption_of_qemu`, and the tests of `ferry vm console` and of the machine description (the switch to libvirt, `61da680`) | their mechanisms are deleted | every move still demands that a client's connection lasts; `linux_fleet: a_running_domain_comes_under_ferry…`; `Machine.*`, `Policy.*` and the `machine` fuzzer, on XML | **mended** (`53c050b`): the fuzzer allowed any path that ends in `random` or `_VARS.fd`. **Not as strict** for a frame that arrives during the stop, which is now [lost](../docs/guides/hypervisor.md) |
+| `real_vm_hosts`: a replaced disk is refused by the destination; a bridge that is made anew is joined; QEMU has Landlock, and its end names the signal; `/dev/net/tun` (the same) | the source now notices the disk first; taps and confinement are libvirt's, and QEMU is its child | both sides' refusals, with the VM never stopped; that move is aborted, and the next completes; QEMU has `-sandbox`, another user and no capabilities; a missing libvirtd is named | **mended** (`53c050b`): `-sandbox off` would have passed. The kernel must show the filter, and the host's key must be closed to QEMU's user. **Not as strict** for Landlock, whose successors, AppArmor and SELinux, have no test; nor for the new bridge, which now costs a retry |
+| `real_vms: huge_mappings_get_dirty…` wanted no huge mapping at half of a pre-copy (the same) | pages are now protected only just ahead of the copying | the same demand, at the handover | as strict |
+| Chaos' leftovers on an idle host (the same) | a host of real VMs has a libvirtd, and keeps the definitions of domains that have left | those two are excused, by process id and by path | as strict |
+| `libvirt: a_split_vm_outlives…` and `a_suspended_vm…`, before they were committed (`61da680`) | one moved a VM to a host whose agent had not yet seen libvirtd return; the other read the log before its line had come | each waits for that | sound as committed; the drafts were not kept |
+| The simulator: an orphan goes with no operator, even after a restore and with its source only declared dead (seed 710435042) (`ffb14bb`) | no leader can meet that and also keep a liar from having the same orphan discarded (seeds 703031866, 703038667): [the reports are alike](conflict.md) | **not as strict:** if the store went back or an insider lied, the operator confirms in the calm where a guest with an orphan runs. The orphan must then go | **mended** (`53c050b`): the operator helped every orphan after a restore, even if its source was alive or seen to be off. It remains **not as strict** for a source that is only declared dead |
+| A draft of the simulator's "bad patch", again (`8d11f8a`) | an order to patch that was decided before the sign is handed out only once the store has it, perhaps after | such a host is excused once; the start of its command is still judged | sound: no command may start after the sign |
+| `linux_fleet: on_an_old_kernel…`, before it was committed (`cfce387`) | its second move could go back to the first host, whose pretended old kernel refuses every userfaultfd, as no real one does | each move names its destination; the demands are the same | sound as committed; the draft was not kept |
+| `Precopy.AGuestThatOutwritesTheLink…` drove syncs by a timer, and `Puller.TwoVcpus…` checked the agent's own sum of waits (`36bef6d`, `79920c7`) | both mechanisms are gone: syncs follow the fetches, and the hypervisor measures waits | the same three cases driven by fetches, and one more; `StallLog`'s tests, and the lab's check of the reported stall | as strict |
+| The lab's promise 2 was broken by any guest that could not be replayed (`79920c7`) | a move that ran out of time has broken no promise | such a run still fails, for its job; a replay that differs still breaks the promise | as strict: the run fails all the same, in chaos too |
+| `test_a_halted_job_has_one_name` (`5a04fff`) | it read the events at once, though they reach the store up to 150 ms later (1 run in 6 failed); and its window began before its guests were created | it waits for a second event of any state, then demands the same words; the window is set once the job runs | as strict |
+| `./dev debian soak` wanted the VM `running` at the instant that a fault ended (`32257b4`) | an agent that has been down for 3 s has yet to report then, and `unknown` is the true answer. Seed 2 stopped there, at its third move | `unknown` may last 10 s; then the same demands | as strict |
+| `real_vm_hosts: no_file_outside…` (`32257b4`) | its own `qemu-img` raced with the end of the QEMU that had just been refused, for a file's lock | it first waits for that QEMU to end | as strict |
+| The tests of `ferry init --host`, and `the_steps_of_a_rotation_cannot_be_skipped` (`0654d73`) | that flag is gone, and a rotation now asks a fleet, which that test lacks | the same demands, of `keys request`, `keys sign` and `init --store`; the order of steps must hold even with `--force` | as strict |
+| The refused upgrade starts from 0.1 (`fd5cf86`) | the release before this one is 0.2 | the same demands, from 0.2 | as strict |
+| Drafts of `a_fleet_is_upgraded_in_mid_job…` and `hosts_are_cordoned_and_uncordoned…` (`fd5cf86`) | they sent malformed requests to the API, and so never saw an answer | the same assertions and limits, with valid requests | sound as committed; the drafts were not kept. Until 0.4, the upgrade has only one version to run |
+| The pacer's tests fed it a stopwatch's quickest round trip, and `OneImpossiblyQuickRoundTrip…` spoilt one (`b4464fc`) | the stopwatch is deleted, with its own tests | the same workloads and limits, on TCP's average alone; that test spoils the average | no limit has changed, and that test still fails if the pacer remembers the spoilt sample. **Mended** (`53c050b`): the queue in `DoesNotStarveBehindAQueueThatDips…` no longer dipped |
+| `real_vms: a_vm_that_qemu_will_not_save…` (`61da680`) | it was not wrong, and the change was not declared | it no longer demanded that the host reports the VM as unmovable | **mended** (`8b9e46b`): restored, it failed, and Ferry was fixed |
+| `Decisions.EachRowDecidesItsOwnCase` (`c82b75b`), not declared | the table lost its rows for endings, suspicions and reboots, which tests of whole cells and mutants cover | a list of cases, which need not reach every row | **mended** (`53c050b`): each row must decide a case |
+| The simulator's mix (`ba5e540`, `cc1f29a`), not declared | not wrong | one seed in ten has bad firmware, and so fewer other faults | the same checks, on a tenth fewer seeds of the old kind |
+| The lab's operator resumes a job that a restore has paused (`1415558`), not declared | such a job now waits for an operator, by design | the job must then end as before | as strict |
+| A reviewer's draft of `OneImpossiblyQuickRoundTrip…` spoilt TCP's own least round trip too | no pacer has claimed to survive that. It kept a queue of 11.6 ms where 3 is the limit, and 14.3 ms at `1594943` | the committed test is unchanged, and the draft was dropped | a known limit: the pacer never forgets a least round trip, so it takes a path that has grown longer for other traffic |
+| The chaos runs' "every job ends" (seed 3, `e4c7513`) | a `pause` that timed out behind a cut arrived after its retry and the `resume`, as the API allows, and the client left the job paused | a client whose `pause` timed out resumes again; no other does | as strict: a job that pauses for any other client still fails the run |
+| `paging_test` (`334e904`), not declared | its mechanism is gone | `api: every_controller_gives_the_same_pages` pages through two cells | as strict |
+| `Rolls.AGuestThatWasSickBeforehandIsNoHostsFault` (`38dc37d`) | its host had the patch before its guest hung, so it demanded that a roll ignore a guest that hangs on the patch | the same assertions, with a guest that hangs before its host has the level; the old order must now hold the roll | as strict, and the old order has a test of its own |
+| `Passes.GoOnThroughAPause…` as first written (`125c60a`, replaced in `67cfbee`) looked for `another_pass` in the transcript | a transcript names messages and not log events, so it could never match | it looks for the message `again` | as strict |
+| `Rolls.AHostThatClaimsAGuestInMidPatch…` (`1ebd4fa`), not declared | not shown | its fleet has a patch command | **mended:** the first form failed, so the test runs both. A host that reports a guest in the patch that this leader ordered now fails, and stays closed |
+| Chaos's check for leaked descriptors | an agent holds five for each guest, so a host that ended with 19 guests was taken for a leak | the same limit, on the descriptors that its guests don't account for | as strict: idle agents differ by exactly five for each guest, and a host that loses guests no longer hides a leak. **Mended** (`fcaf5022`): its new key crashed the checker once a guest's name had been reused |
+| The audit's tampering `a_guest_waits_for_no_reason` | the wait that it planted could overlap a fault that healed after the last call, and then had a reason | it is planted after the last heal, and is as long | as strict: the checker and the 10.1 s are unchanged |
+| Chaos's faults that wait for a phase | the lab held the move until its whole backlog of faults had landed, up to 18 s on a busy machine, and counted that against Ferry | the same faults, limit and checker. Such a fault goes ahead of the backlog; if its turn has not come in 1 s, the move is released and the fault waits for the next one in that phase | as strict: every fault still lands, and the limit now counts Ferry's time and at most 1 s of the lab's wait |
+| Chaos's leftovers took the file `closed` for a leak | by design a host boots closed from an old disk, and a new leader lifts no cordon from a stored record | the client uncordons a host that it finds closed at the end, and the file must then go. The run fails unless that host had an old disk, or its cell a new leader since its last uncordon | as strict about leaks. It allows an uncordon to be undone by those two faults, which errs on the safe side but is a limit of Ferry |
+| The tests of whole fleets, run beside the scenarios | they are timed, and the scenarios [starved their guests](test-time.md#the-third-round), whether those moved or not | the same tests, limits and seeds, in a stage of their own as in version 0.2 | as strict. The overload is shown for one of the two slow guests, and inferred for the other and for a 503 |
+| The simulator's "passed empty, though guests were waiting" (`76beabc4`) | it looked when a job first said that it rested on an empty host. That can be long after the soak: when another host fails, or a new leader loads the job. In all 18 seeds no guest waited as the soak ended | every host's empty soak is judged in the input that ends it, and a guest that is moving counts as waiting. A job may say that it soaked empty only if one of its hosts did. With three bugs planted in turn, it failed 210, 81 and 947 of 5,000 seeds, which include all the old one's 137, 70 and 325 | **mended:** stricter about each soak, but blind to a real bug that four of those seeds showed: an empty soak still counted as proof once a retried host had guests to move. That is fixed, and `AnEmptySoakProvesNothingOnceARetryHasGuestsToMove` fails without the fix |
+| `DestinationTurns.AnOrderToWaitThatIsNeverLiftedLapses` | it tested the lapse of an order to wait, which covered for frames that the source's threads could swap. The lapse is deleted with its cause | `Reactor.ItIsNobodysTurnWhileAPostedTaskHasYetToBegin` tests the rule that keeps frames in order | its mechanism is gone, but **not as strict:** the new test checks the reactor, and not that `Migration::plan_on` asks it. Forgetting to would stall a pre-copy, and cost no guest |
+| `attacks: a_guest_that_scribbles…`: a sparse guest's image and control block can't be truncated (`2bc4a154`) | they were sealed memfds, and are now named files, like a dense guest's | the page log must still be sealed, and `a_guest_that_truncates_its_image_harms_only_itself` runs on sparse images too. Nothing replaces the control block's seal: a guest has that file read-only, and its sandbox can neither open nor resize one | as strict for the image; **not as strict** for the control block. Truncating that kills the agent, as it always did with a dense guest. It takes an escape from the sandbox, and [is a stated limit](../docs/internals/promises.md#attacks). `a_scribbled_control_block…` now demands that the next agent survives it and ends another guest's move |
+| `slow_host: an_empty_guest_leaves_a_full_tmpfs` (`2bc4a154`) | it created its guest on a full tmpfs, which worked only by falling back to a memfd | 2 MiB are free for the control block, and the tmpfs is filled again before the move. The image still has holes that can't be filled | as strict for the move, and the control block is now on the full tmpfs too. Creation on a full tmpfs is no longer promised |
+| The lab excused the loss of a sparse guest whose source lost both of its processes (`2bc4a154`) | that no longer loses it | no such loss is excused | stricter |
+| `Policy.OnlyTheHostSaysHowQemuIsConfined`: no `<seclabel>` is left (`c18394c7`) | Ferry now adds one, for files' owners | that one alone is left. The test of an installed Ferry now runs with libvirt's default `dynamic_ownership`, and still demands that QEMU is not root | as strict: a label that the domain brought would still show |
+| The audit's `safe_to_reboot_is_true_and_latched` (`104e8e34`) | it dated a boot by its first sighting in the API. A boot that was first seen after the power-off that ended it seemed never to end, so it was blamed for the next boot's guests | the same rule and limits. A boot is dated by the agent's `up` line, which now names its incarnation | as strict |
+| `Lies.ASecondClaimIsAConflict` (`3eb05df7`) | it demanded that a host which lost a settlement can't be named again, so a wrong settlement could not be corrected | that host is refused once it no longer claims the guest. A host that never claimed it is refused as before | as strict for the new rule; only an admin can settle |
+| The lab failed a run if any guest failed to boot | a new leader creates no guest from a stored record, and tells its client to ask again | it asks again, aloud, but only for that reason and only if a cell's term has changed; any other failure still ends the run | as strict as the promise. A change of leader that no fault explains no longer fails a run's set-up, and is only printed |
+| `APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll` allowed three hosts | the rule is now stricter | it allows two, and counts the flashed hosts too | stricter |
+| `cli: a_roll_waits_for_the_operator`, `controller_failures: a_patch_command_that_outlives…` and `Forecast.EveryCellWaitsForTheCanarysSoak` | they expected a roll to end without soaking its last host, which was the bug | the first two ask for a soak of 1 s in place of the default ten minutes, with the same limits; the forecast expects two more soaks | as strict. The two soaks are the second cell's last host, and the first cell's canary, which used to end its part unsoaked |
+| The audit's excuse for a patch that runs again (`4dc63076`) | it looked for an election after the command had noted its own time, which a frozen command does only after that election. With a command slowed on purpose, a real record came within 0.4 s of failing so | the same rule and limits, from the controller's `patch_started` line | as strict: the window grows only by the time that the command took to start |
+| The audit's tampering `a_live_guest_is_called_lost` (`dd11c5d8`) | by reading: it could pick a guest whose deletion had gone unanswered, and that excuses a loss | it picks among the other guests; the checker is unchanged | as strict |
+| `Planner.TheHostThatDecidesTheFinishNeverWaitsForTheUplink` | [its rule was removed](planner.md), as it shortened no job by much | none; `TheLongestBacklogPreparesItsNextWhileItSends` keeps the longest backlog from waiting, and `drain-rack` still runs | its rule is gone, and no promise rested on it |
+| The audit's reboots of safe hosts (`f2d780f9`) | nobody waited for the last ones, so a record could end with a fault that never healed, which excused the wait that `a_guest_waits_for_no_reason` plants | the same reboots, tampering and checker; the run waits for the power to return | stricter: an error in a reboot now fails the run too |
+| The audit's excuse for a patch after a restore (`ba8768b3`) | a host that a backup calls failed is patched again, by design. The check allowed that only while the restore lasted, and a crash of the agent delayed it by 5 s more | as before, and it also allows one more run for a host that the API showed as failed after the restore | as strict as the promise: it takes a restore and a failure of that host, both since its last run |
+| `APatchThatLeavesItsCanaryUnfitForEveryGuestHaltsTheRoll` took seven eighths of the memory | a new rule now fails that host sooner, for another reason | it takes 7%, from a host that a large guest just fits; the old case is in `APatchThatHidesMuchMemory…` | as strict: both rules have a test |
+| Changes since `7f7d3a8a` that had no row | none was wrong | the fuzzer of bodies covers two more commands; three tests of images and attacks cover more cases; `ControlPlane`'s agents keep their guests in `/dev/shm`; a passing test's files are removed; the mutant `dead-for-ever` follows its code | as strict: no limit, time, seed or assertion was eased, and no test is skipped |
+| `PacerRate.AFlowAtTheLowestRateClimbsThough…` as first drafted asked for 1 MB/s | that figure belonged to a draft that kept 8 KiB queued, which an older test refused | 500 kB/s, which is still over the 312 kB/s that the lab asks of storm-thin-wide's moves. The old pacer reaches 142 kB/s | **not as strict** as the draft: its limit was halved to fit the code. No promise rested on the first figure, and the test still fails the old pacer by a wide margin |
+| `link_faults: a_hung_stream_delivers_its_frames_late` wanted the first stale frame to be of epoch 1 | on two cores the move came back on small segments and then changed to full ones, so frames of epoch 2 were rightly rejected first | it waits for a rejected frame of epoch 1, the hung one | as strict: every stale frame is logged, so one of the hung epoch must still be rejected, and nothing promises their order |
+| The eight scenarios with 16 GiB of data or more ran beside others | each takes every core, in the kernel, [for about 16 s at a time](test-time.md#scenarios-that-starve-their-neighbours) | the same scenarios, limits and seeds; each of those has the machine to itself | as strict in what is judged, but **lighter**: the others lose a load that none of them declared. In the failing run the lab's own sampler stood still for 5 s at a time while `storm-giants` and `storm-thin-resets` crawled; which neighbour did that is inferred from a later run. `stale-streams` is not excused by this, as its sampler lost a second at most while it crawled: that one is for `a1f2a7ad` to fix. The eight are runs, of six scenarios |
+| The lab ended a run if `ferry-store recover` was refused | the store may recover by itself just after the lab has looked, and the refusal is then right | it goes on after that one refusal, and fails on any other | as strict: the records show two members voting 1.1 s after the lab had decided. It allows that refusal any number of times, within the run's timeout. The run still records `begun_anew`, which excuses a forgotten job, but with an odd number of members `majority_lost` has done so already |
+| The lab's Linux booted with its check of the timer | one guest of twelve once never booted, and that check is known to panic on a starved emulator. Its console was not kept, so this is a guess | `no_timer_check`, as under KVM; a failed boot now shows its console | as strict: the check runs only at boot, before any move, and the wait is still 300 s. That the old one was wrong is **not shown**: the records say only that Ferry had the guest running. If a boot fails again, the cause was another |
+| Changes since `057882d1` that had no row | none was wrong | `APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll` expects the reason's new words; scenarios are no longer ordered by memory first, as the largest now lead by their cores; the pacer has one more test | as strict: the roll must still halt at two hosts, and no scenario is dropped. No test pins the new rule of exactly half of the hosts |
+| Small scenarios ran beside those of over 4.5 GiB | [two failed during measured bursts](test-time.md#scenarios-that-starve-their-neighbours) in which their neighbours took every core | the same scenarios, limits and seeds, after the large ones have ended, and started 2 s apart for each GiB | as strict in what is judged, but **lighter**: the small ones lose a load that none of them declared. Both pauses of `busy-network`, and 7 of the 10 s that `storm-thinnest` had after its heal, fell in bursts with about 90% of all cores in the kernel. Which neighbours caused them is inferred from when they started, and nothing shows that Ferry keeps promise 4 on so starved a host. The large ones still starve each other. With no limit on time no scenario is dropped; with one, on 16 cores or more, the scheduler as reviewed (`a0de527e`) could wait for ever after skipping a large one; it now keeps them apart only when there is no limit |

@@ -1,5 +1,7 @@
 # A roll that stops itself
 
+*2027-01-04*
+
 **The problem.** In an operator's trial, five of a roll's first six guests were killed on patched hosts, and the roll kept sending more under a green
 "Will it finish? Yes". A host that never came back stalled a job with "Nothing needs attention". [rolls.md](../docs/guides/rolls.md) says what was built.
 The options below were argued, not built.

@@ -1,5 +1,7 @@
 # Telling a queue from noise
 
+*2027-01-04*
+
 **The problem.** The [second pacer](pacing.md) (last at `3d6c364`) had one signal, TCP's average round trip.
 A busy host, a jittery path and a stall long past all raise it, and each had earned a special case. On
 [real links](many-machines.md) it still gave one flow a fraction of what its neighbour got.

@@ -1,5 +1,7 @@
 # The simulator: what is real in it, and what it took to find bugs
 
+*2027-01-04*
+
 **Problem.** Twenty thousand runs must fit in a test, and each must get a guest into trouble.
 
 **The agent was mirrored at first, not linked.** The two cores were pure, but the agent's host-level code was

@@ -1,5 +1,7 @@
 # A slow log, a hung disk, a full tmpfs
 
+*2027-01-04* The options that were not chosen were only argued.
+
 **The problem.** When the reader of an agent's log stopped reading, every incoming guest froze: the
 page threads wrote their own log lines. And a tmpfs that was full for a moment left a guest unmovable
 until its agent restarted. We then went through all that a page or a resume can wait for.

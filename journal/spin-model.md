@@ -1,5 +1,7 @@
 # Making the Spin model small enough, and what it found
 
+*2027-01-04*
+
 **Problem.** The model has to be searched exhaustively in every CI run, on 2 cores.
 
 **First try:** a Promela process for each end of each connection, and one bag of messages. With one

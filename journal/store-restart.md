@@ -1,5 +1,7 @@
 # How a store member comes back
 
+*2027-01-04*
+
 **The problem.** Raft assumes that a member remembers what it promised. Say s0 and s1 hold a write
 and s2 lags. If s1 returns with an older disk while s0 is down, s1 and s2 are a majority that has
 never heard of the write. Nothing on a disk says that it is old.

@@ -1,5 +1,7 @@
 # Making `./dev test` shorter without weakening it
 
+*2027-01-04* What stands under "What we did not do" was only argued, and the orders of scenarios were compared by replaying the scheduler.
+
 On 32 cores the whole suite took 1,120 s in CI, and more scenarios were coming. Most of its tests run real
 processes against a clock, so the obvious cure, running everything at once, would buy time with flakiness.
 The rule we took: **work that no clock watches may fight over the cores; timed work keeps cores of its own.**
@@ -42,7 +44,7 @@ We replayed the scheduler on those durations, with estimates for the largest ele
 
 **The `parallel` tests** spent their last 47 s on a tenth of the tests, so the slow files now start first.
 
-**Two cores** needed about an hour ([each stage](../docs/reports/fresh-debian.md)). They now skip the tests marked `long`, and most scenarios, which gives 48 minutes.
+**Two cores** needed about an hour ([each stage](fresh-debian.md)). They now skip the tests marked `long`, and most scenarios, which gives 48 minutes.
 
 | also considered | why not |
 | --- | --- |
@@ -51,3 +53,76 @@ We replayed the scheduler on those durations, with estimates for the largest ele
 | a third test worker on two cores | the tests are timed, and it would add load beside them |
 
 What is left is 20 minutes of `parallel` tests, two at a time, and 12 of compiling. Running a part of the 72 cases of `phases: kill` would save two minutes.
+
+## The third round
+*2027-01-05*
+
+A limit of 12 minutes let a slowdown skip `storm-300` and stay green, and no scenario ran in hybrid mode. Now a machine of 16 cores has no limit, and
+scenarios with faults run in both modes: 87 runs in place of 52. We replayed the scheduler on 34 measured durations, with estimates for the rest:
+
+| | the stage, s |
+| --- | --- |
+| every scenario in both modes but the four largest, with the old reservations | 880 to 910 |
+| `main-job` in one mode; the largest first | 810 to 840 |
+| **and reservations of a third more than each was seen to use** | **700 to 750** |
+| holding room for the next large one | no better |
+
+The stage is bound by memory, at about 600 s.
+
+**Running the tests of whole fleets beside the scenarios lost** (`e350a94c` has it). We reckoned that it would save three minutes, with 10 cores reserved for them, but
+a reservation binds nothing while a storm boots 300 guests: the load average reached 140 on 32 cores. In the second such run the audit blamed a pre-copy for two
+guests that made 145 and 137 accesses a second in place of 200, and a controller gave a 503. Beside the first, guests that were in no pre-copy made 135 to 178,
+and the five pre-copies at other times made 200. No guest ran beside the second, and the controller's log is lost, so for those two the cause is only inferred.
+The stages run one after another again, as in version 0.2. If either failure comes back there, it is Ferry's.
+
+**Two scenarios failed in that run too,** and the suite kept none of their records. The lab now keeps those of every run that fails.
+- `storm-300` never had its 300 moves in flight. We guessed at false pauses of pre-copies, which was wrong: it happened again in post-copy, and the cause was the planner.
+  While 29 GiB are first touched on a busy machine, agents fall silent and some moves abort. A guest then shunned its destination for as long as any other host had room, even one
+  with no free slot. The lab holds moves half way until all are in flight, so no slot came free. A guest now shuns a host for 20 s.
+  The next run found a second cause: an abort that lost its race with the handover left the move counted as stalled, so no other move was planned between its two hosts.
+- In `main-job` one guest was `failed` as it booted, since its host "no longer has the image". By reading, only [a change of leader](../docs/internals/fleet.md) gives that
+  reason, though no record shows one. The lab now asks again if the leader has changed, as any client must.
+
+## Rare failures of the tests of whole fleets
+*2027-01-05*
+
+One whole run takes half an hour and samples each audit once, so we repeated those files alone, several to a machine, and kept every failed record.
+
+| the failure | how often | the cause |
+| --- | --- | --- |
+| a host that was called safe held guests | 2 drills of 39, and once in CI | the checker [misdated a boot](replaced-checks.md). Ferry had patched the host twice within 3 s, as it must after a change of leader |
+| three moves under a ceiling of two | 1 plain audit of 9 | Ferry: [two cells used one turn](bugs-found.md#a-roll-took-silence-for-success) |
+| a host was patched again after a restore | 1 drill | the backup called it failed; the checker allowed for that only by the clock |
+| a planted wait was not caught | 1 plain audit | the run ended in the middle of a reboot |
+| a pre-copy slowed its guest to 127 accesses a second | 1 drill, under a load average of 450 | the machine: guests in other cells, in no pre-copy, made as few as 115. The check is unchanged |
+| a resume took 10.7 s, and another move crawled | 1 minute of chaos, under a load average of 600 to 800 | the machine: the lab took 8.7 s to end that fault, and the move resumed 2 s later. The crawl fell where the lab's sampler stood still, and was not traced. The checks are unchanged |
+
+In all there were 77 plain audits, 86 drills, 82 rolls, 55 minutes of chaos and 42 runs of the API's, the CLI's or the controllers' tests. The last 85 of these, at `cd5ff09e`
+and after every fix, all passed. That many can't rule out a failure in one run of a hundred.
+
+In 26 drills on busy machines no pre-copied guest fell below its 200 accesses, and no operator waited more than 35 of the 90 s allowed.
+
+**The plain audit always waits out its two minutes for calm.** An evacuated host now stays closed, so it is called safe after each reboot, and is rebooted again.
+Ending that would shorten the stage by under a minute, since the drills take nearly as long, and we left it.
+
+## Scenarios that starve their neighbours
+*2027-01-05*
+
+A whole run at `cd5ff09e` passed every stage but the scenarios, of which five of 89 failed.
+
+| the failure | the cause |
+| --- | --- |
+| in `stale-streams`, a pre-copy crawled at 13 Mbit/s | Ferry. It had to wait for its turn just after it resumed, and the pacer took that wait for the link's speed. A wait is now left out, and no move waits within 10 s of a resume |
+| in `storm-giants` and `storm-thin-resets`, pre-copies crawled for about 16 s | probably the machine. All their hosts slowed at once while their agents were idle, and the lab's own sampler stood still too |
+| in `old-store-new-boot`, the lab could not start a new store | the lab: the old store had just recovered by itself |
+| in `linux-every-phase`, one Linux guest never booted | unknown, since its console was not kept. We guess at the kernel's check of its timer, and turned that off |
+
+**Wrong guesses.** That the pacer collapses under jitter: in its model, 40 ms of it left 94% of the link in use. That busy cores are enough: twelve busy loops for each core slowed no move.
+Letting a slow flow keep two segments in the queue, in place of one, failed the unit test of a calm crowd.
+
+Sampling the machine in the next run showed bursts of that length. While a large scenario boots its guests or reserves their memory, all 32 cores spend 80 to 90% of
+their time in the kernel, and even `ps` takes up to 14 s. The eight runs with 16 GiB of data or more were given the machine to themselves.
+
+That was not enough. The next whole run, at `6a2bb694`, failed two of 89, and this time the samples show why. `storm-thinnest` crawled during a burst of 8 s, as two scenarios of 8 GiB
+booted, and `busy-network` paused for silence during one of 10 s, as one of 12 GiB did. So scenarios over 4.5 GiB now run only beside each other, and the rest start a little apart.
+With that, the 81 scenarios that don't run alone passed, in one run. The suite takes about 40 minutes, where 15 were wanted. The lasting cure is to fill a guest's memory on fewer cores. Pinning each scenario to its reserved cores was only argued: most reserve one core, and need several for moments.

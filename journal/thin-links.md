@@ -1,5 +1,7 @@
 # Promise 4 on a thin link
 
+*2027-01-05*
+
 **The problem.** At `834f038`, 80 moves that resumed on 3 Mbit/s left guests blocked for 16 s, which was until the link was mended. With 300 moves
 on 25 Mbit/s it was 12 s. Nobody knew why. [congestion.md](../docs/internals/congestion.md#storms) describes the cure.
 
@@ -54,7 +56,7 @@ mid-recovery, and in hybrid mode resumed within 4.6 s. With eight vCPUs each, on
 - *Needless retransmissions passed for losses.* On real machines, a host that stalled for 100 ms was rationed for 1.7 s. Duplicates that the receiver reports are now
   subtracted. That has not been measured there again.
 - *A hybrid storm at a load of 144* called off seven moves, because handshakes that lacked CPU passed for a black hole. Giving the full-sized connection
-  another second made a real black hole get the wrong diagnosis, so that was taken back, and the weakness remains.
+  another second made a real black hole get the wrong diagnosis, so that was taken back. The cure came later: such a move goes back as soon as one full-sized probe is proved.
 
 ## What is left
 At 1.5 Mbit/s, or 19 kbit/s for each move, the slowest guest still waits 10.5 to 12.3 s. Pings then go unanswered for seconds, and the probes that follow add handshakes to the load.

@@ -1,5 +1,7 @@
 # What `lost` means
 
+*2027-01-04* The roster was built; the other options that lost were only argued.
+
 **The problem.** Three wrong answers were known. A live guest on a silent host was called lost if the
 store and every host that answered had forgotten that host (1 seed in a million). After a rollback, an
 aborted move could be shown as completed, which the checker excused. And `lost` was said to be final,

@@ -1,5 +1,7 @@
 # Where a migration's state lives
 
+*2027-01-04*
+
 **The problem.** An agent may be killed between any two instructions and come back with its disk kept,
 old or empty. Whatever says "committed" or "this page is held" must never disagree with the memory
 that it is about.
@@ -26,3 +28,4 @@ The first three are wrong by argument, so only the last was built. Blackout is 0
 **The limit.** An agent that was holding the image could go on serving it after the guest's process
 had died. We chose one rule instead, that the image dies with the process, since a guest that survives
 only while no agent restarts is not a promise that anyone can use.
+That rule was wrong, and [images are now named files](images.md).

@@ -19,6 +19,30 @@ paths:
         "200": {description: The fleet, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/keys:
+    get:
+      summary: What this controller, and each host that has called it, last held in its key folder. Keys are named by their SHA-256.
+      responses:
+        "200":
+          description: The members
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string, description: "As in its certificate, such as `host:h1`"}
+                        key: {type: string, description: What a revocation names}
+                        authorities: {type: array, items: {type: string}, description: "Those that it trusts, the oldest first"}
+                        signed_by: {type: string}
+                        expires_at: {type: number}
+                        age_s: {type: number, description: How old this is}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/hosts:
     get:
       summary: Hosts, by name
@@ -114,29 +138,37 @@ paths:
         "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Destroy a guest, or what is kept of a lost one, or give up one that no host has. Poll it until it answers 404.
+      summary: Destroy a guest, or what is kept of a lost one. Poll it until it answers 404.
       description: The path must give its `uid`. A name is refused with 422, because a delayed request could reach a later guest of that name.
       responses:
         "202": {description: Accepted, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/vms/{id}/console:
+  /v1/vms/{id}/settle:
     parameters: [{$ref: "#/components/parameters/id"}]
-    get:
-      summary: The last 64 KiB of a real VM's serial output, fetched from its host. It needs an admin's token.
+    post:
+      summary: End a guest's `conflict`, by saying whose claim is true. It destroys nothing that can run, and needs an admin's token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [host], properties: {host: {type: string}}}}}
       responses:
-        "200":
-          description: Every byte but printable ASCII, tabs and line ends is replaced by `?`
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [uid, generation, text, end]
-                properties:
-                  uid: {type: string}
-                  generation: {type: integer}
-                  text: {type: string}
-                  end: {type: integer, description: "The offset of the text's end. It starts afresh when the guest moves"}
+        "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/labels:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Change a guest's labels. Refused while it moves.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                set: {type: array, items: {type: string}, description: Each is KEY=VALUE}
+                remove: {type: array, items: {type: string}, description: Keys}
+      responses:
+        "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/vms/{id}/verify:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
@@ -186,6 +218,7 @@ paths:
     get:
       summary: Jobs, oldest first
       parameters:
+        - {name: partial, in: query, description: Count cells with no leader as last seen instead of answering 503, schema: {type: boolean}}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/state"
@@ -257,6 +290,8 @@ paths:
                 max_hosts_down: {type: integer}
                 bandwidth_mbit: {type: integer}
                 soak_s: {type: integer}
+                patch_deadline_s: {type: integer}
+                max_failed_hosts: {type: integer}
                 not_before: {type: number}
                 not_after: {type: number}
       responses: *job
@@ -346,21 +381,22 @@ components:
         hosts: {$ref: "#/components/schemas/Counts"}
         vms: {$ref: "#/components/schemas/Counts"}
         migrations: {$ref: "#/components/schemas/Counts"}
-        concerns:
-          type: array
-          description: What needs attention besides the states counted above, the urgent first
-          items:
-            type: object
-            required: [kind, title, advice, urgent, count, subjects, subjects_are]
-            properties:
-              kind: {type: string}
-              title: {type: string, description: Also the name of its section in the runbook}
-              advice: {type: string}
-              urgent: {type: boolean}
-              count: {type: integer}
-              subjects: {type: array, items: {type: string}, description: The first 20}
-              subjects_are: {type: string, enum: [hosts, vms, migrations, jobs, controllers, webhooks]}
-              detail: {type: string, description: About the first subject}
+        concerns: {type: array, description: "All that needs attention, the worst first", items: {$ref: "#/components/schemas/Concern"}}
+    Concern:
+      type: object
+      required: [kind, severity, title, advice, runbook, count, subjects, subjects_are]
+      properties:
+        kind: {type: string}
+        place: {type: string, description: "A rack or a cell. With `kind`, it identifies the concern"}
+        severity: {type: string, enum: [notice, warning, critical], description: "A notice may well clear by itself, and becomes one of the others if it lasts"}
+        title: {type: string}
+        detail: {type: string, description: About the first subject}
+        advice: {type: string}
+        runbook: {type: string, description: The name of its section in the runbook}
+        began_at: {type: number, description: When this controller first saw it}
+        count: {type: integer}
+        subjects: {type: array, items: {type: string}, description: The names of the first 20}
+        subjects_are: {type: string, enum: [hosts, vms, jobs, cells, controllers, store members, webhooks, rules]}
 
     Host:
       type: object
@@ -371,7 +407,7 @@ components:
         cell: {type: string}
         state: {type: string, enum: [in_service, cordoned, draining, safe_to_reboot, patching, unreachable, dead, quarantined]}
         reachable: {type: boolean}
-        safe_to_reboot: {type: boolean, description: "Its own agent says that no guest needs it, and admits none until it reboots or is uncordoned"}
+        safe_to_reboot: {type: boolean, description: "Its own agent says that no guest needs it, and admits none, through reboots, until it is opened"}
         patched: {type: boolean, description: A rolling job has finished with it}
         hypervisor: {type: string, description: "What runs real VMs here, or why nothing can. Absent if they are not turned on"}
         patch_level: {type: string}
@@ -389,7 +425,8 @@ components:
 
     VmRequest:
       type: object
-      required: [id, memory_mib]
+      description: A model needs `memory_mib`, and a real VM needs `domain`.
+      required: [id]
       properties:
         id: {type: string}
         memory_mib: {type: integer, minimum: 1}
@@ -402,43 +439,11 @@ components:
         labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
         host_selector: {type: string, description: The hosts that it may be on}
         workload: {type: object, description: "The workload keys of scenario-format.md, and `seed`"}
-        machine: {$ref: "#/components/schemas/Machine"}
-    Machine:
-      type: object
-      description: >-
-        The hardware of a real VM; a guest without one is a model. hypervisor.md explains each key. What is left
-        out of `type`, `cpu`, `accelerator`, `min_qemu_version`, `mac` and `pci_slot` is filled in at its creation.
-      properties:
-        type: {type: string}
-        cpu: {type: string}
-        accelerator: {type: string, enum: [any_accelerator, kvm, tcg]}
-        min_qemu_version: {type: string}
-        kernel: {type: string}
-        initrd: {type: string}
-        command_line: {type: string}
-        guest_agent: {type: boolean}
-        vga_pci_slot: {type: integer}
-        stock_board: {type: boolean}
-        disks:
-          type: array
-          items:
-            type: object
-            required: [path]
-            properties:
-              path: {type: string}
-              format: {type: string, enum: [raw, qcow2]}
-              read_only: {type: boolean}
-              pci_slot: {type: integer}
-        nics:
-          type: array
-          items:
-            type: object
-            required: [bridge]
-            properties:
-              bridge: {type: string}
-              mac: {type: string}
-              pci_slot: {type: integer}
-              boot_rom: {type: boolean}
+        domain:
+          type: string
+          description: >-
+            libvirt's XML for a real VM, in place of `memory_mib`, `vcpus` and `workload`. It needs an admin's token.
+            XML with an `id` is that of an existing domain, which is enrolled and not booted (hypervisor.md).
     Vm:
       type: object
       required: [id, uid, cell, state, memory_mib, vcpus]
@@ -450,13 +455,18 @@ components:
         host: {type: string, description: "Where it runs, or last ran"}
         state:
           type: string
-          enum: [creating, running, migrating, stopped, unresponsive, shut_down, unknown, presumed_lost, lost, deleting, failed]
+          enum: [creating, running, migrating, stopped, unresponsive, shut_down, unknown, presumed_lost, lost, conflict, deleting, failed]
           description: >-
             `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
             `shut_down` powered itself off; its memory is freed, and it can only be deleted.
+            `conflict`: hosts contradict each other about it, and it is left alone until it is settled.
             `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
             that the power probe called off, proves to be alive: if the guest can then still run, the
             loss is retracted with an event, and its migration is reopened.
+        claims:
+          type: array
+          description: In a conflict, the hosts that claim it
+          items: {type: object, required: [host, generation], properties: {host: {type: string}, generation: {type: integer}}}
         generation: {type: integer}
         memory_mib: {type: integer}
         vcpus: {type: integer}
@@ -466,7 +476,11 @@ components:
         host_selector: {type: string, description: The hosts that it may be on}
         policy: {type: string, description: The rule that applies to it}
         budgets: {type: array, items: {type: string}}
-        machine: {$ref: "#/components/schemas/Machine"}
+        machine:
+          type: object
+          description: Only a real VM has it
+          properties: {needs: {type: array, items: {type: string}, description: What a host must offer}}
+        suspended: {type: boolean, description: A real VM that was paused through libvirt}
         reboots: {type: integer, description: How often a real VM has rebooted itself}
         migration: {type: string, description: "The migration that is moving it, or that lost it"}
         reason: {type: string}
@@ -492,6 +506,7 @@ components:
         destination: {type: string}
         destination_rack: {type: string}
         mode: {type: string, enum: [postcopy, hybrid]}
+        why_not_hybrid: {type: string, description: "Why a move that named no mode is pure post-copy, though the default is hybrid"}
         state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost]}
         presumed_lost: {type: boolean}
         reason: {type: string}
@@ -506,7 +521,7 @@ components:
         likely_cause: {type: string, description: Why it is stuck}
         figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are"}
         blocked_vcpus: {type: integer, description: Absent while the figures are old}
-        stall_s: {type: number, description: As last measured}
+        stall_s: {type: number, description: "The blackout, and the waits for pages averaged over the vCPUs, as last measured"}
         stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked"}
         stale_frames: {type: integer}
         bandwidth_mbit: {type: integer, description: The cap in force; 0 is none}
@@ -525,12 +540,12 @@ components:
         vm: {type: string, description: For migrate}
         destination: {type: string, description: For migrate; by default the planner's choice}
         hosts: {type: array, items: {type: string}, description: "For evacuate and rolling: hosts, racks, or `all`"}
-        mode: {type: string, enum: [postcopy, hybrid], description: "By default, the controllers' --default-mode"}
+        mode: {type: string, enum: [postcopy, hybrid], description: "By default, the controllers' --default-mode, which is hybrid. A guest whose writes can't all be seen then moves by pure post-copy"}
         max_in_flight: {type: integer, minimum: 1}
         max_per_host: {type: integer, minimum: 1}
         max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
         patch_level: {type: string, description: "For rolling: a host counts as patched once it reports this"}
-        max_hosts_down: {type: integer, minimum: 1}
+        max_hosts_down: {type: integer, minimum: 1, description: "If absent, what the window needs, up to 5% of the hosts"}
         bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
         over_fallback: {type: boolean, description: Its moves may start over the fallback network}
         fill: {type: boolean, description: Start as many moves as the ceilings allow}
@@ -544,10 +559,7 @@ components:
         canary_hosts: {type: integer, default: 1, description: "For rolling, as are those below. docs/guides/rolls.md explains them"}
         soak_s: {type: integer, default: 600}
         patch_deadline_s: {type: integer, default: 3600}
-        max_lost_guests: {type: integer, default: 0}
-        max_failed_patches: {type: integer, default: 0}
-        max_failed_moves: {type: integer, default: 20}
-        max_host_failures: {type: integer, default: 3, description: A host is cordoned once this many guests have died on it or failed to arrive. An evacuation may set it too}
+        max_failed_hosts: {type: integer, default: 0, description: "The roll halts after more; -1 for never"}
     Waiting:
       type: array
       items:
@@ -597,13 +609,15 @@ components:
         kind: {type: string, enum: [migrate, evacuate, rolling]}
         state:
           type: string
-          enum: [running, paused, cancelling, cancelled, completed, failed]
-          description: The last three are final. A completed job may have lost guests; see `vms.lost`.
+          enum: [running, paused, halted, cancelling, cancelled, completed, failed]
+          description: The last three are final. A job that has lost a guest, or left one sick, ends as `failed`.
         reason: {type: string}
         request: {$ref: "#/components/schemas/JobRequest"}
         first_request: {$ref: "#/components/schemas/JobRequest"}
         halted: {type: boolean, description: "It paused itself, for `reason`"}
+        held: {type: string, description: "Why its patch is in doubt. No patch starts, and no guest goes to a host that has it"}
         resume_after: {type: string, description: What must be dealt with before it can be resumed}
+        late: {type: boolean, description: Its time left runs past `not_after`}
         stuck: {type: boolean, description: It has made no progress for the controller's --stuck-after-s}
         canary:
           type: object
@@ -627,14 +641,15 @@ components:
             moving: {type: integer}
             paused: {type: integer, description: Of those moving}
             moved: {type: integer}
-            lost: {type: integer}
+            lost: {type: integer, description: "While it was unfinished: on its hosts, in its moves, or after them"}
+            sick: {type: integer, description: "Of the same guests, those that are stopped, unresponsive or presumed lost"}
         hosts:
           type: object
           properties: {total: {type: integer}, done: {type: integer}}
         bytes_total: {type: integer}
         bytes_done: {type: integer}
         bytes_per_s: {type: number}
-        time_left_s: {type: number}
+        time_left_s: {type: number, description: "By its speed of late; absent while it is not advancing"}
         stall_s: {type: number, description: Summed over its migrations so far}
         stall_at_most_s: {type: number, description: Likewise}
         waiting: {$ref: "#/components/schemas/Waiting"}
@@ -654,8 +669,9 @@ components:
       properties:
         id: {type: string}
         time: {type: number}
-        kind: {type: string, enum: [leader, host, vm, migration, job, audit]}
-        state: {type: string, description: The state that its subject entered}
+        kind: {type: string, enum: [concern, leader, host, vm, migration, job, audit]}
+        state: {type: string, description: "The state that its subject entered. For a concern, its severity, or `cleared`"}
+        concern: {$ref: "#/components/schemas/Concern"}
         message: {type: string}
         cell: {type: string}
         host: {type: string}

@@ -1,5 +1,7 @@
 # From a bare Debian 12, on two cores
 
+*2027-01-04*
+
 The system was `debootstrap --variant=minbase bookworm` (12.15) with git, entered as root in a mount namespace, with a clean clone and no
 compiler cache. It was given only name resolution and a certificate for npm's mirror. It ran on 2 cores of a 32-core machine that was busy with other
 work (a load of 20 to 60), and was told that it had 24 GiB. That limit was not enforced, but its processes never held more than 12.2 GiB.
@@ -20,16 +22,16 @@ Each failure stopped it, and the later stages were then run separately, so the t
 
 | failure | cause | fix |
 | --- | --- | --- |
-| `rolls: rules_and_the_commands_around_moves…` | the test read the agents' logs too soon | [the test waits for them](../../journal/replaced-checks.md#reading-the-logs-before-they-were-written) |
-| the audit's drills | a restored backup brought a cordon back, which the runbook didn't mention | [the runbook and its drill lift it](../../journal/replaced-checks.md#a-cordon-that-came-back-with-a-backup) |
+| `rolls: rules_and_the_commands_around_moves…` | the test read the agents' logs too soon | [the test waits for them](replaced-checks.md) |
+| the audit's drills | a restored backup brought a cordon back, which the runbook didn't mention | [the runbook and its drill lift it](replaced-checks.md) |
 | `link_faults: a_full_slow_link_is_not_taken_for_a_cut` | a bug in Ferry: a false pause in about one start of 60 | `3a810a3` |
 | simulator seed 3053 | a job that did not end. It has nothing to do with the machine | the first 5,000 seeds pass at `3a810a3` |
 
-[tests/README.md](../../tests/README.md) lists what a small machine skips, and [the journal](../../journal/test-time.md) says where the time goes.
+[tests/README.md](../tests/README.md) lists what a small machine skips, and [the journal](test-time.md) says where the time goes.
 
 ## The package, under systemd
 Five `systemd-nspawn` containers of that system booted on one bridge, as three controllers and two hosts. They followed
-[the deployment guide](../guides/deployment.md) command by command, with the programs of `834f038` and the packaging of `8c956a7`.
+[the deployment guide](../docs/guides/deployment.md) command by command, with the programs of `834f038` and the packaging of `8c956a7`.
 
 | step | result |
 | --- | --- |

@@ -1,5 +1,7 @@
 # Operators and firmware: the second attack from outside
 
+*2027-01-05*
+
 An independent check of version 0.2, by someone who wrote none of it. It began at `834f038`, and followed the fixes as they were made.
 [The first attack](attacks-from-outside.md) went for paths, guests and lying hosts. This one went mostly for what only its author had
 checked: rolls, keys, tokens, webhooks and the operator's commands.
@@ -9,24 +11,24 @@ for the guests, hosts and moves several times a second, and wrote down what it s
 while they held a guest. The guests' own records showed whether any ran twice or read a bad page, and their memory was checked at the end.
 
 ## What is promised, and what no generator did
-The five promises are in [the README](../../README.md#the-promises), and [the audit's page](../../tests/audit/README.md#what-is-promised) lists the
+The five promises are in [the README](../README.md#the-promises), and [the audit's page](../tests/audit/README.md#what-is-promised) lists the
 rest. These were the targets, each with what the simulator, chaos, the audit and the scenarios had never done to it.
 
 | promise | never done |
 | --- | --- |
-| Bad firmware costs at most one host's guests ([rolls](../guides/rolls.md)) | firmware that keeps a host from starting guests, or crashes their kernels; a canary that is cordoned or unsuitable |
+| Bad firmware costs at most one host's guests ([rolls](../docs/guides/rolls.md)) | firmware that keeps a host from starting guests, or crashes their kernels; a canary that is cordoned or unsuitable |
 | A host gets no guest until it is patched and healthy | a patch that reboots twice, does nothing, or fails late; a roll that is cancelled or retried in mid-patch |
 | Harm halts a roll in every cell | a loss in a cell that has finished; the true loss of a guest that was once presumed lost |
-| A revocation takes two seconds, and a deleted token stops working ([security](../security.md)) | a typing error in another file; a webhook that hangs; a stream that is already open |
+| A revocation takes two seconds, and a deleted token stops working ([security](../docs/security.md)) | a typing error in another file; a webhook that hangs; a stream that is already open |
 | Commands run before and after each move | a slow command, and an abort or a second move meanwhile |
 | 4. Transfer resumes within 10 s | anything done to a host's own interfaces, routes, firewall or configuration |
 | 5. Losses are reported truly | two machines with one key; a host that loses its state file |
-| A real VM keeps its disks and its connections ([real VMs](../guides/hypervisor.md)) | a bridge or a read-only disk that changes under a move; a guest that sleeps or panics |
+| A real VM keeps its disks and its connections ([real VMs](../docs/guides/hypervisor.md)) | a bridge or a read-only disk that changes under a move; a guest that sleeps or panics |
 | Answers are never wrong or outdated | a new leader that can hear neither host of a split guest |
 
 ## Faults found and fixed
-Those marked "new" came from a change that was made during the check. [bugs-found.md](../../journal/bugs-found.md) has the fixes. The attacks on rolls, commands
-and keys are now [tests](../../tests/integration): `bad_patches`, `move_commands` and `reloads`.
+Those marked "new" came from a change that was made during the check. [bugs-found.md](bugs-found.md) has the fixes. The attacks on rolls, commands
+and keys are now [tests](../tests/integration): `bad_patches`, `move_commands` and `reloads`.
 
 | attack | what happened |
 | --- | --- |
@@ -82,7 +84,7 @@ and keys are now [tests](../../tests/integration): `bad_patches`, `move_commands
 
 ## The repeat
 All 97 cases were run again at **`96d69d5`**. 90 held, and the other 7 are the first seven limits above.
-The move beside a thin link stalled for 1.0 to 1.7 vCPU-seconds, against 1.0 with no fault. [The audit](../../tests/audit/README.md) ran there too, with fresh seeds,
+The move beside a thin link stalled for 1.0 to 1.7 vCPU-seconds, against 1.0 with no fault. [The audit](../tests/audit/README.md) ran there too, with fresh seeds,
 for two minutes in each mode, and each run lost the whole store once. Guests are lost on purpose, and each loss was traced to its cause.
 
 | mode | seed | requests | faults | moves | lost | checks that held |
@@ -91,8 +93,8 @@ for two minutes in each mode, and each run lost the whole store once. Guests are
 | hybrid | 808981 | 7,291 | 82 | 116 | 8 | 25 of 25 |
 
 One later commit, `636af3f`, changes when a move starts with a ration. The checker read it, but did not run the attacks on it.
-The checker also read most of what changed in the shipped code since `834f038`, and reviewed [each check that was replaced](../../journal/replaced-checks.md).
-One change made the simulator's liar weaker, and [its page](../../tests/sim/README.md) now gives the reason.
+The checker also read most of what changed in the shipped code since `834f038`, and reviewed [each check that was replaced](replaced-checks.md).
+One change made the simulator's liar weaker, and [its page](../tests/sim/README.md) now gives the reason.
 
 ## After the last fixes
 Three small changes to shipped code came after the repeat, the last in `a438058`. Their author then ran the audit on that code, for two minutes of each kind, with fresh seeds. Every check held:

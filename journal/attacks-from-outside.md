@@ -1,8 +1,10 @@
 # Attacks from outside
 
+*2027-01-04*
+
 An independent check of version 0.2, by someone who wrote none of it. The attacks came from reading the code for what no
 test did, and ran on real processes, on a busy 32-core machine. Each fault that was fixed has a test and a row in
-[bugs-found.md](../../journal/bugs-found.md). [A second attack](operators-and-firmware.md) followed.
+[bugs-found.md](bugs-found.md). [A second attack](operators-and-firmware.md) followed.
 
 ## Faults found and fixed
 | attack | what happened |
@@ -33,7 +35,7 @@ test did, and ran on real processes, on a busy 32-core machine. Each fault that 
 - **A host's key:** a flood of pings, false terms, old images, invented moves away from itself, and a false namesake.
 - **Operators:** both hosts of a split guest declared dead, with every program restarted; a lost guest's name used again before its
   host returned; a roll submitted again after a bad canary; a leader that died or froze while the canary's guests died.
-- **[The audit](../../tests/audit/README.md)** in hybrid mode (seed 2701, 116 faults, 10,473 requests) and with the drills (seed 2702,
+- **[The audit](../tests/audit/README.md)** in hybrid mode (seed 2701, 116 faults, 10,473 requests) and with the drills (seed 2702,
   162 faults, 9,162 requests), for 3 minutes each. It switches a roll's guards off, and has no real VMs or fallback network.
 
 ## The repeat
