@@ -22,7 +22,7 @@ def check():
         link = Link(controller, keys)
         link.send(
             message(
-                "ToController", hello={"version": 2, "cell": f"false{number}"}
+                "ToController", hello={"version": LINK_VERSION, "cell": f"false{number}"}
             ).SerializeToString()
         )
         until(lambda: link.received or not link.open, "an answer")

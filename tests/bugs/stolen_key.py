@@ -10,6 +10,8 @@ from fleet import *
 from tests.lab.fleet.messages import message
 from tests.lab.plan.topology import CONTROL_PORT
 
+LINK_VERSION = 3  # kLinkVersion in io/net/controller_link.h
+
 
 def copy_keys(kind, name):
     return shutil.copytree(credentials.tls_dir(kind, name), sandbox.ROOT / f"stolen-{name}")
@@ -106,7 +108,7 @@ class FalseHost(Link):
         }
         self._greeted = False
         super().__init__(controller, keys)
-        hello = {"version": 2, "cell": cell, "incarnation": incarnation}
+        hello = {"version": LINK_VERSION, "cell": cell, "incarnation": incarnation}
         self.send(message("ToController", hello=hello).SerializeToString())
 
     @classmethod
