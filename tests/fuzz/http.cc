@@ -1,5 +1,6 @@
 // One connection's bytes, into the real server over loopback. It must answer in HTTP or not at
-// all, and hang up once the client has.
+// all, and hang up once the client has. The input is a list of pieces, each of which may be sent
+// many times over, since no limit is met by a request as short as the input.
 #include <arpa/inet.h>
 #include <unistd.h>
 
@@ -11,9 +12,32 @@ namespace ferry::fuzz {
 namespace {
 
 constexpr size_t kMaxBodyBytes = 256;
+constexpr size_t kMaxHeaderBytes = 80 * kKiB;  // with the trailer
+constexpr size_t kMostSentBytes = 256 * kKiB;
+constexpr std::array<std::string_view, 6> kOpenings = {
+    "",
+    "GET /",
+    "GET / HTTP/1.1\r\n",
+    "GET / HTTP/1.1\r\nX: ",
+    "GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;",
+    "GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: "};
+
+std::string request_from(Input& input) {
+  std::string request(kOpenings[input.below(kOpenings.size())]);
+  const bool ends = input.ConsumeBool();
+  while (!input.done()) {
+    size_t times = input.below(4) == 3 ? size_t{1} << input.below(18) : 1;
+    const std::string piece = input.some();
+    for (; times > 0 && request.size() < kMostSentBytes; --times) request += piece;
+  }
+  return ends ? request + "\r\n\r\n" : request;
+}
 
 void answer(const net::HttpRequest& request, const std::shared_ptr<net::HttpReply>& reply) {
   FERRY_CHECK(request.body.size() <= kMaxBodyBytes);
+  size_t header_bytes = 0;
+  for (const auto& [name, value] : request.headers) header_bytes += name.size() + value.size();
+  FERRY_CHECK(header_bytes <= kMaxHeaderBytes);
   reply->send({.body = request.body});
 }
 
@@ -37,7 +61,7 @@ void fuzz(Input& input) {
                             answer)
           .value();
   const Fd socket = connect_to(server->port());
-  const std::string request = input.rest();
+  const std::string request = request_from(input);
   ::send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
   ::shutdown(socket.get(), SHUT_WR);
 

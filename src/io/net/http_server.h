@@ -19,7 +19,7 @@ class HttpServer {
     std::string address;
     // If set, HTTPS. It outlives the server.
     const Credentials* credentials = nullptr;
-    // One more displaces the connection that has waited longest for a request.
+    // One more displaces an old connection that is idle or has shown no credentials.
     size_t max_connections = 32;
     size_t max_body_bytes = 4 * kKiB;
     // For a whole request to arrive, or a whole response to leave.

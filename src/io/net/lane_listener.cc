@@ -1,22 +1,10 @@
 #include "io/net/lane_listener.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 namespace ferry::net {
 namespace {
 
 constexpr size_t kMostPending = 256;
 constexpr Duration kTimeToIntroduce = 5s;
-
-// Only compared, never shown.
-std::string peer_ip(int socket) {
-  sockaddr_in6 address{};
-  socklen_t size = sizeof address;
-  ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  address.sin6_port = 0;  // where an IPv4 address has its port too
-  return {reinterpret_cast<const char*>(&address), sizeof address};
-}
 
 }  // namespace
 

@@ -101,6 +101,21 @@ Result<Fd> start_connecting(const std::string& address, bool small_segments) {
   return socket;
 }
 
+std::string peer_ip(int socket) {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  address.sin6_port = 0;  // where an IPv4 address has its port too
+  return {reinterpret_cast<const char*>(&address), sizeof address};
+}
+
+Duration first_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_rtt * 1us;
+}
+
 class Listener::State : public std::enable_shared_from_this<State> {
  public:
   State(EventLoop& loop, const Endpoint& endpoint, Fd socket, Accept on_accept)

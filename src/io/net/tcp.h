@@ -20,6 +20,11 @@ uint64_t mac_address_for(const std::string& address);
 // Small segments, which hold for both directions, get through a link that drops large packets.
 Result<Fd> start_connecting(const std::string& address, bool small_segments = false);
 
+// The other end's IP address, as bytes that are only to be compared.
+std::string peer_ip(int socket);
+// Of a socket that has just connected: how long its SYN took to be answered, or 0 if unknown.
+Duration first_round_trip(int socket);
+
 // Hands each new connection to `on_accept`, on the loop's thread, until it is destroyed.
 class Listener {
  public:

@@ -129,6 +129,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
     return reply->send(error_response(401, user.error()));
   }
+  if (user) reply->keep_place();
   if (auto response = monitoring_.answer(request)) return reply->send(std::move(*response));
 
   std::vector<std::string_view> methods;
