@@ -85,7 +85,8 @@ class Record:
         ]
         audited = (line for line in control if line.event == "audit")
         self.logged_requests = {(line.controller, vars(line).get("job")) for line in audited}
-        self.elections = [(x.cell, x.time) for x in control if vars(x).get("state") == "elected"]
+        self._elected = [x for x in control if vars(x).get("state") == "elected"]
+        self.elections = [(x.cell, x.time) for x in self._elected]
         self.patch_starts = [(x.host, x.time) for x in control if x.event == "patch_started"]
         self.moves = collections.defaultdict(list)  # migration -> what both agents logged
         self.boots = {}  # (host, incarnation) -> when its agent first came up in that boot
@@ -104,6 +105,11 @@ class Record:
             if call.sent < loss.time:
                 return None
         return len(self.amnesia)
+
+    def election_before(self, cell, when):
+        """(its time, the controller that won) of the cell's last election before then."""
+        won = [(x.time, x.controller) for x in self._elected if x.cell == cell and x.time < when]
+        return max(won, default=(0, None))
 
     def sightings(self, kind):
         """{id: [(call, what it said)]} of vms, hosts, jobs or migrations, by time of answer."""
