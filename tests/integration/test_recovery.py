@@ -22,8 +22,9 @@ GIANT = {"mib": 512 * 1024, "huge_pages": False, "zero_percent": 99.95, "accesse
 
 def resume_after_a_cut(bed, move):
     """Returns the destination's line about agreeing."""
+    began = time.time()
     fault = bed.fault("cut", move.path)
-    move.wait("paused", role="destination", since=time.time())
+    move.wait("paused", role="destination", since=began)
     return move.wait("reconciled", since=bed.heal(fault))
 
 
