@@ -1,7 +1,6 @@
 """Draws faults. The network, the hosts and the control plane each fail on their own, at once."""
 
 import contextlib
-import os
 import random
 import signal
 import time
@@ -95,5 +94,5 @@ class FaultInjector:
         for number in (signal.SIGSTOP, signal.SIGCONT):
             for pid in pids:
                 with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, number)
+                    system.send_signal(pid, number)
             self._stopping.wait(for_s if number == signal.SIGSTOP else 1)

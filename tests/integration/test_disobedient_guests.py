@@ -109,11 +109,12 @@ def test_a_guest_that_will_not_run_again_is_reported_and_tried_until_it_does():
 
 @sandboxed
 def test_a_stop_that_lands_after_an_abort_and_a_restart_is_undone():
-    bed = Agents(link_mbit=0)
+    bed = Agents(hold=["half"], link_mbit=0)
     vm = bed.boot(32)
     move = bed.move(vm, mode="HYBRID", bandwidth_mbit=200)
     move.wait("precopy_started")
-    os.kill(pid := vm.pid(bed.a), signal.SIGSTOP)
+    system.freeze(pid := vm.pid(bed.a))
+    bed.release()
     time.sleep(4)
     move.tell(bed.a, "ABORT")
     move.outcome(bed.a)
@@ -128,7 +129,7 @@ def test_a_stop_that_lands_after_an_abort_and_a_restart_is_undone():
 def test_a_hung_guest_is_reported_as_such():
     bed = Agents(link_mbit=0)
     vm = bed.boot(8)
-    os.kill(pid := vm.pid(bed.a), signal.SIGSTOP)
+    system.freeze(pid := vm.pid(bed.a))
     soon(lambda: trouble(vm, bed.a) == "UNRESPONSIVE", "the truth")
     bed.heal(bed.fault("crash", bed.a.name))
     soon(lambda: trouble(vm, bed.a) == "UNRESPONSIVE", "the truth from a new agent")
@@ -141,7 +142,7 @@ def test_a_hung_guest_is_reported_as_such():
 def test_an_operator_is_told_of_a_hung_guest_and_its_job_carries_on_when_it_recovers(fleet):
     create("web", "r0h0", "8M")
     ((_, _, pid),) = fleet.hosts["r0h0"].guests()
-    os.kill(pid, signal.SIGSTOP)
+    system.freeze(pid)
     soon(lambda: answer("vm", "show", "web")["state"] == "unresponsive", "the truth")
     assert "stopped or unresponsive" in ferry("status", code=None).stdout
     job = fleet.api.insist("POST", "/v1/jobs", {"kind": "evacuate", "hosts": ["r0h0"]})
@@ -165,10 +166,11 @@ def test_the_destinations_socket_breaks_at_the_handover():
 
 @sandboxed
 def test_the_sources_socket_breaks_during_the_pre_copy():
-    bed = Agents(link_mbit=0)
+    bed = Agents(hold=["half"], link_mbit=0)
     move = bed.move(bed.boot(16, accesses_per_s=200), mode="HYBRID", bandwidth_mbit=100)
     move.wait("precopy_started")
     break_sockets(move.vm.pid(bed.a))
+    bed.release()
     soon(lambda: move.lines("finished"), "the move to finish")
     move.completes()
 

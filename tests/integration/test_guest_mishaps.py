@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from tests.lab import system
 from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient
@@ -57,7 +58,7 @@ def test_a_move_is_aborted_though_its_guest_hangs_and_its_agent_restarts():
     bed = Agents(link_mbit=0)
     move = Move(bed, bed.boot(8), bed.b).begin(wait=True)
     move.wait("prepared")
-    os.kill(pid := move.vm.pid(bed.a), signal.SIGSTOP)
+    system.freeze(pid := move.vm.pid(bed.a))
     bed.heal(bed.fault("crash", bed.a.name))
     move.tell(bed.b, "ABORT")
     assert move.outcome(bed.b)["result"] == "ABORTED"

@@ -52,7 +52,7 @@ def test_the_sources_guest_dies_before_it_has_answered_a_new_agent():
     bed = Agents(hold=["half"], link_mbit=0)
     move = bed.move(bed.boot(32))
     bed.reach("half")
-    os.kill(move.vm.pid(bed.a), signal.SIGSTOP)
+    system.freeze(move.vm.pid(bed.a))
     bed.heal(bed.fault("crash", bed.a.name))
     kill_guests(bed.a)
     bed.release()
@@ -121,7 +121,7 @@ def test_a_stopped_guest_does_not_wait_for_anothers_reservation():
     bed.start_agents()
     small = bed.move(bed.boot(8))
     bed.reach("handover")
-    os.kill(pid := small.vm.pid(bed.b), signal.SIGSTOP)  # so that the other is first in line
+    system.freeze(pid := small.vm.pid(bed.b))  # so that the other is first in line
     spec = small.vm.spec | {"vm": "large", "pages": 4096 * PAGES_IN_MIB}
     large = Move(bed, Vm(spec, {}, bed.c), bed.b)
     large.order(bed.b)

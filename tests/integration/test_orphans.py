@@ -1,12 +1,11 @@
 """A split guest whose source is declared dead never runs after its loss has been reported."""
 
-import os
-import signal
 import time
 from pathlib import Path
 
 import pytest
 
+from tests.lab import system
 from tests.integration.rigs.agents import Agents, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient, trouble
@@ -96,7 +95,7 @@ def test_a_real_vm_whose_ferry_qemu_hangs_is_frozen_and_then_reported_lost(resta
     bed = LinuxAgents(hold=["postcopy"])
     move = bed.move(bed.boot_linux(loads=["churn"]))
     bed.reach("postcopy")
-    os.kill(move.vm.pid(bed.b), signal.SIGSTOP)
+    system.freeze(move.vm.pid(bed.b))
     cut = declare_the_source_dead(bed, move)
     assert move.outcome(bed.b)["result"] == "LOST"
     assert is_frozen(move.vm.qemu(bed.b))

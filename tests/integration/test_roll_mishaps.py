@@ -54,7 +54,7 @@ def test_a_patch_that_fails_after_a_hiccup_of_the_store_has_failed():
     fleet, host = in_mid_patch("fails")
     pids = fleet.controllers["c0"].pids()
     (etcd,) = (pid for pid in pids if "etcd" in os.path.realpath(f"/proc/{pid}/exe"))
-    os.kill(etcd, signal.SIGSTOP)
+    system.freeze(etcd)
     time.sleep(5)
     os.kill(etcd, signal.SIGCONT)
     assert stays_empty(fleet, host)

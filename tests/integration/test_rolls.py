@@ -1,10 +1,10 @@
 """Rolls that stop themselves, the operator's controls and guests' rules, on real processes."""
 
 import json
-import os
 import signal
 import time
 
+from tests.lab import system
 from tests.lab import sandbox
 from tests.lab.fleet import credentials
 from tests.integration.rigs.agents import sandboxed, until
@@ -45,7 +45,7 @@ def test_firmware_that_hangs_guests_does_not_pass_its_canary():
     fleet.await_job(lambda job: job["canary"]["state"] == "soaking")
     (canary,) = fleet.patched()
     running = {vm["id"] for vm in fleet.api.items("/v1/vms", f"&state=running&host={canary}")}
-    os.kill(
+    system.send_signal(
         next(pid for vm, _, pid in fleet.hosts[canary].guests() if vm in running), signal.SIGSTOP
     )
     job = fleet.await_stop()
@@ -300,6 +300,8 @@ def test_a_policys_mode_overrides_the_jobs():
     fleet.create("web", fleet.a)
     fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name], "mode": "postcopy"})
     fleet.ends()
+    for name in ("db", "web"):
+        fleet.feed.wait("finished", vm=name)
     assert {line["vm"] for line in fleet.feed.find("precopy_started")} == {"db"}
 
 

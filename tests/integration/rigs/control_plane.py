@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from tests.lab import system
 from tests.lab.fleet import credentials
 from tests.integration.rigs.programs import BIN, ferry, wait_until
 from tests.integration.rigs.store_cluster import StoreCluster
@@ -156,6 +157,8 @@ class ControlPlane:
 
     def signal(self, name, number):
         self.processes[name].send_signal(number)
+        if number == signal.SIGSTOP:
+            system.freeze(self.processes[name].pid)
 
     def kill(self, *names):
         for name in names:

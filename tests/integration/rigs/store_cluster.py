@@ -15,6 +15,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.lab import system
 from tests.lab.fleet import credentials
 from tests.integration.rigs.programs import BIN, ferry, ferry_store, loopback_addresses, wait_until
 
@@ -57,7 +58,12 @@ class StoreCluster:
                 self.processes[name] = subprocess.Popen(command, stderr=log, start_new_session=True)
 
     def signal(self, name, number):
-        os.killpg(self.processes[name].pid, number)
+        os.killpg(group := self.processes[name].pid, number)
+        if number == signal.SIGSTOP:
+            for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+                with contextlib.suppress(ProcessLookupError):
+                    if os.getpgid(pid) == group:
+                        system.freeze(pid)
 
     def kill(self, *names):
         names = names or list(self.processes)
