@@ -1,0 +1,1525 @@
+"""Runs a fleet under concurrent clients and overlapping faults, and writes down all that happens.
+
+It judges nothing: rules.py does that, from the record alone. The record is a list of dicts, each with `is`:
+
+    call      a request to one controller, or one run of the CLI: op, subject, value, asked, answered, status, answer
+    fault     kind, targets; it took effect between `began` and `landed`, and was over by `ended`
+    patch     one run of the patch command; health: one of the health command; hook: one of the command before or after a move
+    webhook   the ids of the events in one delivery
+    calm      a time with no faults, and how soon guests, the API and the store were seen to work in it
+    life      one guest process, from the kernel's process list and the guest's own record
+    loss      the whole store was emptied, or restored from a backup
+    late      a request of the CLI's that the network held, and delivered after the CLI had gone to another controller
+    reading   a real VM's client read all of its keys back
+    rest      the end: every process, its replay, and the jobs that would not end
+"""
+
+import contextlib
+import http.client
+import http.server
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import ssl
+import struct
+import threading
+import time
+import traceback
+from pathlib import Path
+
+from tests.bugs.fleet import ENDED, Fleet, in_background, shell_script, within
+from tests.lab import sandbox, system
+from tests.lab.check import guest_record
+from tests.lab.fleet import credentials
+from tests.lab.fleet.host import GUEST_RECORD_DIR
+from tests.lab.plan import placement, scenario
+from tests.lab.plan.topology import API_PORT
+
+OPERATOR_ADDRESS = "10.0.0.1"  # of this process, on the lab's network
+HOST_MIB = 160
+REAL_MIB = 256
+POPULATION = 14
+STORM_S = 25
+RUNS, HEALTH, HOOKS = sandbox.ROOT / "runs", sandbox.ROOT / "health", sandbox.ROOT / "hooks"
+RULES = {"budgets": [{"name": "quorum", "selector": "tier=db", "max_moving": 1}]}
+# What --without can leave out. Each but the last two sets the scene of a known bug.
+SCENES = (
+    "killed_patch",
+    "failed_patch",
+    "bad_firmware",
+    "outliving_image",
+    "reboot_in_evacuation",
+    "live_patch",
+    "declare_dead",
+    "faults",
+)
+# What --with can add.
+EXTRAS = ("late_request", "lost_store", "many_jobs", "real_vms")
+PARKING = (
+    "r0h4",
+    "r1h4",
+)  # with many_jobs, these hosts stay out of the run, and the first holds the guests of the open jobs
+PARKED = 210
+BACKUP = sandbox.ROOT / "backup.db"
+MOVE_KEYS = "id job vm vm_uid source destination state started_at ended_at pages_missing missing_ranges reason".split()
+JOB_KEYS = "id kind state reason request first_request halted held failures created_at ended_at cells vms".split()
+
+
+def is_parked(item):
+    return item["id"] in PARKING or any(
+        name.startswith("parked") for name in (item["id"], item.get("request", {}).get("vm", ""))
+    )
+
+
+def slim(op, answer):
+    """Drops the figures that no rule reads, and of what is parked keeps only the number."""
+    if "items" in answer:
+        items = [item for item in answer["items"] if not is_parked(item)]
+        answer = answer | {"items": items, "parked": len(answer["items"]) - len(items)}
+    keys = {"migration": MOVE_KEYS, "job": JOB_KEYS, "event": ("id", "kind", "message")}.get(
+        op.split()[-1].rstrip("s")
+    )
+    if keys and "items" in answer:
+        return answer | {
+            "items": [{key: item[key] for key in keys if key in item} for item in answer["items"]]
+        }
+    return answer
+
+
+class Recorder:
+    def __init__(self, seed, mode, without, extras):
+        self.extras, self.backed_up, self.storms = extras, None, 0
+        self.mode, self.without, self.draw = mode, without, random.Random(seed)
+        self.record, self.over, self.serial = [], threading.Event(), itertools.count(1)
+        self.vms, self.hosts, self.jobs = {}, {}, {}  # the latest listings, by which clients choose
+        self.wrote, self.links = threading.Event(), threading.local()
+        self.processes, self.frozen, self.threads = {}, set(), []
+        self.level, self.firmware, self.runs = "unpatched", "good", []
+        RUNS.mkdir()
+        patch = f"touch {RUNS}/$1.$$; until test -s {RUNS}/$1.$$; do sleep 0.1; done; exit $(cat {RUNS}/$1.$$)"
+        flags = {"patch-command": shell_script("patch", patch), "default-mode": mode}
+        self.by_hand = (
+            seed % 11 < 3
+        )  # no patch command: the client reboots the hosts that the roll offers
+        if self.by_hand:
+            del flags["patch-command"]
+        sick = "test $(($$ % 13)) = 0 && exit 1; " * ("failed_patch" not in without)
+        flags["health-command"] = shell_script(
+            "check", f"sleep 0.2; {sick}echo $1 $(date +%s.%N) >>{HEALTH}"
+        )
+        flags["rules-file"] = shell_script("rules.json", json.dumps(RULES)).split()[1]
+        flags["webhooks"] = shell_script(
+            "webhooks", f"all http://{OPERATOR_ADDRESS}:8080/ whsec_{'A' * 32}"
+        ).split()[1]
+        if seed % 5 < 3:  # one in ten of the commands before a move fails
+            log = lambda step: f"echo $0 $1 $FERRY_MIGRATION {step} $(date +%s.%N) >>{HOOKS}"
+            hook = f"{log('began')}; sleep 0.1; code=$(($$ % 10 == 0)); {log('$code')}; exit $code"
+            flags |= {
+                f"{when}-move-command": shell_script(when, hook) for when in ("before", "after")
+            }
+        shape = {
+            "racks_per_cell": 2 if seed % 3 == 0 else 1,
+            "power_probe": seed % 4 != 1,
+            "fallback_mbit": 100 * (seed % 7 < 2),
+        }
+        flags["presume-lost-after-s"] = 5 if seed % 5 in (0, 4) else None
+        real = "real_vms" in extras
+        size = {
+            "hosts_per_rack": 4 + ("many_jobs" in extras),
+            "host_memory_mib": HOST_MIB + 2 * REAL_MIB * real,
+            "host_link_mbit": 600 if real else 150,
+        }
+        self.fleet = Fleet(controllers=3, flags=flags, real_vms=real, **size, **shape)
+        self.busy = {
+            name: threading.Lock() for name in self.fleet.machines
+        }  # one fault at a time on its processes
+        self.boots = {name: 0 for name in self.fleet.hosts if name not in PARKING}
+        places = {}
+        for name in self.boots:
+            host = self.fleet.hosts[name]
+            host.flags["labels"] = "side=" + "ab"[int(name[-1]) % 2]
+            places[name] = {
+                "rack": host.place.rack,
+                "cell": host.place.cell,
+                "label": host.flags["labels"],
+            }
+        if "many_jobs" in extras:
+            self.fleet.hosts[PARKING[0]].flags["memory-mib"] = 4 * PARKED
+        self.fleet.ferry(f"keys token {credentials.FOLDER} olga --role operator")
+        operator = next(
+            line.split()[2]
+            for line in credentials.TOKENS.read_text().splitlines()
+            if "olga" in line
+        )
+        self.tokens = {
+            "admin": credentials.ADMIN_TOKEN.read_text().strip(),
+            "operator": operator,
+            "nobody": "x" * 32,
+        }
+        self.tokens["viewer"] = credentials.READ_ONLY_TOKEN.read_text().strip()
+        self.tls = ssl.create_default_context(cafile=credentials.AUTHORITY)
+        self.add(
+            "fleet",
+            seed=seed,
+            mode=mode,
+            hosts=places,
+            host_mib=size["host_memory_mib"],
+            extras=extras,
+            began=time.time(),
+            hooks=seed % 5 < 3,
+            **shape,
+        )
+
+    def add(self, kind_of_entry, **facts):
+        self.record.append(entry := {"is": kind_of_entry} | facts)
+        return entry
+
+    def spawn(self, task, *arguments):
+        def guarded(draw):
+            try:
+                task(draw, *arguments)
+            except Exception:
+                self.add("error", text=traceback.format_exc())
+
+        thread = threading.Thread(
+            target=guarded, args=[random.Random(self.draw.random())], daemon=True
+        )
+        thread.start()
+        return thread
+
+    # Requests
+
+    def exchange(self, via, method, path, body, headers, timeout_s):
+        link = vars(self.links).pop(via, None)
+        try:
+            if link is None:
+                link = http.client.HTTPSConnection(
+                    self.fleet.controllers[via].place.address,
+                    API_PORT,
+                    timeout=0.7,
+                    context=self.tls,
+                )
+                link.connect()
+                # A request that is given up is not sent again by the kernel.
+                link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        except OSError:
+            return "unsent", {}
+        try:
+            link.sock.settimeout(timeout_s)
+            link.request(
+                method, "/v1/" + path, json.dumps(body) if isinstance(body, dict) else body, headers
+            )
+            response = link.getresponse()
+            status, text = response.status, response.read()
+            vars(self.links)["headers"] = response.getheaders()
+        except (OSError, http.client.HTTPException) as error:
+            link.close()
+            return None, {"error": repr(error)}
+        if link.sock:
+            vars(self.links)[via] = link
+        try:
+            return status, json.loads(text)
+        except ValueError:
+            return status, {"malformed": repr(text[:200])}
+
+    def call(
+        self, draw, op, path, subject=None, body=None, method=None, key=None, via=None, role="admin"
+    ):
+        """One request to one controller, whether or not that is well."""
+        via = via or draw.choice(list(self.fleet.controllers))
+        method = method or ("GET" if op.split()[0] in ("list", "show") else "POST")
+        headers = {
+            "Authorization": "Bearer " + self.tokens[role],
+            "Content-Type": "application/json",
+        }
+        asked = time.time()
+        status, answer = self.exchange(
+            via,
+            method,
+            path,
+            body,
+            headers | ({"Idempotency-Key": key} if key else {}),
+            draw.choice([2, 4, 10]),
+        )
+        entry = {
+            "op": op,
+            "subject": subject,
+            "value": body,
+            "key": key,
+            "path": path,
+            "via": via,
+            "role": role,
+        }
+        entry |= {
+            "asked": asked,
+            "answered": time.time(),
+            "status": status,
+            "answer": slim(op, answer),
+        }
+        if status == "unsent":
+            return entry | {"status": None}
+        if method != "GET" and status in (200, 201, 202):
+            self.wrote.set()
+        return self.add("call", **entry)
+
+    def insist(self, draw, *arguments, tries=8, **keys):
+        for _ in range(tries):
+            if (entry := self.call(draw, *arguments, **keys))["status"] not in (None, 503):
+                break
+            time.sleep(draw.random() * 0.6)
+        return entry
+
+    def show(self, draw, noun, subject):
+        entry = self.call(draw, f"show {noun}", f"{noun}s/{subject}", subject)
+        return (
+            entry["answer"]
+            if entry["status"] == 200
+            else {"gone": True}
+            if entry["status"] == 404
+            else {}
+        )
+
+    def order(self, draw, noun, subject, verb, body=None, tries=8):
+        """A write, and at once a read of its subject from any controller."""
+        entry = self.insist(draw, verb, f"{noun}s/{subject}/{verb}", subject, body, tries=tries)
+        self.show(draw, noun, subject)
+        return entry
+
+    def listing(self, draw, noun, via=None, limit=10000, query=""):
+        """Reads every page, and records them as one call."""
+        first, items, after = None, [], ""
+        while True:
+            page = self.call(draw, f"list {noun}s", f"{noun}s?limit={limit}{query}{after}", via=via)
+            first = first or page
+            if page["status"] != 200:
+                return None
+            items += page["answer"]["items"]
+            page["is"] = "page"
+            if "next" not in page["answer"]:
+                break
+            after = "&after=" + page["answer"]["next"]
+        whole = not query or (
+            query == "&partial=true" and "unavailable_cells" not in page["answer"]
+        )
+        self.add(
+            "call",
+            **{k: v for k, v in page.items() if k != "is"}
+            | {
+                "asked": first["asked"],
+                "whole": whole,
+                "answer": {"items": items, "parked": page["answer"]["parked"]},
+            },
+        )
+        if whole and noun != "migration":
+            setattr(self, noun + "s", {item.get("uid", item["id"]): item for item in items})
+        return items
+
+    def cli(self, op, line, subject=None, value=None):
+        asked = time.time()
+        done = self.fleet.ferry(line)
+        status = {0: 200, 4: 400}.get(done.returncode)
+        facts = {
+            "op": op,
+            "subject": subject,
+            "value": value,
+            "key": None,
+            "path": line,
+            "via": "cli",
+            "role": "admin",
+        }
+        return self.add(
+            "call",
+            **facts,
+            asked=asked,
+            answered=time.time(),
+            status=status,
+            exit=done.returncode,
+            answer={"text": done.text[-400:]},
+        )
+
+    # Clients
+
+    def reader(self, draw, via):
+        cursor = "start"
+        while not self.over.wait(draw.random() * 0.25):
+            what = draw.choice(
+                "vm vm vm host host host job moves moves status events newest one one one".split()
+            )
+            if what in ("vm", "host", "job"):
+                paged = what != "job" and "many_jobs" not in self.extras and draw.random() < 0.2
+                self.listing(
+                    draw,
+                    what,
+                    via,
+                    3 if paged else 10000,
+                    "&partial=true" if what != "job" and not paged and draw.random() < 0.3 else "",
+                )
+            elif what == "moves":
+                self.listing(
+                    draw,
+                    "migration",
+                    via,
+                    query="" if draw.random() < 0.03 else "&active=true&partial=true",
+                )
+            elif what == "status":
+                self.call(draw, "show status", "status", via=via)
+            elif what == "newest":
+                self.call(draw, "list newest events", "events?limit=1", via=via)
+            elif what == "events":
+                page = self.call(draw, "list events", f"events?after={cursor}", cursor, via=via)
+                cursor = (page["answer"].get("items") or [{"id": cursor}])[-1]["id"]
+            elif known := list(getattr(self, (noun := draw.choice(["vm", "host", "job"])) + "s"))[
+                -20:
+            ]:
+                subject = draw.choice(known)
+                self.call(draw, f"show {noun}", f"{noun}s/{subject}", subject, via=via)
+
+    def new_guest(self, draw):
+        number = next(self.serial)
+        workload = {
+            "seed": number,
+            "accesses_per_s": draw.choice([50, 300, 1000]),
+            "write_percent": 60,
+        }
+        workload |= {
+            "pattern": draw.choice(["zipf", "uniform", "sequential"]),
+            "zero_percent": draw.choice([0, 50]),
+            "zeroing_percent": 10,
+        }
+        request = {
+            "id": f"vm{number}",
+            "memory_mib": draw.choice([8, 16, 32]),
+            "vcpus": draw.choice([1, 2]),
+        }
+        self.fleet.workloads[request["id"]] = workload
+        return request | {
+            "labels": [f"number={number}"] + ["tier=db"] * (draw.random() < 0.3),
+            "workload": workload,
+        }
+
+    def create(self, draw):
+        request = self.new_guest(draw)
+        request |= draw.choice(
+            [
+                {},
+                {"host": draw.choice(list(self.boots))},
+                {"anti_affinity": f"g{draw.randrange(5)}"},
+                {"host_selector": "side=a"},
+            ]
+        )
+        for _ in range(draw.choice([1, 1, 2])):
+            self.insist(draw, "create", "vms", request["id"], request)
+        self.show(draw, "vm", request["id"])
+
+    def delete(self, draw, vm):
+        self.insist(draw, "delete", f"vms/{vm['uid']}", vm["id"], method="DELETE")
+        self.show(draw, "vm", vm["uid"])
+
+    def tenant(self, draw):
+        lost_since = {}
+        while not self.over.wait(draw.random() * 1.5):
+            vms = list(self.vms.values())
+            for vm in vms:
+                since = lost_since.setdefault(
+                    (vm["uid"], vm["state"]), time.time() + draw.choice([0, 15, 35])
+                )
+                if vm["state"] in ("lost", "failed") and time.time() > since:
+                    self.delete(draw, vm)
+            if sum(vm["state"] not in ("lost", "failed") for vm in vms) < POPULATION:
+                self.create(draw)
+            elif "machine" in (vm := draw.choice(vms)):
+                continue
+            elif draw.random() < 0.6:
+                self.delete(draw, vm)
+            else:
+                self.order(draw, "vm", vm["uid"], "verify")
+
+    def real_tenant(self, draw):
+        """Keeps one Linux VM, whose client writes and reads keys on one connection."""
+        tenants = self.fleet.tenants
+        while not self.over.wait(1):
+            number = next(self.serial)
+            workload = scenario.Workload(pattern="zipf", write_percent=30, accesses_per_s=100)
+            guest = placement.Guest(
+                f"linux{number}",
+                None,
+                scenario.Group(kind="linux", memory_mib=REAL_MIB, workload=workload),
+                number,
+            )
+            request = {
+                "id": guest.name,
+                "labels": [f"number={number}"],
+                "domain": tenants.domain_of(guest),
+            }
+            self.insist(draw, "create", "vms", guest.name, request)
+            is_dead = lambda: (view := self.show(draw, "vm", guest.name)).get("gone") or view.get(
+                "state"
+            ) in ("lost", "failed", "deleting")
+            tenants.serve(guest, lambda: self.over.is_set() or is_dead())
+            while not is_dead():
+                if self.over.wait(5):
+                    return
+                self.add(
+                    "reading",
+                    vm=guest.name,
+                    time=time.time(),
+                    verdict=tenants.verify(guest.name, 20),
+                )
+            tenants.forget(guest.name)
+
+    def park(self):
+        """Books a move for tomorrow for each of some hundreds of idle guests."""
+        for number in range(PARKED):
+            self.fleet.post(
+                "vms",
+                id=f"parked{number}",
+                host=PARKING[0],
+                memory_mib=1,
+                huge_pages=False,
+                workload={"pattern": "idle"},
+            )
+        assert within(
+            120,
+            lambda: time.sleep(0.5)
+            or len(self.fleet.get("vms?state=running&limit=1000")["items"]) == PARKED,
+        )
+        for host in PARKING:
+            self.fleet.post(f"hosts/{host}/cordon")
+        for number in range(PARKED):
+            self.fleet.post(
+                "jobs", kind="migrate", vm=f"parked{number}", not_before=time.time() + 86400
+            )
+
+    def submit(self, draw, request):
+        """Each request has a bandwidth of its own, far above the links', by which its job can be recognised."""
+        request |= {"bandwidth_mbit": 1000 + next(self.serial)}
+        key = f"key{request['bandwidth_mbit']}"
+        if draw.random() < 0.1:
+            self.call(
+                draw,
+                "dry run",
+                "jobs",
+                None,
+                request | {"dry_run": True, "bandwidth_mbit": 1000 + next(self.serial)},
+            )
+        twin = draw.random() < 0.15 and self.spawn(
+            lambda draw: self.call(draw, "submit", "jobs", None, request, key=key)
+        )
+        entry = self.insist(draw, "submit", "jobs", None, request, key=key)
+        if twin:
+            twin.join()
+        if entry["status"] != 201:
+            return None
+        if draw.random() < 0.3:
+            other = {"bandwidth_mbit": 1000 + next(self.serial)} if draw.random() < 0.3 else {}
+            self.call(draw, "submit", "jobs", None, request | other, key=key)
+        return entry["answer"]["id"]
+
+    def follow(self, draw, job, patience_s, meddling, each_turn=lambda view: None):
+        """Steers a job at random until it ends."""
+        give_up = time.time() + patience_s
+        while not self.over.wait(draw.random() * 0.6):
+            view = self.show(draw, "job", job)
+            if view.get("state") in ENDED or view.get("gone"):
+                return
+            each_turn(view)
+            if time.time() > give_up:
+                self.order(draw, "job", job, "cancel")
+            elif view.get("state") in ("paused", "halted") and draw.random() < 0.2:
+                self.order(draw, "job", job, "resume")
+            elif draw.random() < meddling:
+                verb = draw.choice(
+                    ["pause", "pause", "change", "change", "change", "abort"]
+                    + ["cancel"] * (patience_s < 60)
+                )
+                if verb != "abort":
+                    self.order(
+                        draw,
+                        "job",
+                        job,
+                        verb,
+                        {"bandwidth_mbit": 1000 + next(self.serial)} if verb == "change" else None,
+                    )
+                elif moves := self.listing(draw, "migration", query=f"&active=true&job={job}"):
+                    self.order(draw, "migration", moves[0]["id"], "abort", tries=1)
+
+    def any_guest(self, draw):
+        return draw.choice([vm for vm in self.vms.values() if vm["state"] == "running"] or [None])
+
+    def mover(self, draw):
+        while not self.over.wait(draw.random() * 2):
+            if vm := self.any_guest(draw):
+                open_hosts = [
+                    h["id"]
+                    for h in self.hosts.values()
+                    if h["cell"] == vm["cell"] and h["state"] == "in_service"
+                ]
+                request = {"kind": "migrate", "vm": vm["id"]}
+                request |= draw.choice(
+                    [
+                        {},
+                        {},
+                        {"destination": draw.choice(open_hosts or ["r0h0"])},
+                        {"not_before": time.time() + 1},
+                    ]
+                )
+                if job := self.submit(draw, request):
+                    self.follow(draw, job, 20, 0.15)
+
+    def reboot_if_safe(self, draw, host, by_cli=False, level=None):
+        boot = self.boots[host]
+        if by_cli:
+            safe = self.cli("safe", f"host safe-to-reboot {host}", host)["exit"] == 0
+        else:
+            safe = self.show(draw, "host", host).get("safe_to_reboot")
+        if not safe:
+            return False
+        time.sleep(draw.choice([0, 0, 0.5, 2]))
+        with self.busy[host]:
+            if boot == self.boots[host]:
+                self.power_cycle(host, draw.uniform(0.3, 2), "safe", level)
+        return True
+
+    def evacuate(self, draw):
+        hosts = draw.sample(list(self.boots), draw.choice([1, 2, 2, 3]))
+        request = {"kind": "evacuate", "hosts": hosts} | draw.choice(
+            [{}, {}, {"urgent": True}, {"max_in_flight": 1}, {"max_in_flight": 2, "fill": True}]
+        )
+        request |= draw.choice(
+            [
+                {},
+                {},
+                {},
+                {"max_per_host": 1, "fill": True},
+                {"destination_selector": "side=a"},
+                {"not_after": time.time() + 1.5},
+            ]
+        )
+        if not (job := self.submit(draw, request)):
+            return
+        left = set(hosts)
+
+        def reboot_one(_):
+            if left and self.reboot_if_safe(draw, host := draw.choice(sorted(left))):
+                left.remove(host)
+
+        early = draw.random() < 0.5 and "reboot_in_evacuation" not in self.without
+        self.follow(draw, job, 30, 0.15, reboot_one if early else lambda _: None)
+        for host in sorted(left):
+            if draw.random() < 0.5 or not self.reboot_if_safe(draw, host):
+                self.order(draw, "host", host, "uncordon")
+
+    def roll(self, draw):
+        if draw.random() < 0.8 or self.level == "unpatched":
+            self.level = f"level{next(self.serial)}"
+        self.firmware = (
+            draw.choice(["good", "good", "good", "hangs", "kills"])
+            if "bad_firmware" not in self.without
+            else "good"
+        )
+        request = {
+            "kind": "rolling",
+            "hosts": [draw.choice(["all", "all", "r0", "r1"])],
+            "patch_level": self.level,
+            "soak_s": 1,
+            "must_fit": False,
+        }
+        if "many_jobs" in self.extras:
+            request["hosts"] = [
+                host for host in self.boots if request["hosts"][0] in ("all", host[:2])
+            ]
+        request |= draw.choice(
+            [{}, {"max_hosts_down": 1}, {"max_hosts_down": 2}, {"canary_hosts": 0, "soak_s": 0}]
+        )
+        if draw.random() < 0.25:
+            del request["patch_level"]
+
+        def mend(view):
+            for host in list(self.hosts.values()) if self.by_hand else []:
+                if host["state"] == "patching" and host["safe_to_reboot"]:
+                    if (
+                        "patch_level" not in request
+                        and draw.random() < 0.5
+                        and "live_patch" not in self.without
+                    ):
+                        self.order(draw, "host", host["id"], "patched")
+                    else:
+                        self.reboot_if_safe(draw, host["id"], level=self.level)
+            if draw.random() < 0.02:
+                self.order(
+                    draw, "host", draw.choice(list(self.boots)), draw.choice(["skip", "uncordon"])
+                )
+            for failure in view.get("failures", []):
+                if not failure.get("skipped") and draw.random() < 0.2:
+                    self.order(draw, "host", failure["host"], draw.choice(["retry", "skip"]))
+
+        if job := self.submit(draw, request):
+            self.follow(draw, job, draw.choice([15, 70, 70]), 0.05, mend)
+        self.firmware = "good"
+
+    def planner(self, draw):
+        while not self.over.wait(draw.random() * 2):
+            draw.choice([self.evacuate, self.evacuate, self.roll])(draw)
+
+    def cordoner(self, draw):
+        while not self.over.wait(draw.random() * 2):
+            host = draw.choice(list(self.boots))
+            for _ in range(draw.choice([1, 1, 2])):
+                self.order(draw, "host", host, "cordon", {"reason": f"cordon {next(self.serial)}."})
+                self.over.wait(draw.random() * 4)
+            if draw.random() < 0.3:
+                self.reboot_if_safe(draw, host)
+                self.over.wait(draw.random() * 3)
+            self.order(draw, "host", host, "uncordon")
+
+    def caretaker(self, draw):
+        """Declares silent hosts dead, rightly or not, and reopens those that have been out of service for long."""
+        out_since = {}
+        while not self.over.wait(0.5):
+            for name, host in list(self.hosts.items()):
+                if (
+                    host["state"] == "unreachable"
+                    and draw.random() < 0.1
+                    and "declare_dead" not in self.without
+                ):
+                    self.order(
+                        draw,
+                        "host",
+                        name,
+                        "declare-dead",
+                        draw.choice([None, {"incarnation": host.get("incarnation", "1")}]),
+                        tries=2,
+                    )
+                if host["state"] not in ("cordoned", "safe_to_reboot", "quarantined"):
+                    out_since.pop(name, None)
+                elif time.time() > out_since.setdefault(name, time.time()) + (
+                    5 if host["state"] == "quarantined" else 12
+                ):
+                    self.order(draw, "host", name, "uncordon", tries=1)
+                    del out_since[name]
+            for job in list(self.jobs.values()):  # such as one whose client never got an answer
+                if (
+                    job["state"] not in (*ENDED, "cancelling")
+                    and time.time() > job["created_at"] + 80
+                ):
+                    self.order(draw, "job", job["id"], "cancel", tries=1)
+
+    def create_by_cli(self, draw, prefix=""):
+        request = self.new_guest(draw)
+        workload = ",".join(f"{key}={value}" for key, value in request["workload"].items())
+        options = f"--memory {request['memory_mib']} --vcpus {request['vcpus']} --labels {','.join(request['labels'])} --workload {workload}"
+        return self.cli(
+            "create",
+            f"{prefix}vm create {request['id']} {options} --timeout 30",
+            request["id"],
+            request,
+        )
+
+    def slow_path(self, draw):
+        """Stands for a controller. It passes reads on at once, and keeps each write unanswered in the list that it returns."""
+        held = []
+
+        class Path(http.server.BaseHTTPRequestHandler):
+            log_message = lambda *_: None
+
+            def do_GET(request):
+                status, answer = self.exchange(
+                    draw.choice(list(self.fleet.controllers)),
+                    "GET",
+                    request.path[4:],
+                    None,
+                    dict(request.headers),
+                    2,
+                )
+                if isinstance(status, int):
+                    text = json.dumps(answer).encode()
+                    request.send_response(status)
+                    for name, value in vars(self.links)["headers"]:
+                        if name.lower() not in (
+                            "content-length",
+                            "connection",
+                            "transfer-encoding",
+                        ):
+                            request.send_header(name, value)
+                    request.send_header("Content-Length", len(text))
+                    request.end_headers()
+                    request.wfile.write(text)
+
+            def do_POST(request):
+                body = request.rfile.read(int(request.headers["Content-Length"] or 0))
+                held.append(
+                    (request.command, request.path[4:], body or None, dict(request.headers))
+                )
+                request.rfile.read(1)  # until the CLI gives up
+
+            do_DELETE = do_POST
+
+        keys, tls = credentials.tls_dir("controllers", "c0"), ssl.SSLContext(
+            ssl.PROTOCOL_TLS_SERVER
+        )
+        tls.load_cert_chain(keys / "cert.pem", keys / "key.pem")
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", API_PORT), Path)
+        server.socket, server.handle_error = (
+            tls.wrap_socket(server.socket, server_side=True),
+            lambda *_: None,
+        )
+        in_background(server.serve_forever)
+        return held
+
+    def latecomer(self, draw):
+        """The first copy of a command is held while the CLI repeats it elsewhere, and arrives after the opposite command."""
+        held = self.slow_path(draw)
+        addresses = ["127.0.0.1"] + [
+            controller.place.address for controller in self.fleet.controllers.values()
+        ]
+        prefix = (
+            "--controller "
+            + ",".join(f"https://{address}:{API_PORT}" for address in addresses)
+            + " "
+        )
+        while not self.over.wait(draw.random() * 2):
+            verb, host, vm = (
+                draw.choice("cordon uncordon uncordon pause resume change create".split()),
+                draw.choice(list(self.boots)),
+                self.any_guest(draw),
+            )
+            cordon = {"reason": f"cordon {next(self.serial)}."}
+            if verb == "create":
+                name = self.create_by_cli(draw, prefix)["subject"]
+                self.cli("delete", f"vm delete {name} --yes --timeout 30", name)
+                noun, subject, last = "vm", name, None
+            elif verb in ("cordon", "uncordon"):
+                if verb == "cordon":
+                    self.cli(
+                        verb,
+                        f"{prefix}host cordon {host} --reason '{cordon['reason']}'",
+                        host,
+                        cordon,
+                    )
+                    self.order(draw, "host", host, "uncordon")
+                else:
+                    self.order(
+                        draw, "host", host, "cordon", {"reason": f"cordon {next(self.serial)}."}
+                    )
+                    self.cli(verb, f"{prefix}host uncordon {host}", host)
+                    self.order(draw, "host", host, "cordon", cordon)
+                noun, subject, last = "host", host, "uncordon"
+            elif job := vm and self.submit(
+                draw, {"kind": "migrate", "vm": vm["id"], "not_before": time.time() + 60}
+            ):
+                first, second = (
+                    {"bandwidth_mbit": 1000 + next(self.serial)} if verb == "change" else None
+                    for _ in range(2)
+                )
+                if verb == "resume":
+                    self.order(draw, "job", job, "pause")
+                self.cli(
+                    verb,
+                    f"{prefix}job {verb} {job}"
+                    + (f" --bandwidth-mbit {first['bandwidth_mbit']}" if first else ""),
+                    job,
+                    first,
+                )
+                self.order(
+                    draw,
+                    "job",
+                    job,
+                    {"pause": "resume", "resume": "pause", "change": "change"}[verb],
+                    second,
+                )
+                noun, subject, last = "job", job, "cancel"
+            else:
+                continue
+            self.over.wait(draw.random() * 3)
+            while held:
+                method, path, body, headers = held.pop(0)
+                status, _ = self.exchange(
+                    draw.choice(list(self.fleet.controllers)), method, path, body, headers, 4
+                )
+                self.add("late", path=path, time=time.time(), status=status)
+            for _ in range(3):
+                time.sleep(0.3)
+                self.show(draw, noun, subject)
+            if last:
+                self.order(draw, noun, subject, last)
+
+    def script(self, draw):
+        """Somebody at a shell."""
+        while not self.over.wait(draw.random() * 4):
+            verb, vm, host = (
+                draw.choice("create delete verify migrate migrate evacuate".split()),
+                self.any_guest(draw),
+                draw.choice(list(self.boots)),
+            )
+            marker = 1000 + next(self.serial)
+            if verb == "create" or not vm:
+                self.create_by_cli(draw)
+            elif verb in ("delete", "verify") and "machine" in vm:
+                continue
+            elif verb in ("delete", "verify"):
+                self.cli(
+                    verb,
+                    f"vm {verb} {vm['id']} --timeout 30" + " --yes" * (verb == "delete"),
+                    vm["id"],
+                )
+            elif verb == "migrate":
+                request = {"kind": "migrate", "vm": vm["id"], "bandwidth_mbit": marker}
+                self.cli(
+                    "submit",
+                    f"migrate {vm['id']} --bandwidth-mbit {marker} --timeout 30",
+                    None,
+                    request,
+                )
+            else:
+                request = {"kind": "evacuate", "hosts": [host], "bandwidth_mbit": marker}
+                if (
+                    self.cli(
+                        "submit",
+                        f"evacuate {host} --bandwidth-mbit {marker} --timeout 30",
+                        None,
+                        request,
+                    )["exit"]
+                    == 0
+                ):
+                    self.reboot_if_safe(draw, host, by_cli=True)
+
+    def intruder(self, draw):
+        while not self.over.wait(draw.random() * 4):
+            host, role = draw.choice(list(self.boots)), draw.choice(["viewer", "nobody"])
+            self.call(
+                draw,
+                "cordon",
+                f"hosts/{host}/cordon",
+                host,
+                {"reason": f"cordon {next(self.serial)}."},
+                role=role,
+            )
+            if vm := self.any_guest(draw):
+                self.call(
+                    draw,
+                    "delete",
+                    f"vms/{vm['uid']}",
+                    vm["id"],
+                    method="DELETE",
+                    role=draw.choice([role, "operator"]),
+                )
+
+    # What really happens
+
+    def watch_processes(self, _):
+        others = (
+            {}
+        )  # pid -> how often it was seen not to be a guest; a child is one only after its exec
+        while True:
+            before, alive = time.time(), set()
+            for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+                if others.get(pid, 0) > 200:
+                    continue
+                try:
+                    words = Path(f"/proc/{pid}/cmdline").read_text().replace("=", "\0").split("\0")
+                except (OSError, ValueError):
+                    continue
+                if not words[0].endswith(("ferry-guest", "ferry-qemu")) or "--pages" not in words:
+                    others[pid] = others.get(pid, 0) + 1
+                    continue
+                if any(word.startswith("parked") for word in words):
+                    others[pid] = 201
+                    continue
+                value = lambda flag: words[words.index(flag) + 1]
+                facts = {
+                    "vm": value("--vm"),
+                    "host": value("--host"),
+                    "generation": int(value("--generation")),
+                    "mib": int(value("--pages")) / 256,
+                }
+                self.processes.setdefault(pid, facts | {"first_seen": time.time(), "gone": None})[
+                    "last_seen"
+                ] = before
+                alive.add(pid)
+            for pid, process in list(self.processes.items()):
+                if pid not in alive and process["gone"] is None:
+                    process["gone"] = time.time()
+            time.sleep(0.05)
+
+    def hear_webhooks(self):
+        class Receiver(http.server.BaseHTTPRequestHandler):
+            log_message = lambda *_: None
+
+            def do_POST(request):
+                events = json.loads(request.rfile.read(int(request.headers["Content-Length"])))[
+                    "events"
+                ]
+                self.add("webhook", time=time.time(), ids=[event["id"] for event in events])
+                request.send_response(204)
+                request.end_headers()
+
+        server = http.server.ThreadingHTTPServer((OPERATOR_ADDRESS, 8080), Receiver)
+        server.handle_error = lambda *_: None  # its caller was killed
+        in_background(server.serve_forever)
+
+    def living(self):
+        return {
+            pid: process for pid, process in list(self.processes.items()) if process["gone"] is None
+        }
+
+    def own_record(self, pid):
+        process = self.processes[pid]
+        records = map(
+            guest_record.read, GUEST_RECORD_DIR.glob(f"{process['vm']}.{process['generation']}.*")
+        )
+        return next((record for record in records if record and record.pid == pid), None)
+
+    def signal(self, pid, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+    def power_cycle(self, host, down_s, why, level=None, disk="kept"):
+        """The caller holds the host's lock."""
+        self.boots[host] += 1
+        with self.fault("power_off", [host], why=why, level=level, disk=disk) as landed:
+            power_on = self.fleet.hosts[host].power_off(disk)
+            landed()
+            time.sleep(down_s)
+            if level:
+                self.fleet.hosts[host].patch_level_file.write_text(level + "\n")
+            power_on()
+        self.boots[host] += 1
+
+    def watch_patches(self, _):
+        seen = set()
+        while True:
+            for path in set(RUNS.iterdir()) - seen:
+                seen.add(path)
+                self.runs.append(self.spawn(self.flash, path))
+            time.sleep(0.03)
+
+    def flash(self, draw, path):
+        """The firmware mostly reboots its host twice, and goes on with that even if the command has been killed."""
+        host, pid = path.name.split(".")
+        fails = draw.random() < 0.1 and "failed_patch" not in self.without
+        run = self.add(
+            "patch",
+            host=host,
+            pid=int(pid),
+            began=path.stat().st_mtime,
+            level=self.level,
+            exit=None,
+            killed=False,
+            ended=None,
+        )
+        firmware = (
+            self.firmware
+            if sum(e["is"] == "patch" and e["level"] == self.level for e in list(self.record)) > 1
+            else "good"
+        )
+
+        def wait(seconds):
+            if not run["ended"] and within(seconds, lambda: not os.path.exists(f"/proc/{pid}/exe")):
+                run.update(killed=True, ended=time.time() - 0.1)
+            time.sleep(seconds if run["killed"] else 0)
+
+        if live := draw.random() < 0.3 and "live_patch" not in self.without:
+            with self.busy[host], self.fault("live_patch", [host], why="patch", level=run["level"]):
+                self.fleet.hosts[host].patch_level_file.write_text(run["level"] + "\n")
+                self.fleet.hosts[host].restart()  # an agent reads that file when it starts
+        for _ in range(0 if live else 2):
+            wait(draw.random() * 1.5)
+            with self.busy[host]:
+                self.power_cycle(host, draw.uniform(0.3, 1), "patch", run["level"])
+        wait(draw.random())
+        if not run["killed"]:
+            run.update(exit=int(fails), ended=time.time())
+        path.write_text(str(int(fails)))
+        if firmware != "good":
+            self.spawn(self.harm_guests, host, firmware, run["level"])
+
+    def harm_guests(self, _, host, firmware, level):
+        """Bad firmware hangs or kills each guest a second after it has come, until the roll is over."""
+        hit = {}
+        while self.firmware == firmware and self.level == level and not self.over.wait(0.2):
+            for pid, process in self.living().items():
+                if (
+                    process["host"] != host
+                    or pid in hit
+                    or time.time() < process["first_seen"] + 2.5
+                ):
+                    continue
+                hit[pid] = self.add(
+                    "fault",
+                    kind=f"firmware_{firmware}",
+                    targets=[host],
+                    vm=process["vm"],
+                    pid=pid,
+                    level=level,
+                    began=time.time(),
+                )
+                self.frozen.add(pid)
+                self.signal(pid, signal.SIGSTOP if firmware == "hangs" else signal.SIGKILL)
+                hit[pid].update(
+                    landed=time.time(), ended=time.time() + 3600 * (firmware == "hangs")
+                )
+        for pid, fault in hit.items():
+            with self.busy[host]:
+                self.signal(pid, signal.SIGCONT)
+            fault["ended"] = min(fault["ended"], time.time())
+            self.frozen.discard(pid)
+
+    # Faults
+
+    @contextlib.contextmanager
+    def fault(self, kind, targets, **facts):
+        entry = self.add("fault", kind=kind, targets=targets, began=time.time(), **facts)
+        yield lambda: entry.update(landed=time.time())
+        entry.setdefault("landed", time.time())
+        entry["ended"] = time.time()
+
+    def inject(self, do, targets, seconds, **keys):
+        names = [
+            name for target in targets for name in ([target] if isinstance(target, str) else target)
+        ]
+        if (
+            do in scenario.NETWORK_FAULTS
+            and self.record[0]["fallback_mbit"]
+            and seconds * 1000 % 2 < 1
+        ):
+            keys["network"] = "both"
+        with self.fault(do, names, **keys) as landed:
+            fault = self.fleet.injector.inject(scenario.Fault(do=do, **keys), targets)
+            landed()
+            time.sleep(seconds)
+            fault.end()
+
+    def victim(self, draw):
+        """Any host, or as often one end of a move that has just begun."""
+        since = time.time()
+        fresh = lambda: [
+            p for p in self.living().values() if p["generation"] > 1 and p["first_seen"] > since
+        ]
+        if draw.random() < 0.5 or not (arrivals := within(2, fresh)):
+            return draw.choice(list(self.boots))
+        ends = [
+            process["host"]
+            for process in self.living().values()
+            if process["vm"] == arrivals[0]["vm"]
+        ]
+        time.sleep(draw.random() ** 2)
+        return draw.choice(ends or list(self.boots))
+
+    def break_network(self, draw):
+        host, seconds = self.victim(draw), draw.uniform(0.3, 7)
+        kind = draw.choice(
+            "cut cut one_way pair unheard unheard hang reset switch_reboot flap".split()
+        )
+        if kind in ("cut", "hang", "reset"):
+            self.inject(kind, [host], seconds * (kind != "reset"))
+        elif kind == "one_way":
+            self.inject("cut", [host], seconds, one_way=draw.choice(["in", "out"]))
+        elif kind == "pair":
+            self.inject(
+                "cut",
+                [(host, other) for other in self.boots if other != host and draw.random() < 0.5],
+                seconds,
+            )
+        elif kind == "unheard":
+            self.inject(
+                "cut", [(host, controller) for controller in self.fleet.controllers], seconds
+            )
+        elif kind == "flap":
+            self.inject(
+                "flap", [host[:2]], seconds, down_s=draw.uniform(0.1, 1), up_s=draw.uniform(0.1, 1)
+            )
+        else:
+            self.inject(kind, [host[:2]], seconds)
+
+    def break_host(self, draw):
+        host, seconds, disk = (
+            self.victim(draw),
+            draw.uniform(0.1, 6),
+            draw.choice(["kept", "old", "empty"]),
+        )
+        kind = draw.choice(
+            "crash crash crash restart restart pause pause pause power_off outliving_image kill_guest hang_guest".split()
+        )
+        if kind == "outliving_image":
+            return self.outlive(draw) if kind not in self.without else None
+        with self.busy[host]:
+            if kind == "restart":
+                with self.fault(kind, [host]):
+                    self.fleet.hosts[host].restart()
+            elif kind in ("kill_guest", "hang_guest"):
+                # The process that a split guest left behind is killed only in its own scene.
+                guests = self.living()
+                newest = {
+                    process["vm"]: pid
+                    for pid, process in sorted(
+                        guests.items(), key=lambda pair: pair[1]["generation"]
+                    )
+                }
+                mine = [
+                    pid
+                    for pid in guests
+                    if guests[pid]["host"] == host
+                    and (kind == "hang_guest" or pid in newest.values())
+                ]
+                for pid in draw.sample(mine, bool(mine)):
+                    with self.fault(kind, [host], vm=guests[pid]["vm"], pid=pid) as landed:
+                        self.signal(pid, signal.SIGKILL if kind == "kill_guest" else signal.SIGSTOP)
+                        landed()
+                        time.sleep(seconds * 1.3 * (kind == "hang_guest"))
+                        if pid not in self.frozen:
+                            self.signal(pid, signal.SIGCONT)
+            elif kind == "power_off":
+                self.power_cycle(host, seconds, "fault", disk=disk)
+            else:
+                self.inject(kind, [host], seconds, **({"disk": disk} if kind == "crash" else {}))
+
+    def outlive(self, draw):
+        """The process that a split guest left on its source dies, and that agent may then be upgraded."""
+
+        def source():
+            living = self.living()
+            for (old, a), (new, b) in itertools.permutations(living.items(), 2):
+                if (
+                    a["vm"] == b["vm"]
+                    and a["generation"] < b["generation"]
+                    and (own := self.own_record(new))
+                    and own.runs
+                ):
+                    return old
+
+        if pid := within(3, source):
+            process = self.processes[pid]
+            with self.busy[process["host"]]:
+                with self.fault("kill_guest", [process["host"]], vm=process["vm"], pid=pid):
+                    self.signal(pid, signal.SIGKILL)
+                if draw.random() < 0.5:
+                    time.sleep(0.1)
+                    with self.fault("restart", [process["host"]]):
+                        self.fleet.hosts[process["host"]].restart()
+
+    def named(self, controller, word):
+        def has(pid):
+            with contextlib.suppress(OSError):
+                return word in Path(f"/proc/{pid}/cmdline").read_text()
+
+        return [pid for pid in self.fleet.controllers[controller].pids() if has(pid)]
+
+    def break_control(self, draw):
+        """Mostly a leader, and often just after a write was acknowledged. At most one disk is bad at a time."""
+        controllers, seconds = self.fleet.controllers, draw.uniform(0.2, 6)
+        leaders = [
+            cell["leader"]
+            for cell in self.call(draw, "show status", "status")["answer"].get("cells", [])
+            if cell.get("leader")
+        ]
+        name = draw.choice(leaders * 3 + list(controllers))
+        others, machine = [other for other in controllers if other != name], controllers[name]
+        kind = draw.choice(
+            "crash crash restart restart upgrade pause pause cut isolate isolate one_way deaf power_off power_off power_off "
+            "pause_store pause_stores kill_store restart_store blackout unheard unheard unheard unheard unheard unheard".split()
+        )
+        if (
+            "killed_patch" in self.without
+            and kind in ("upgrade", "power_off", "blackout")
+            and self.rolling()
+        ):
+            return
+        if draw.random() < 0.6:
+            self.wrote.clear()
+            self.wrote.wait(2)
+        if kind in ("crash", "pause", "cut"):
+            self.inject(kind, [name], seconds)
+        elif kind == "unheard":  # a new leader that has yet to hear some of its hosts
+            pairs = list(
+                itertools.product(
+                    draw.sample(list(self.boots), draw.choice([1, 2, 4])), controllers
+                )
+            )
+            cut = self.spawn(lambda _: self.inject("cut", pairs, seconds + 3))
+            time.sleep(draw.random() * seconds)
+            for leader in set(leaders):
+                with self.fault("restart", [leader]):
+                    controllers[leader].restart()
+            cut.join()
+        elif kind == "one_way":
+            self.inject("cut", [name], seconds, one_way=draw.choice(["in", "out"]))
+        elif kind in ("isolate", "deaf"):  # clients still reach it
+            peers = draw.choice([others, others[:1]]) if kind == "isolate" else ["r0", "r1"]
+            self.inject("cut", [(name, peer) for peer in peers], seconds)
+        elif kind in ("restart", "upgrade"):
+            with self.fault(kind, [name]):
+                unit = (system.REPOSITORY / "deploy/systemd/ferry-controller.service").read_text()
+                if kind == "upgrade" and "KillMode=process" not in unit:
+                    machine.process.terminate()
+                    for pid in self.named(name, str(sandbox.ROOT / "patch")):
+                        if pid != machine.process.pid:
+                            self.signal(pid, signal.SIGTERM)
+                machine.restart()
+        elif kind in ("power_off", "blackout"):
+            whole = all(c.store_status() == "whole" for c in controllers.values())
+            disk = draw.choice(["kept", "old", "empty"]) if whole else "kept"
+            targets = [name] + (draw.choice([others, others[:1]]) if kind == "blackout" else [])
+            with self.fault("power_off", targets, disk=disk) as landed:
+                switches = [
+                    controllers[one].power_off(disk if one == name else "kept") for one in targets
+                ]
+                landed()
+                for power_on in draw.sample(switches, len(switches)):
+                    time.sleep(seconds / len(switches))
+                    power_on()
+        elif kind == "restart_store":
+            with self.fault(kind, [name]):
+                machine.stop_store()
+                machine.boot()
+        else:
+            targets = [name] + others[:1] * (kind == "pause_stores")
+            with self.fault(kind, targets) as landed:
+                pids = [pid for one in targets for pid in self.named(one, "etcd\0")]
+                for pid in pids:
+                    self.signal(pid, signal.SIGKILL if kind == "kill_store" else signal.SIGSTOP)
+                landed()
+                time.sleep(seconds)
+                for pid in pids:
+                    self.signal(pid, signal.SIGCONT)
+
+    def lose_store(self, draw):
+        """Every member's disk is emptied, or the store goes back to a backup as the runbook says."""
+        controllers = self.fleet.controllers
+        restored = self.backed_up and draw.random() < 0.5
+        loss = self.add("loss", began=time.time(), restored=bool(restored))
+        with self.fault("lost_store", list(controllers)):
+            for controller in controllers.values():
+                controller.stop_store()
+            if restored:
+                done = controllers[draw.choice(list(controllers))].ask_store(
+                    "recover", "--from", BACKUP
+                )
+                assert done.returncode == 0, done.stderr
+            for controller in controllers.values():
+                if not restored:
+                    shutil.rmtree(controller.data_dir)
+                    controller.data_dir.mkdir()
+            for controller in controllers.values():
+                controller.boot()
+            assert within(
+                75,
+                lambda: time.sleep(0.3)
+                or all(c.store_status() == "whole" for c in controllers.values()),
+            ), "no new store"
+            for (
+                controller
+            ) in (
+                controllers.values()
+            ):  # an old disk of the lost store is the subject of scenes in tests/bugs
+                controller.remember_disk()
+        loss["ended"], self.backed_up = time.time(), None
+
+    def rolling(self):
+        return any(run.is_alive() for run in self.runs) or any(
+            j["kind"] == "rolling" and j["state"] not in ENDED for j in self.jobs.values()
+        )
+
+    def storm(self, seconds):
+        def stream(draw, trouble, gap_s):
+            while time.time() + (gap := draw.random() * gap_s) < end:
+                time.sleep(gap)
+                trouble(draw)
+                if trouble == self.break_control and losses and time.time() > losses[0]:
+                    losses.clear()
+                    self.lose_store(draw)
+
+        self.storms += 1
+        losses = [time.time() + self.draw.random() * seconds / 2] * (
+            "lost_store" in self.extras and self.storms % 2 == 0
+        )
+        end = time.time() + seconds
+        streams = [
+            (self.break_network, 5),
+            (self.break_host, 5),
+            (self.break_control, self.draw.choice([3, 9])),
+        ] * ("faults" not in self.without)
+        for thread in [self.spawn(stream, *one) for one in streams]:
+            thread.join()
+        time.sleep(max(0, end - time.time()))
+
+    def calm(self):
+        began, draw = time.time(), random.Random(0)
+        idle = {process["vm"] for process in self.living().values()}
+        calm = self.add("calm", began=began, guests=sorted(idle), api_s=None, store_s=None)
+
+        def api(draw):
+            unseen = set(itertools.product(self.fleet.controllers, self.boots))
+            while unseen and time.time() < began + 45:
+                via = draw.choice(sorted(unseen))[0]
+                unseen -= {
+                    (via, host["id"])
+                    for host in self.listing(draw, "host", via) or []
+                    if host["reachable"]
+                }
+                time.sleep(0.1)
+            calm["api_s"] = None if unseen else time.time() - began
+
+        def store(_):
+            if within(
+                75,
+                lambda: time.sleep(0.3)
+                or all(c.store_status() == "whole" for c in self.fleet.controllers.values()),
+            ):
+                calm["store_s"] = time.time() - began
+
+        threads = [self.spawn(api), self.spawn(store)]
+        while idle and time.time() < began + 10:
+            time.sleep(0.3)
+            living = {
+                pid: process for pid, process in self.living().items() if process["vm"] in idle
+            }
+            idle = {process["vm"] for process in living.values()}
+            idle -= {
+                process["vm"]
+                for pid, process in living.items()
+                if (own := self.own_record(pid)) and own.last_access > began
+            }
+        calm["idle"] = sorted(idle)
+        for thread in threads:
+            thread.join()
+        time.sleep(max(0, began + 8 - time.time()))
+        self.remember_disks(draw)
+        if "lost_store" in self.extras and not self.backed_up:
+            self.backed_up = (
+                self.fleet.controllers["c0"].ask_store("backup", BACKUP).returncode == 0
+            )
+        self.fleet.watch()
+        calm["ended"] = time.time()
+
+    def remember_disks(self, draw):
+        for name, machine in self.fleet.machines.items():
+            if not (machine.folder / "old-data").exists() or draw.random() < 0.3:
+                with self.busy[name]:
+                    machine.remember_disk()
+
+    # The whole run
+
+    def come_to_rest(self, draw):
+        def settled():
+            time.sleep(0.4)
+            hosts, jobs, vms = (self.listing(draw, noun) for noun in ("host", "job", "vm"))
+            for host in hosts or []:
+                if host["state"] == "quarantined":
+                    self.order(draw, "host", host["id"], "uncordon")
+            for job in jobs or []:
+                if job["state"] in ("paused", "halted") or (
+                    job["state"] == "running" and job["kind"] == "rolling"
+                ):
+                    self.order(draw, "job", job["id"], "cancel")
+            if None in (hosts, jobs, vms) or any(run.is_alive() for run in self.runs):
+                return False
+            return all(j["state"] in ENDED for j in jobs) and all(
+                vm["state"] in ("running", "lost", "failed") for vm in vms
+            )
+
+        self.firmware = "good"
+        within(75, settled)
+        time.sleep(3)
+        rest = self.add("rest", began=time.time(), processes=[], events={})
+        for via in self.fleet.controllers:
+            for noun in ("host", "job", "vm", "migration"):
+                self.listing(draw, noun, via)
+            events, cursor = rest["events"].setdefault(via, []), "start"
+            while page := self.call(
+                draw, "list events", f"events?limit=10000&after={cursor}", cursor, via=via
+            )["answer"].get("items"):
+                events += page
+                cursor = page[-1]["id"]
+        for move in self.listing(draw, "migration", query="&state=lost") or []:
+            self.show(draw, "migration", move["id"])
+        for pid, process in self.living().items():
+            if (name := process["vm"]) in self.fleet.workloads:
+                verdict = self.fleet.hosts[process["host"]].verify(
+                    name, process["generation"], self.fleet.workloads[name], 30
+                )
+            else:  # one that is still booting has nothing to read back
+                verdict = (
+                    self.fleet.tenants.verify(name, 60)
+                    if self.fleet.tenants.is_filled(name)
+                    else {"ok": True}
+                )
+            steps = (own := self.own_record(pid)) and own.last_access > rest["began"] - 1
+            rest["processes"].append(process | {"replay": verdict, "steps": bool(steps)})
+        newest = max(event["id"] for events in rest["events"].values() for event in events)
+        within(
+            40,
+            lambda: any(
+                entry["is"] == "webhook" and entry["ids"][-1] >= newest
+                for entry in self.record[-200:]
+            ),
+        )
+        rest["died"] = [machine.name for machine in self.fleet.watch()]
+
+    def run(self, minutes):
+        draw = random.Random(self.draw.random())
+        self.hear_webhooks()
+        self.fleet.start()
+        if "many_jobs" in self.extras:
+            self.park()
+        self.spawn(self.watch_processes)
+        self.spawn(self.watch_patches)
+        for _ in range(POPULATION):
+            self.create(draw)
+        self.remember_disks(draw)
+        clients = [self.spawn(self.reader, via) for via in self.fleet.controllers]
+        clients += map(
+            self.spawn,
+            [
+                self.tenant,
+                self.mover,
+                self.mover,
+                self.planner,
+                self.cordoner,
+                self.caretaker,
+                self.script,
+                self.intruder,
+            ],
+        )
+        clients += map(
+            self.spawn,
+            [self.latecomer] * ("late_request" in self.extras)
+            + [self.real_tenant] * 2 * ("real_vms" in self.extras),
+        )
+        end = time.time() + minutes * 60
+        while time.time() < end:
+            self.storm(min(STORM_S, max(5, end - time.time())))
+            self.calm()
+        self.over.set()
+        for client in clients:
+            client.join()
+        self.come_to_rest(draw)
+        for line in HEALTH.read_text().splitlines() if HEALTH.exists() else []:
+            self.add("health", host=line.split()[0], time=float(line.split()[1]))
+        for line in HOOKS.read_text().splitlines() if HOOKS.exists() else []:
+            script, vm, move, step, moment = line.split()
+            self.add(
+                "hook", when=Path(script).name, vm=vm, move=move, step=step, time=float(moment)
+            )
+        for own in guest_record.read_all(GUEST_RECORD_DIR):
+            if own.vm.startswith("parked"):
+                continue
+            seen = self.processes.get(own.pid) or {
+                "mib": 0,
+                "last_seen": own.created,
+                "gone": max(own.created, own.last_access) + 0.5,
+            }
+            facts = {
+                key: getattr(own, key)
+                for key in "vm host generation pid created incoming first_steps last_steps last_access bad_pages".split()
+            }
+            self.add(
+                "life",
+                **facts,
+                runs=[[run.start, run.stop] for run in own.runs],
+                **{key: seen[key] for key in ("mib", "last_seen", "gone")},
+            )
+        return [entry for entry in list(self.record) if entry["is"] != "page"]

@@ -1,0 +1,389 @@
+"""Shows that each rule of rules.py can fail: it falsifies one fact of a real record, and expects that rule to object."""
+
+import collections
+
+from tests.promises.rules import (
+    RULES,
+    History,
+    completed,
+    done,
+    every_view,
+    first_guests_after_patches,
+    ran,
+    refused,
+    standing,
+)
+
+LIES = collections.defaultdict(list)
+
+
+def lie(number):
+    """Each lie yields the changes that it could make, as (a dict of the record, its new values). The first few are tried."""
+    return lambda function: LIES[number].append(function) or function
+
+
+def arrivals(h):
+    return [(a, b) for name in list(h.lives) for a, b in zip(h.line(name), h.line(name)[1:])]
+
+
+def views(h, noun, **wanted):
+    return [view for _, view in every_view(h, noun) if wanted.items() <= view.item.items()]
+
+
+def untouched(h):
+    return [
+        p
+        for p in h.rest["processes"]
+        if p["steps"] and not h.harm(p["vm"]) and not h.deletion_asked(p["vm"])
+    ]
+
+
+def drop(call, id):
+    return call["answer"], {
+        "items": [
+            item for item in call["answer"]["items"] if id not in (item["id"], item.get("uid"))
+        ]
+    }
+
+
+def last_listing(h, noun):
+    return [call for call in h.calls[f"list {noun}s"] if call.get("whole")][-1]
+
+
+def while_standing(h, noun, op, undone_by):
+    return (
+        view
+        for id, view in every_view(h, noun)
+        if standing(h, op, undone_by, id, view.asked, view.answered)
+    )
+
+
+def lives_for(h, seconds):
+    return [life for life in h.entries["life"] if life["last_seen"] > life["created"] + seconds]
+
+
+lie(1)(lambda h: ((a, {"last_access": b["runs"][0][0] + 0.001}) for a, b in arrivals(h)))
+lie(1)(
+    lambda h: (
+        (b, {"first_steps": [step - 1 for step in b["first_steps"]]}) for _, b in arrivals(h)
+    )
+)
+lie(2)(lambda h: ((a, {"runs": a["runs"] + [[b["runs"][0][0] + 1, None]]}) for a, b in arrivals(h)))
+lie(3)(lambda h: ((life, {"bad_pages": 1}) for life in h.entries["life"]))
+lie(3)(lambda h: ((process, {"replay": {"ok": False}}) for process in untouched(h)))
+lie(5)(lambda h: ((calm, {"idle": calm["guests"]}) for calm in h.entries["calm"]))
+lie(6)(
+    lambda h: (
+        (vm, {"state": "unknown"})
+        for vm in last_listing(h, "vm")["answer"]["items"]
+        if vm["state"] == "lost"
+    )
+)
+lie(7)(
+    lambda h: (
+        (c["answer"], {"pages_missing": 0})
+        for c in h.calls["show migration"]
+        if c["answer"].get("missing_ranges")
+    )
+)
+lie(10)(lambda h: ((process, {"steps": False}) for process in untouched(h)))
+lie(11)(
+    lambda h: ((p, {"steps": False}) for p in h.rest["processes"] if h.harm(p["vm"]) == "upgrade")
+)
+lie(13)(lambda h: ((call, {"status": 500}) for call in h.calls["show status"]))
+lie(14)(
+    lambda h: (
+        (call["answer"], {"items": []})
+        for call in h.calls["list newest events"][::-1]
+        if done(call)
+    )
+)
+lie(16)(lambda h: [(h.rest, {"died": ["c0"]})])
+lie(17)(lambda h: ((calm, {"store_s": None}) for calm in h.entries["calm"]))
+lie(18)(
+    lambda h: (
+        (v.item, {"generation": v.item["generation"] - 1})
+        for v in views(h, "vm", generation=3)[::-1]
+    )
+)
+lie(19)(
+    lambda h: (
+        (cell, {"term": 0})
+        for c in h.calls["show status"][::-1]
+        if done(c)
+        for cell in c["answer"]["cells"]
+    )
+)
+lie(22)(lambda h: ((call, {"status": 409}) for call in h.calls["cordon"] if done(call)))
+lie(22)(lambda h: ((call, {"status": 422}) for call in h.calls["submit"] if done(call)))
+lie(23)(
+    lambda h: (
+        (calls[1]["answer"], {"created_at": 1})
+        for calls in h.submissions.values()
+        if len(calls) > 1 and all(map(done, calls))
+    )
+)
+lie(24)(
+    lambda h: (
+        (b, {"incoming": False, "created": a["last_access"] - 0.1})
+        for a, b in arrivals(h)
+        if len(h.calls["create", a["vm"]]) > 1
+    )
+)
+lie(25)(lambda h: (drop(last_listing(h, "vm"), process["vm"]) for process in untouched(h)))
+lie(26)(lambda h: ((view.item, {"labels": []}) for view in views(h, "vm")))
+lie(27)(
+    lambda h: (
+        (view.item, {"state": "running"})
+        for view in views(h, "vm", state="deleting")[::-1]
+        if view.item.get("generation")
+    )
+)
+lie(28)(
+    lambda h: (
+        (a := last_listing(h, "vm")["answer"], {"items": a["items"] + [v.item]})
+        for v in views(h, "vm", state="deleting")
+    )
+)
+lie(29)(
+    lambda h: (
+        (view.item, {"host": "r0h0"}) for view in views(h, "vm", state="running", host="r1h1")
+    )
+)
+lie(29)(
+    lambda h: (
+        (view.item, {"host": a["host"], "generation": a["generation"]})
+        for a, b in arrivals(h)
+        for view in views(h, "vm", id=a["vm"], state="running", generation=b["generation"])[:1]
+    )
+)
+lie(30)(lambda h: ((view.item, {"state": "lost"}) for view in views(h, "vm", state="running")))
+lie(31)(
+    lambda h: (
+        (view.item, {"state": "presumed_lost"})
+        for calm in h.entries["calm"]
+        for view in [v for v in views(h, "vm") if calm["began"] + 6 < v.asked < calm["ended"]][:3]
+    )
+)
+lie(32)(
+    lambda h: (
+        (view.item, {"state": "running"})
+        for f in h.entries["fault"]
+        if "hang" in f["kind"] and "vm" in f
+        for view in [
+            v for v in views(h, "vm", id=f["vm"]) if f["landed"] + 6 < v.asked < f["ended"]
+        ][:1]
+    )
+)
+lie(33)(lambda h: ((view.item, {"verification": {"result": "corrupt"}}) for view in views(h, "vm")))
+lie(34)(
+    lambda h: (
+        (move, {"state": "aborted"}) for move in h.moves.values() if move["state"] == "completed"
+    )
+)
+lie(36)(lambda h: [drop(last_listing(h, "host"), "r0h1")])
+lie(37)(
+    lambda h: (
+        (c["answer"], {"items": c["answer"]["items"][1:]})
+        for c in h.calls["list events"]
+        if len(c["answer"].get("items", [])) > 2
+    )
+)
+lie(38)(
+    lambda h: (
+        (call["value"], {"reason": "never heard of"}) for call in h.calls["cordon"] if done(call)
+    )
+)
+lie(39)(lambda h: ((post, {"ids": post["ids"][1:]}) for post in h.entries["webhook"]))
+lie(40)(lambda h: ((call, {"exit": 1}) for call in h.calls["submit"] if call.get("exit") == 0))
+lie(43)(lambda h: ((view.item, {"safe_to_reboot": True}) for view in views(h, "host", vms=2)))
+lie(44)(
+    lambda h: (
+        (view.item, {"safe_to_reboot": True})
+        for view in views(h, "host", vms=0, state="in_service")[::7]
+    )
+)
+lie(45)(
+    lambda h: (
+        (view.item, {"state": "in_service"})
+        for view in while_standing(h, "host", "cordon", ["uncordon"])
+    )
+)
+lie(46)(lambda h: ((call, {"status": 409}) for call in h.calls["uncordon"] if done(call)))
+lie(47)(
+    lambda h: (
+        (view.item, {"state": "cordoned"})
+        for view in list(while_standing(h, "host", "uncordon", ["cordon"]))[::37]
+    )
+)
+lie(48)(
+    lambda h: (
+        (view.item, {"state": "in_service"})
+        for view in while_standing(h, "host", "declare-dead", ["uncordon"])
+    )
+)
+lie(49)(lambda h: ((view.item, {"state": "dead"}) for view in views(h, "host", state="in_service")))
+lie(50)(lambda h: ((life, {"mib": 161}) for life in lives_for(h, 1)))
+lie(51)(
+    lambda h: (
+        (h.requests[life["vm"]], {"host_selector": "side=c"})
+        for life in h.entries["life"]
+        if ran(life)
+    )
+)
+lie(52)(
+    lambda h: ((view.item, {"patch_level": "level0"}) for view in views(h, "host", reachable=True))
+)
+lie(53)(
+    lambda h: (
+        drop(last_listing(h, "job"), job["id"])
+        for job in last_listing(h, "job")["answer"]["items"][::-1]
+    )
+)
+lie(54)(lambda h: ((job, {"state": "paused"}) for job in last_listing(h, "job")["answer"]["items"]))
+lie(55)(
+    lambda h: (
+        (view.item, {"state": "running"}) for view in while_standing(h, "job", "pause", ["resume"])
+    )
+)
+lie(56)(
+    lambda h: ((view.item, {"state": "running"}) for view in while_standing(h, "job", "cancel", []))
+)
+lie(57)(
+    lambda h: (
+        (view.item["request"], {"bandwidth_mbit": 1})
+        for view in while_standing(h, "job", "change", [])
+    )
+)
+lie(58)(
+    lambda h: (
+        (life, {"last_seen": end["ended_at"] + 1})
+        for job, _, end in completed(h, "evacuate")
+        for m in h.moves_of(job)
+        for life in h.lives[m["vm"]]
+        if life["host"] == m["source"]
+    )
+)
+lie(59)(lambda h: ((request, {"destination": "r9h9"}) for _, request, _ in completed(h, "migrate")))
+lie(60)(
+    lambda h: (
+        (move, {"state": "lost"}) for move in h.moves.values() if move["state"] == "completed"
+    )
+)
+lie(61)(
+    lambda h: (
+        (move, {"ended_at": move["ended_at"] + 60})
+        for job in list(h.views["job"])
+        if h.first_request(job).get("max_in_flight") == 1
+        for move in h.moves_of(job)
+    )
+)
+lie(62)(
+    lambda h: (
+        (request, {"not_before": end["ended_at"]}) for _, request, end in completed(h, "migrate")
+    )
+)
+lie(63)(
+    lambda h: (
+        (m, {"ended_at": m["ended_at"] + 1000})
+        for m in h.moves.values()
+        if m["state"] == "completed" and "tier=db" in h.requests[m["vm"]]["labels"]
+    )
+)
+lie(64)(
+    lambda h: (
+        (line, {"step": "1"})
+        for line in h.entries["hook"]
+        if (line["when"], line["step"]) == ("before", "0")
+    )
+)
+lie(65)(
+    lambda h: (
+        (life, {"last_seen": run["began"] + 1})
+        for run in h.patches
+        for life in h.lives_on[run["host"]][:1]
+    )
+)
+lie(66)(lambda h: ((run, {"exit": 1}) for run, _ in first_guests_after_patches(h)))
+lie(67)(lambda h: ((run, {"ended": run["ended"] + 1000}) for run in h.patches))
+lie(68)(lambda h: ((check, {"time": 0}) for check in h.entries["health"]))
+lie(69)(lambda h: ((run, {"exit": 1}) for run in h.patches))
+lie(70)(lambda h: ((runs[0], {"ended": runs[1]["began"]}) for _, _, runs in h.rolls() if runs[1:]))
+lie(71)(
+    lambda h: (
+        (runs[0], {"ended": runs[-1]["ended"]})
+        for _, request, runs in h.rolls()
+        if runs[1:] and request.get("max_hosts_down") == 1
+    )
+)
+lie(72)(
+    lambda h: ((request, {"patch_level": "level0"}) for _, request, _ in completed(h, "rolling"))
+)
+lie(79)(lambda h: ((reading, {"verdict": {"ok": False}}) for reading in h.entries["reading"]))
+lie(21)(
+    lambda h: (
+        (v.item, {"state": "running"})
+        for loss in h.entries["loss"]
+        if loss["restored"]
+        for v in views(h, "job")
+        if v.item["created_at"] < loss["began"] < loss["ended"] < v.asked
+    )
+)
+lie(83)(
+    lambda h: (
+        (view.item, {"safe_to_reboot": True}) for view in views(h, "host", state="in_service")[::37]
+    )
+)
+lie(85)(
+    lambda h: (
+        (view.item, {"state": "halted"})
+        for view in views(h, "job", state="running", kind="evacuate")
+    )
+)
+lie(88)(lambda h: ((view.item["vms"], {"lost": 1}) for view in views(h, "job", state="completed")))
+lie(89)(
+    lambda h: (
+        (call["answer"], {"concerns": []})
+        for call in h.calls["show status"][::7]
+        if "guest_lost" in str(call["answer"])
+    )
+)
+lie(90)(lambda h: ((view.item, {"state": "conflict"}) for view in views(h, "vm")))
+lie(75)(
+    lambda h: (
+        (call, {"status": 200})
+        for call in h.calls["cordon"]
+        if refused(call) and call["role"] == "viewer"
+    )
+)
+
+
+def is_caught(record, check, changes, honest):
+    for _, (part, values) in zip(range(25), changes):
+        before = dict(part)
+        part.update(values)
+        caught = set(check(History(record))) - honest
+        part.clear()
+        part.update(before)
+        if caught:
+            return True
+    return False
+
+
+def try_all(records):
+    """A rule that fails on an honest record has shown that it can. Several records give the rarer lies a place."""
+    missed = 0
+    for number, check in RULES:
+        for index, changes in enumerate(LIES[number], 1):
+            verdict = "NOT caught"
+            for record in records:
+                honest = set(check(history := History(record)))
+                if is_caught(record, check, changes(history), honest):
+                    verdict = "caught"
+                    break
+                verdict = (
+                    "not tried, but the rule fails on the honest record" if honest else verdict
+                )
+            missed += verdict == "NOT caught"
+            print(f"P{number} {check.__name__}, lie {index}: {verdict}")
+    return int(missed > 0 or any(not LIES[number] for number, _ in RULES))
