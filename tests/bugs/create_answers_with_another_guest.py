@@ -18,6 +18,11 @@ def check():
     )
     if second.returncode == 0:
         return f"asked for web on r1h1 with another workload, the command exited 0 (\"{second.text.strip()}\"), and r1h1 runs {fleet.processes_on('r1h1')}"
+    fleet.controllers["c0"].restart()
+    for host, seed, is_repeat in (("r0h0", 2, False), ("r1h1", 1, False), ("r0h0", 1, True)):
+        again = fleet.ferry(f"vm create web --memory 16 --host {host} --workload seed={seed}")
+        if (again.returncode == 0) != is_repeat:
+            return f"a new leader answers a request for {host} and seed {seed} with: {again.text}"
 
 
 main(check)

@@ -25,13 +25,13 @@ def check():
     controller, backup = fleet.controllers["c0"], str(sandbox.ROOT / "backup.db")
     assert controller.ask_store("backup", backup).returncode == 0
     for number, name in enumerate(NAMES):
-        assert fleet.ferry(f"vm delete {name}").returncode == 0
+        assert fleet.ferry(f"vm delete {name} --yes").returncode == 0
         fleet.boot(name, f"r{1 - number % 2}h0", 8)
 
     controller.stop_store()
     assert controller.ask_store("recover", "--from", backup).returncode == 0
     controller.boot()
-    states = lambda: sorted(vm["state"] for vm in fleet.get("vms")["items"])
+    states = lambda: sorted(vm["state"].removeprefix("presumed_") for vm in fleet.get("vms")["items"])
     until(
         lambda: states() == ["lost"] * len(NAMES) + ["running"] * len(NAMES),
         "the old guests to be shown as lost",
@@ -40,9 +40,17 @@ def check():
 
     running = lambda: {name for host in fleet.hosts for name in fleet.processes_on(host)}
     assert running() == set(NAMES)
-    codes = [fleet.ferry(f"vm delete {name} --timeout 20").returncode for name in NAMES]
+    codes = [fleet.ferry(f"vm delete {name} --yes --timeout 20").returncode for name in NAMES]
     if 0 in codes:
         return f"`ferry vm delete NAME` exited with {codes} for names that two guests had, and destroyed the running {sorted(set(NAMES) - running())}"
+    statuses = {fleet.call("GET", f"/v1/vms/{name}")[0] for name in NAMES}
+    if statuses != {409} or running() != set(NAMES):
+        return f"names that two guests had got {statuses}, and {sorted(running())} still run"
+    for old in fleet.get("vms?state=lost,presumed_lost")["items"]:
+        if fleet.ferry(f"vm delete {old['uid']} --yes --timeout 20").returncode != 0:
+            return "a guest with a namesake can't be deleted by its uid"
+    if running() != set(NAMES):
+        return f"deleting the old guests by their uids left only {sorted(running())} running"
 
 
 main(check)

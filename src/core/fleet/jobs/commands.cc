@@ -212,6 +212,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   std::ranges::sort(*spec.mutable_labels());
   spec.set_host_selector(request.host_selector());
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
+  spec.set_request_digest(label_of(request.host() + "/" + request.workload()));
 
   const Members<Vm> earlier = model.vms_called(request.id());
   for (const Vm* first : earlier) {
@@ -344,6 +345,8 @@ Reply patched(Model& model, const Host& host) {
 
 template <typename Action>
 Reply with_vm(Model& model, const std::string& name, Action action, const auto&... more) {
+  // The API gives the id, once it has seen that the request can mean no other guest.
+  if (const Vm* vm = find(model.vms(), name)) return action(model, *vm, more...);
   const Members<Vm> found = model.vms_called(name);
   const std::optional<Reply> refusal = check_unique(found, name);
   return refusal ? *refusal : action(model, **found.begin(), more...);

@@ -40,11 +40,8 @@ std::string Model::random_id(std::string_view prefix) const {
 
 Members<Vm> Model::vms_called(std::string_view id_or_name) const {
   Members<Vm> found;
-  if (const Vm* vm = find(vms_, id_or_name); vm && vm->name() != id_or_name) {
-    found.set(*vm, true);
-  } else if (const Members<Vm>* named = find(vms_by_name_, id_or_name)) {
-    found = *named;
-  }
+  if (const Members<Vm>* named = find(vms_by_name_, id_or_name)) found = *named;
+  if (const Vm* vm = find(vms_, id_or_name)) found.set(*vm, true);
   return found;
 }
 

@@ -7,6 +7,7 @@ namespace ferry::controller {
 namespace {
 
 constexpr size_t kLongestTimeline = 1000;
+constexpr size_t kDrawnUidBytes = 20;  // see fleet::Model::random_id()
 
 json::object subject_in(const Answer& answer) {
   if (!answer.migrations().empty()) return to_json(answer.migrations(0));
@@ -14,30 +15,56 @@ json::object subject_in(const Answer& answer) {
   return answer.hosts().empty() ? json::object() : to_json(answer.hosts(0));
 }
 
-// Refuses the call unless the path names exactly one subject. Guests in two cells may share a name,
-// so before a change to a guest every cell must have answered, or failed to.
+// Whether the text is the guest's uid, and of the form that a leader draws. Any other uid was
+// chosen on a host, and may be meant to pass for the name of another guest.
+bool is_drawn_uid_of(const api::Vm& vm, std::string_view text) {
+  return vm.uid() == text && text.size() == kDrawnUidBytes && text.starts_with("g-");
+}
+
+// Guests in two cells may share a name, so every cell is asked. A silent cell may have the guest
+// that is meant, so then no guest is changed by its name.
+void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector<Answer>& answers) {
+  std::vector<Answer> by_uid, by_name;
+  for (const Answer& answer : answers) {
+    for (const api::Vm& vm : answer.vms()) {
+      const bool is_uid =
+          call->request.method == "DELETE" ? vm.uid() == call->id : is_drawn_uid_of(vm, call->id);
+      Answer& one = (is_uid ? by_uid : by_name).emplace_back();
+      one.set_cell(answer.cell());
+      *one.add_vms() = vm;
+    }
+  }
+  const std::vector<Answer>& found = by_uid.empty() ? by_name : by_uid;
+  if (found.size() > 1) {
+    std::vector<std::string> guests;
+    for (const Answer& one : found) guests.push_back(one.vms(0).uid() + " on " + one.vms(0).host());
+    return call->refuse(409, fmt::format("{} guests are called {}, so give a uid: {}", found.size(),
+                                         call->id, fmt::join(guests, ", ")));
+  }
+  const bool needs_every_cell = found.empty() || (by_uid.empty() && call->request.method != "GET");
+  if (needs_every_cell && call->failed(answers)) return;
+  found.empty() ? call->refuse(404, "there is no guest " + call->id) : on_found(found[0]);
+}
+
+// Refuses the call unless the path names exactly one subject.
 void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   Question search;
+  if (call->request.target.path.starts_with("/v1/vms/")) {
+    search.set_vm(call->id);
+    const auto is_enough = [call](const Answer& answer) {
+      const auto is_it = [&](const api::Vm& vm) { return is_drawn_uid_of(vm, call->id); };
+      return call->request.method == "GET" && std::ranges::any_of(answer.vms(), is_it);
+    };
+    return call->parts.leaders.ask_until(search, is_enough,
+                                         std::bind_front(take_guest, call, on_found));
+  }
   search.set_migration(call->id);
   if (call->request.target.path.starts_with("/v1/hosts/")) search.set_host(call->id);
-  if (call->request.target.path.starts_with("/v1/vms/")) search.set_vm(call->id);
-  const std::string noun = search.has_host() ? "host" : search.has_vm() ? "guest" : "migration";
-  const auto take = [=](const std::vector<Answer>& answers) {
-    std::vector<std::string> guests;
-    for (const Answer& answer : answers) {
-      for (const api::Vm& vm : answer.vms()) guests.push_back(vm.uid() + " on " + vm.host());
-    }
-    if (guests.size() > 1) {
-      return call->refuse(409, fmt::format("{} guests are called {}, so give a uid: {}",
-                                           guests.size(), call->id, fmt::join(guests, ", ")));
-    }
-    const auto found = std::ranges::find_if(answers, has_subject);
-    if (found != answers.end()) return on_found(*found);
-    if (!call->failed(answers)) call->refuse(404, "there is no " + noun + " " + call->id);
-  };
-  const bool changes_guest = search.has_vm() && call->request.method != "GET";
-  if (changes_guest) return call->parts.leaders.ask_all(search, take);
-  call->parts.leaders.find(search, [take](Answer answer) { take({std::move(answer)}); });
+  const std::string noun = search.has_host() ? "host" : "migration";
+  call->parts.leaders.find(search, [=](const Answer& answer) {
+    if (has_subject(answer)) return on_found(answer);
+    if (!call->failed(answer)) call->refuse(404, "there is no " + noun + " " + call->id);
+  });
 }
 
 void give_order(const CallPtr& call, const Answer& found, api::Command::CommandCase kind,

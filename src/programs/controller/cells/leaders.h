@@ -26,6 +26,9 @@ class Leaders {
   // Asks every cell, in order of name. If the list of cells is unknown, a single "unavailable"
   // comes back.
   void ask_all(const Question& question, OnAnswers on_answers);
+  // Likewise, but gives the answers in the order of their coming, as soon as one is enough.
+  void ask_until(const Question& question, std::function<bool(const Answer&)> is_enough,
+                 OnAnswers on_answers);
   // Looks for one host, guest or migration. Gives the first answer that has it. If none has, gives
   // an error if any cell failed, and otherwise an empty answer.
   void find(const Question& question, OnAnswer on_answer);

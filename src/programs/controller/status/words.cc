@@ -22,7 +22,7 @@ struct Words {
 // Of two that are equally severe, the earlier is the worse. So a cause comes before its effects.
 constexpr Words kWords[] = {
     {Concern::guest_lost, kCritical, 0, "vms", "Guests are lost",
-     "Lost is final. Tell their owners, then 'ferry vm delete' each."},
+     "Lost is final. Tell their owners, then 'ferry vm delete' each by its uid."},
     {Concern::guest_presumed_lost, kCritical, 0, "vms", "Guests are presumed lost",
      "Nothing is destroyed. Bring their silent hosts back, or declare them dead."},
     {Concern::guest_disobeys, kCritical, 0, "vms", "Guests are stopped or unresponsive",
