@@ -10,42 +10,50 @@ Cause: the step that installs the last page defers MapPages and ReleaseMemory un
 lock (src/programs/agent/migration.cc:122), but hands the FINISHED status to the urgent thread at once (:174). If the
 bulk thread is held up for one round trip, the source answers, and Host::on_end clears the record
 (src/core/host/host_migrations.cc:170) from which a new agent would repeat the release (destination.cc:68).
-A busy CPU holds it up here. So can a wait for the guest's mmap lock, or for swap, inside UFFDIO_CONTINUE.
+A busy CPU can hold it up, and so can a wait for the guest's mmap lock, or for swap, inside UFFDIO_CONTINUE.
 
-The window is a few milliseconds, so the kill is aimed: it comes as soon as the agent is done with the move.
-Without the kill, the log shows the window as an `ended` line before `finished`.
-
-NO_CRASH=1 is the control. SAME_PRIORITY=1 leaves the threads' priorities alone. MODE=HYBRID. TRIES=N.
+The window is a few milliseconds, so a preloaded library holds the bulk threads up in each of those calls. The kill is
+aimed: it comes as soon as the agent is done with the move. NO_CRASH=1 is the control.
 """
 
 from fleet import *
 from tests.integration.rigs.agents import Agents
 
-MODE, TRIES = os.environ.get("MODE", "POSTCOPY"), int(os.environ.get("TRIES", 200))
-HOG = [sys.executable, "-c", "import time\nend = time.time() + 120\nwhile time.time() < end: pass"]
+MODE, TRIES = MODE.upper(), int(os.environ.get("TRIES", 3))
+SLOW_CALLS = r"""
+#include <linux/userfaultfd.h>
+#include <string.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int slow_ioctl(int fd, unsigned long request, void* argument) __asm__("ioctl");
+int slow_ioctl(int fd, unsigned long request, void* argument) {
+  char thread[16] = "";
+  if (request == UFFDIO_CONTINUE || request == UFFDIO_UNREGISTER) prctl(PR_GET_NAME, thread);
+  if (strncmp(thread, "bulk", 4) == 0) usleep(request == UFFDIO_CONTINUE ? 10000 : 1000000);
+  return syscall(SYS_ioctl, fd, request, argument);
+}
+"""
 
 
-def crowd(agent, cpu):
-    """The agent shares one CPU with a busy process, and its bulk threads come last in the queue."""
-    for thread in Path(f"/proc/{agent.pid}/task").iterdir():
-        os.sched_setaffinity(int(thread.name), {cpu})
-        if (thread / "comm").read_text().startswith("bulk") and not os.environ.get("SAME_PRIORITY"):
-            os.sched_setscheduler(int(thread.name), os.SCHED_IDLE, os.sched_param(0))
-    hog = subprocess.Popen(HOG)
-    os.sched_setaffinity(hog.pid, {cpu})
-    return hog
+def slow_the_bulk_threads():
+    library = sandbox.ROOT / "slow.so"
+    command = ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(command, input=SLOW_CALLS, text=True, check=True)
+    os.environ["LD_PRELOAD"] = str(library)
 
 
 def check():
+    slow_the_bulk_threads()
     bed = Agents(hold=["postcopy"])
     held = []
     bed.holds.on_hold = held.append
-    cpus = sorted(os.sched_getaffinity(0))
     for attempt in range(1, TRIES + 1):
         vm = bed.boot(4, vcpus=1, pattern="uniform", accesses_per_s=100)
         move = bed.move(vm, mode=MODE)
         until(lambda: held and move.lines("started"), "the handover")
-        hog = crowd(bed.b.process, cpus[os.getpid() % len(cpus)])
         tombstone = (
             bed.b.run_dir / "guests" / f"{vm.name}.2" / "tombstone"
         )  # names the move until the agent is done with it
@@ -53,11 +61,9 @@ def check():
         held.pop().release()
         while move.id.encode() in tombstone.read_bytes():
             assert time.monotonic() < deadline
+            time.sleep(0.001)
         if not os.environ.get("NO_CRASH"):
             bed.b.process.kill()
-        hog.kill()
-        hog.wait()
-        if not os.environ.get("NO_CRASH"):
             bed.heal(bed.fault("crash", bed.b.name))
         assert [move.outcome(host)["result"] for host in (bed.a, bed.b)] == ["COMPLETED"] * 2
         until(lambda: vm.state(bed.b) == "RUNNING", "the guest to be at rest")
