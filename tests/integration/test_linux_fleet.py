@@ -1,6 +1,7 @@
 """Real VMs under a whole Ferry, as an operator meets them through `ferry`."""
 
 import os
+from xml.etree import ElementTree
 
 import jsonschema
 import pytest
@@ -8,8 +9,10 @@ import pytest
 from tests.lab import sandbox, system
 from tests.lab.fleet import credentials
 from tests.lab.fleet.deployment import Deployment
+from tests.lab.fleet.host import GUEST_RECORD_DIR
 from tests.lab.linux import image
 from tests.lab.linux.client import Client, connect
+from tests.lab.linux.domain import disk_xml, domain_xml
 from tests.lab.linux.tenants import console_of
 from tests.lab.plan.placement import Guest
 from tests.lab.plan.scenario import Fleet, Group
@@ -154,6 +157,54 @@ def test_a_running_domain_comes_under_ferry_at_its_next_start_or_by_a_live_migra
         clients["migrated"].read_back()
         assert not clients["migrated"].errors
         until(lambda: console_of("restarted").count(image.READY) == 2, "its second boot")
+
+    with_a_real_vm(check)
+
+
+def test_an_enrolled_domain_keeps_its_drives_boot_order_and_identity():
+    def drive(name, *more, **keys):
+        (path := GUEST_RECORD_DIR / name).write_bytes(bytes(1 << 20))  # a folder that VMs may use
+        return disk_xml(path, name, *more, **keys)
+
+    def hardware(host):
+        """What QEMU itself says that it has, and libvirt's word on the identity."""
+        virsh = host.libvirt.virsh
+        tree = virsh("qemu-monitor-command", "old", "--hmp", "info qtree").splitlines()
+        facts = ("dev:", "serial =", "logical_block_size =")
+        get = lambda device: f"qom-get /machine/peripheral/{device} bootindex"
+        order = [virsh("qemu-monitor-command", "old", "--hmp", get(f"ide0-{n}-0")) for n in (0, 1)]
+        xml = ElementTree.fromstring(virsh("dumpxml", "old"))
+        identity = xml.findtext("uuid"), xml.findtext("sysinfo/system/entry")
+        return [line.strip() for line in tree if line.strip().startswith(facts)], order, identity
+
+    def check(fleet, _):
+        first, second = fleet.hosts["r0h1"], fleet.hosts["r0h2"]
+        drives = drive("hda", inside="<boot order='2'/><serial>D-7</serial>")
+        cdrom = drive("hdc", inside="<readonly/><boot order='1'/>")
+        drives += cdrom.replace("<disk ", "<disk device='cdrom' ")
+        drives += drive(
+            "vda", inside="<blockio logical_block_size='4096' physical_block_size='4096'/>"
+        )
+        serial = (
+            "<sysinfo type='smbios'><system><entry name='serial'>S-42</entry></system></sysinfo>"
+        )
+        boot = "<smbios mode='sysinfo'/>"
+        xml = domain_xml("old", 32, 1, boot, machine="pc", devices=drives, more=serial)
+        (path := sandbox.ROOT / "old.xml").write_text(xml)
+        assert first.libvirt.virsh("define", path) == first.libvirt.virsh("start", "old") == ""
+        before = hardware(first)
+        assert all(word in str(before[0]) for word in ("ide-hd", "ide-cd", "D-7", "4096"))
+        assert before[1] == ["2", "1"] and before[2][1] == "S-42"
+
+        ferry("vm", "enrol", "old", "--host", first.name, "--libvirt", first.libvirt.uri)
+        until(lambda: answer("vm", "show", "old")["state"] == "stopped", "the enrolment")
+        assert hardware(first) == before
+        assert first.libvirt.virsh("destroy", "old") == first.libvirt.virsh("start", "old") == ""
+        until(lambda: answer("vm", "show", "old")["state"] == "running", "it to come under Ferry")
+        assert hardware(first) == before
+        job = submit(fleet, kind="migrate", vm="old", destination=second.name)
+        assert ending_of(job)["state"] == "completed"
+        assert hardware(second) == before
 
     with_a_real_vm(check)
 

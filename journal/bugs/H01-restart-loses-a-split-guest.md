@@ -1,0 +1,14 @@
+# H1: a planned restart of an agent lost a split guest
+
+**Fixed.**
+
+**How it showed.** The guest's old process had died, and the source's agent was then restarted. A check from outside found it at `1594943`.
+
+**Cause.** An image lived only as long as a process held it.
+
+**Fix.** [Images are named files](../images.md) on a tmpfs, which the next agent serves. It came with the rework of 0.3.
+
+**Test.** `test_the_sources_guest_and_agent_both_die_while_it_is_split` in [test_images.py](../../tests/integration/test_images.py).
+A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
+
+**Cost.** `--run-dir` must be on a tmpfs, and an image can no longer be sealed.

@@ -1,0 +1,14 @@
+# S3: the dashboard was green beside hung guests
+
+**Fixed.**
+
+**How it showed.** It showed three green tiles beside 36 hung guests, and there was no event or webhook. A check from outside found it at `1594943`.
+
+**Cause.** The CLI, the dashboard and the alerts each judged for themselves.
+
+**Fix.** The controllers keep [one list of concerns](../one-status.md), which all of them show. It came with the rework of 0.3.
+
+**Test.** `test_a_hung_guest_is_named_by_every_client_and_announced_once_across_a_crash` in [test_status.py](../../tests/integration/test_status.py).
+A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
+
+**Cost.** The API's concerns, the metrics and the alerts changed their form.

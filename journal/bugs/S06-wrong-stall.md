@@ -1,0 +1,14 @@
+# S6: the reported stall was wrong
+
+**Fixed.**
+
+**How it showed.** A freeze of 3.2 s was reported as 74 ms, and a move of 40 s was given 53 s of stall. A check from outside found it at `1594943`.
+
+**Cause.** The figure left out the blackout, and counted each fault message as a vCPU.
+
+**Fix.** [The hypervisor keeps the figure](../reported-stall.md), for each vCPU, and carries the stop across the handover. It came with the rework of 0.3.
+
+**Test.** `test_the_reported_stall_must_be_near_the_true_one` in [report_test.py](../../tests/lab/check/report_test.py).
+A second reader ran it on 0.3, where it passed, and not on the old code. That tests the check which each lab run without a crash makes of the figure, and `StallLog`'s unit tests cover the blackout. The trial on slow storage was not repeated.
+
+**Cost.** A real VM's threads are sampled every millisecond while it is split.
