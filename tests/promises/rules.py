@@ -255,6 +255,13 @@ class History:
             f for f in self.faults["power_off", host] if f["ended"] > start and f["began"] < end
         ]
 
+    def all_records_lost(self, host, start, end):
+        """Whether both the whole store and the host's own disk were lost in that time."""
+        faults = self.faults["power_off", host] + self.faults["crash", host]
+        disks = [fault for fault in faults if fault.get("disk", "kept") != "kept"]
+        hit = lambda events: any(one["ended"] > start and one["began"] < end for one in events)
+        return hit(disks) and hit(self.entries["loss"])
+
     def control_troubled(self, start, end):
         """Whether a fault on a controller or the store may have changed a leader in that time."""
         return any(
@@ -354,7 +361,7 @@ class History:
             end = self.end_of(job)
             span = (
                 self.views["job"][job][-1].item["created_at"],
-                end.item["ended_at"] + 0.5 if end else math.inf,
+                end.item["ended_at"] + 0.5 if end else self.end,
             )
             hosts = self.covered(request := self.first_request(job))
             others = [
@@ -964,9 +971,9 @@ def a_moves_end_is_true_and_final(h):
                 move["state"] == "lost" and h.called_dead(move["vm"])
             ):  # a retracted loss may be dropped
                 yield "a move is no longer listed", f"{id} of {move['vm']} at {h.at(call['asked'])} by {call['via']}"
-        relearned = h.start and not move.get(
-            "job"
-        )  # so its `started_at` is when the new leader heard of it
+        # The `started_at` of such a move is when the leader of a new store heard of it.
+        job = move.get("job")
+        relearned = h.start and not (h.views["job"].get(job) and h.submitted(job) > h.start)
         if move["state"] not in ("completed", "aborted") or h.booted_twice(move["vm"]) or relearned:
             continue
         later = [
@@ -974,7 +981,7 @@ def a_moves_end_is_true_and_final(h):
             for m in h.moves.values()
             if m["vm"] == move["vm"] and m["started_at"] > move["started_at"]
         ]
-        span = move["started_at"], min(later, default=math.inf)
+        span = move["started_at"], min(later, default=h.end)
         arrived = any(
             life["host"] == move["destination"] and span[0] < life["created"] < span[1]
             for life in h.line(move["vm"])
@@ -1644,6 +1651,8 @@ def a_patched_host_is_checked(h):
     for run, life in each(
         h, 68, (pair for pair in first_guests_after_patches(h) if pair[0]["exit"] == 0)
     ):
+        if h.all_records_lost(run["host"], run["began"], life["created"]):
+            continue
         if not any(
             check["host"] == run["host"] and run["ended"] < check["time"] < life["created"]
             for check in h.entries["health"]
@@ -1838,18 +1847,8 @@ def a_safe_host_stays_closed_through_reboots(h):
                 and h.submissions[marker][0]["value"]["kind"] == "rolling"
                 for start, end, marker in spans[host]
             )
-            disk_lost = any(
-                f.get("disk", "kept") != "kept"
-                and f["ended"] > view.asked - 3
-                and f["began"] < life["created"]
-                for kind in ("power_off", "crash")
-                for f in h.faults[kind, host]
-            )
-            store_lost = any(
-                loss["ended"] > view.asked and loss["began"] < life["created"]
-                for loss in h.entries["loss"]
-            )
-            if not rolled and h.counted(83) and not (disk_lost and store_lost):
+            forgotten = h.all_records_lost(host, view.asked - 3, life["created"])
+            if not rolled and h.counted(83) and not forgotten:
                 yield "a host that was called safe took a guest, and nobody had opened it", f"{host} was safe {h.told(view)}, and got {life['vm']} at {h.at(life['created'])}"
 
 
@@ -1898,7 +1897,7 @@ def concerns_are_whole_and_ranked(h):
             if concern["kind"] == "guest_lost"
             for name in concern["subjects"]
         ]
-        if len(named) < 20 and all(cell["available"] for cell in call["answer"]["cells"]):
+        if len(named) < 20 and {cell["available"] for cell in call["answer"]["cells"]} == {True}:
             for name, start, end in spans:
                 if start + 3 < call["asked"] and call["answered"] < end and name not in named:
                     yield "a lost guest is no concern", f"{name} at {h.at(call['asked'])} by {call['via']}"
