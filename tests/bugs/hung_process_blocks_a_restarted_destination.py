@@ -25,10 +25,13 @@ def hang_one_thread(thread):
 
 
 def check_split():
-    fleet = HeldFleet(["half"])
+    fleet = HeldFleet(["half" if MODE == "postcopy" else "postcopy"])
     fleet.start()
     fleet.boot("vm", "r0h0", 32, pattern="uniform")
     fleet.move("vm", "r1h0")
+    fleet.feed.wait("started")
+    until(lambda: runs_on(fleet, "r1h0", "vm"), "the guest to run", 60)
+    time.sleep(1)  # for its answer to Run
     hang_one_thread(pid_of(fleet, "r1h0", "vm"))
     assert runs_on(fleet, "r1h0", "vm")
     if not CONTROL:
@@ -39,6 +42,7 @@ def check_split():
             round(time.time() - since) for since, _ in record_of(fleet, "r1h0", "vm").blocked
         ]
         return f"no page in 30 s on a perfect network; its vCPU has been blocked for {blocked} s; shown as {state_of(fleet, 'vm')}"
+    until(lambda: runs_on(fleet, "r1h0", "vm"), "the guest to run on", 60)
 
 
 def check_handover():

@@ -13,7 +13,7 @@ from admitted_rig import *
 
 
 def check():
-    fleet = HeldFleet(["half"], power_probe=False)
+    fleet = HeldFleet(["half" if MODE == "postcopy" else "postcopy"], power_probe=False)
     fleet.start()
     workload = {
         "pattern": "hotset",
@@ -23,6 +23,7 @@ def check():
     }
     fleet.boot("vm", "r0h0", 32, vcpus=4, **workload)
     fleet.move("vm", "r1h0")
+    fleet.feed.wait("started")
     time.sleep(1)
     os.kill(pid_of(fleet, "r1h0", "vm"), signal.SIGSTOP)
     fleet.hosts["r0h0"].power_off()

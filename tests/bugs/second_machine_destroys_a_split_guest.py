@@ -13,7 +13,7 @@ from admitted_rig import *
 
 
 def check():
-    fleet = HeldFleet(["half"], racks=3, hosts_per_rack=1)
+    fleet = HeldFleet(["half" if MODE == "postcopy" else "postcopy"], racks=3, hosts_per_rack=1)
     fleet.start()
     fleet.boot("vm", "r0h0", 32)
     clone = fleet.hosts["r2h0"]
@@ -22,6 +22,7 @@ def check():
         clone.flags |= {"tls-dir": fleet.hosts["r0h0"].flags["tls-dir"], "rack": "r0"}
     power_on()
     fleet.move("vm", "r1h0")
+    fleet.feed.wait("started")
     switch = fleet.fault("switch_reboot", "r0")
     fleet.release()
     time.sleep(8)

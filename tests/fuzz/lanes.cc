@@ -30,6 +30,52 @@ void tamper(Input& input, Pair& pair, size_t index) {
   }
 }
 
+// A well-formed message of any kind, on a lane of the present channel, whatever state it meets.
+void speak_out_of_turn(Input& input, Pair& pair) {
+  if (!pair.destination) return;
+  Packet packet{.lane = {pair.destination->epoch(), static_cast<uint32_t>(input.below(2))},
+                .to = input.ConsumeBool() ? wire::SOURCE : wire::DESTINATION};
+  // A frame can come only on a lane that is connected.
+  if (!pair.is_connected(packet.lane)) return;
+  const auto* kinds = wire::LaneMessage::descriptor()->FindOneofByName("body");
+  const auto* kind = kinds->field(static_cast<int>(input.below(kinds->field_count())));
+  auto& body = *packet.message.GetReflection()->MutableMessage(&packet.message, kind);
+  while (body.GetDescriptor()->field_count() > 0 && input.ConsumeBool()) input.mutate(body);
+  pair.receive(packet.lane, packet.to, packet.encode());
+}
+
+// The states that only a failure leads to: an answer withheld, a refusal, a loss.
+void misbehave(Input& input, Pair& pair) {
+  switch (input.below(6)) {
+    case 0:
+      pair.guests_say = static_cast<migration::GuestAnswer::Kind>(input.below(3));
+      return;
+    case 1:
+      pair.installs_fail = !pair.installs_fail;
+      return;
+    case 2:
+      if (!pair.packets.empty()) {
+        pair.packets.erase(pair.packets.begin() + input.below(pair.packets.size()));
+      }
+      return;
+    case 3: {
+      wire::Orders::Verdict verdict;
+      verdict.set_kind(static_cast<wire::Orders::Verdict::Kind>(input.below(4)));
+      if (pair.source && input.ConsumeBool()) return pair.source->on_verdict(verdict);
+      if (pair.destination) pair.destination->on_verdict(verdict);
+      return;
+    }
+    default:
+      return speak_out_of_turn(input, pair);
+  }
+}
+
+// Random steps seldom get far into a move, so a run may begin with honest ones.
+void skip_ahead(Input& input, Pair& pair) {
+  size_t packets = input.below(40);
+  pair.run_until([&](const Packet&) { return packets-- == 0; }, 1s);
+}
+
 void disturb(Input& input, Pair& pair) {
   const auto role = input.ConsumeBool() ? wire::SOURCE : wire::DESTINATION;
   migration::Side* side = nullptr;
@@ -62,6 +108,7 @@ void fuzz(Input& input) {
   const auto mode = input.ConsumeBool() ? wire::HYBRID : wire::POSTCOPY;
   const bool may_lie = input.ConsumeBool();
   Pair pair(Pair::order_for(pages, mode), 1 + input.below(2));
+  if (may_lie) skip_ahead(input, pair);
 
   for (size_t step = 0; step < kMaxSteps && !input.done(); ++step) {
     const size_t choice = input.below(8);
@@ -70,6 +117,8 @@ void fuzz(Input& input) {
     } else if (choice == 1) {
       const uint64_t page = input.below(pages);
       pair.touch(page, input.below(3));
+    } else if (may_lie && (choice == 4 || choice == 5)) {
+      misbehave(input, pair);
     } else if (pair.packets.empty()) {
       pair.wait(10ms);
     } else if (choice == 2 && may_lie) {
@@ -81,6 +130,7 @@ void fuzz(Input& input) {
   }
 
   pair.guests_answer = pair.dials_connect = true;
+  pair.guests_say = migration::GuestAnswer::Kind::kDone;
   pair.run(may_lie ? 100ms : 10s);
   if (may_lie) return;
   FERRY_CHECK(!pair.ran_on_both && !pair.saw_a_wrong_page);

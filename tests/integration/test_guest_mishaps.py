@@ -1,8 +1,10 @@
 """A guest's process hangs or dies, or its host loses files or an address, and no page is lost."""
 
+import ctypes
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,9 @@ from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sand
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient
 from tests.integration.rigs.real_vms import LinuxAgents, with_linux
+from tests.lab import sandbox, system
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 
 
 def kill(bed, pid):
@@ -106,4 +111,57 @@ def test_an_agent_starts_while_its_address_is_missing():
     bed.b.flags["fallback-listen"] = "192.0.2.1:7000"
     bed.release()
     move.resumes(bed.heal(crash))
+    move.completes()
+
+
+@sandboxed
+def test_a_frozen_orphan_runs_again_for_the_next_agent_once_its_source_answers():
+    bed, move = midway(mib=32)
+    cut = bed.fault("cut", move.path)
+    os.kill(move.vm.pid(bed.b), signal.SIGSTOP)
+    move.tell(bed.b, "SOURCE_DEAD")
+    move.wait("orphaned")
+    bed.heal(bed.fault("crash", bed.b.name))
+    until(lambda: move.vm.state(bed.b) == "ORPHANED", "the next agent to take charge")
+    bed.release()
+    bed.heal(cut)
+    until(lambda: move.vm.state(bed.b) == "RUNNING", "the move to finish")
+    move.arrive()
+
+
+@pytest.mark.parametrize("then", ["aborted", "answers"])
+@sandboxed
+def test_the_next_agent_takes_charge_of_a_guest_that_has_never_answered(then):
+    bed = Agents(link_mbit=0, start=False)
+    slow = sandbox.ROOT / "slow-guest"
+    slow.write_text(f'#!/bin/bash\nkill -STOP $$\nexec {system.program("ferry-guest")} "$@"\n')
+    slow.chmod(0o755)
+    bed.b.flags["guest-program"] = slow
+    bed.start_agents()
+    move = bed.move(bed.boot(8))
+    pid = move.vm.pid(bed.b)
+    until(lambda: ") T " in Path(f"/proc/{pid}/stat").read_text(), "the guest to hang")
+    bed.heal(bed.fault("crash", bed.b.name))
+    until(lambda: move.report(bed.b), "the next agent to take charge")
+    if then == "aborted":
+        move.tell(bed.b, "ABORT")
+        return move.aborts()
+    os.kill(pid, signal.SIGCONT)
+    until(lambda: move.vm.state(bed.b) == "RUNNING", "the move to finish")
+    move.vm.runs_on(bed.b)
+
+
+@with_linux
+def test_a_split_vm_gets_its_pages_though_its_ferry_qemu_hangs_and_its_agent_restarts():
+    bed = LinuxAgents(hold=["postcopy"])
+    vm = bed.boot_linux(disk=bed.make_disk(), loads=["disk"])
+    move = bed.move(vm)
+    bed.reach("postcopy")
+    move.wait("started")
+    libc, pid = ctypes.CDLL(None), vm.pid(bed.b)
+    assert libc.ptrace(PTRACE_SEIZE, pid, 0, 0) == libc.ptrace(PTRACE_INTERRUPT, pid, 0, 0) == 0
+    healed = bed.heal(bed.fault("crash", bed.b.name))
+    bed.release()
+    move.resumes(healed)
+    assert libc.ptrace(PTRACE_DETACH, pid, 0, 0) == 0
     move.completes()

@@ -31,10 +31,11 @@ def test_a_later_pass_survives(fault):
 
 @pytest.mark.parametrize("pattern", ["zipf", "idle"])
 @sandboxed
-def test_a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits(pattern):
+def test_a_precopy_outlasts_its_sources_agent_with_no_order_and_a_held_handover_waits(pattern):
     bed = Agents(hold=["half"])
     move = bed.move(bed.boot(32, pattern=pattern, accesses_per_s=400), mode="HYBRID")
     bed.reach("half")
+    move.order(bed.a, wait=True)
     bed.heal(bed.fault("crash", bed.a.name))
     healed = time.time()
     bed.release()
@@ -42,6 +43,16 @@ def test_a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_wai
     until(lambda: len(move.lines("another_pass", since=healed)) >= 2, "passes while it is held")
     assert not move.lines("committed")
     move.repeat_order()
+    move.completes()
+
+
+@sandboxed
+def test_a_precopy_that_was_not_held_is_finished_by_the_next_agent_with_no_order():
+    bed = Agents(hold=["half"])
+    move = bed.move(bed.boot(32, accesses_per_s=400), mode="HYBRID")
+    bed.reach("half")
+    bed.heal(bed.fault("crash", bed.a.name))
+    bed.release()
     move.completes()
 
 

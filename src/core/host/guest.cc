@@ -15,7 +15,7 @@ bool may_follow(Stage next, Stage now) {
     case Stage::kAdmitted:
       return now == Stage::kNew;
     case Stage::kLaunched:
-      return now == Stage::kAdmitted;
+      return now == Stage::kAdmitted || now == Stage::kFound;
     case Stage::kAttached:
       return now == Stage::kFound || now == Stage::kLaunched || now == Stage::kVerifying ||
              now == Stage::kKept;
@@ -52,6 +52,12 @@ bool Guest::is_handed_over() const {
   return phase == kCommitted || phase == kCompleted || phase == kKept;
 }
 
+bool Guest::may_owe_refusal() const {
+  using enum migration::DestinationPhase;
+  const migration::DestinationPhase phase = inbound_record().phase;
+  return (phase == kPrepared || phase == kRefused) && inbound_record().may_be_committed;
+}
+
 wire::GuestReport::State Guest::state() const {
   using migration::DestinationPhase;
   using migration::SourcePhase;
@@ -74,7 +80,7 @@ wire::GuestReport::State Guest::state() const {
 }
 
 void Guest::tick() {
-  if (stage_ == Stage::kFound) {
+  if (stage_ == Stage::kFound || (stage_ == Stage::kLaunched && ticks_unheard_ > 0)) {
     ++ticks_unheard_;
   } else if (stage_ >= Stage::kAttached && has_process()) {
     supervise();
@@ -115,7 +121,8 @@ wire::GuestReport Guest::report() const {
 }
 
 const MigrationPtr& Guest::begin_inbound() {
-  FERRY_CHECK(!inbound_ && (stage_ == Stage::kNew || stage_ == Stage::kAttached));
+  FERRY_CHECK(!inbound_ &&
+              (stage_ == Stage::kNew || stage_ == Stage::kLaunched || stage_ == Stage::kAttached));
   inbound_ = make_inbound();
   arrived_by_ = inbound_->spec().id();
   return inbound_;

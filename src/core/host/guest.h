@@ -17,7 +17,8 @@ namespace ferry::host {
 // The control block records who owns the VM. The stage records how far this agent has got in taking
 // charge of the guest:
 //
-//     kNew ──▶ kFound ──────────────────┬──▶ kAttached ◀──▶ kVerifying
+//     kNew ──▶ kFound ──────────┬───────┬──▶ kAttached ◀──▶ kVerifying
+//       │                       ▼       │
 //       └────▶ kAdmitted ──▶ kLaunched ─┘        ▲
 //                                                └───────▶ kKept     and from any of them, kGone
 class Guest {
@@ -29,7 +30,7 @@ class Guest {
     kNew,       // not yet registered with the Host
     kFound,     // left by an earlier agent; has not handed back its control block yet
     kAdmitted,  // promised room, which may not be free yet; has no process
-    kLaunched,  // started by this agent; has not answered yet
+    kLaunched,  // started, and has never answered any agent
     kAttached,
     kVerifying,
     kKept,  // committed to a destination that was declared dead; the image is kept in case it isn't
@@ -51,7 +52,10 @@ class Guest {
   // True if its source has committed, so that all that matters of it is its image. It reads
   // the control block.
   bool is_handed_over() const;
-  // Only a guest that was handed over is kept once its process has ended.
+  // True if it has never started here, and its source may need to hear so before it can run the
+  // guest again. It reads the control block.
+  bool may_owe_refusal() const;
+  // Only those two kinds of guest are kept once their process has ended.
   bool has_process() const { return !cause_of_exit_; }
   const std::string& cause_of_exit() const { return *cause_of_exit_; }
   void outlive_process(std::string cause) { cause_of_exit_ = std::move(cause); }
@@ -132,7 +136,7 @@ class Guest {
   const wire::VmSpec spec_;
   const Generation generation_;
   Stage stage_ = Stage::kNew;
-  uint32_t ticks_unheard_ = 0;  // ticks spent in kFound
+  uint32_t ticks_unheard_ = 0;  // since it was found, until it answers
   std::string arrived_by_;      // the migration that made this copy, if one did
   std::string workload_;
   std::optional<std::string> cause_of_exit_;

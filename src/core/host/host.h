@@ -38,6 +38,8 @@ class Host {
   void set_hypervisor(const wire::Hypervisor& hypervisor);
 
   void on_attached(const GuestPtr& guest);
+  // An adopted guest's records can be read, and show that it never answered the last agent either.
+  void on_still_starting(const GuestPtr& guest);
   void on_exit(const GuestPtr& guest, const std::string& cause);
   void on_end(const wire::Outcome& outcome);
   void on_orphaned(const wire::Outcome& outcome);

@@ -34,6 +34,7 @@ void Host::migrate(const wire::Orders::Migrate& order) {
 
   const GuestPtr guest = is_source ? find_guest(spec.vm().vm(), spec.generation()) : nullptr;
   if (!guest || !guest->outbound() || guest->outbound()->spec().id() != spec.id()) return;
+  guest->outbound_record().handover_allowed = !order.wait();
   guest->outbound()->hold_handover(order.wait());
   if (!order.wait()) guest->outbound()->allow_handover();
 }
@@ -85,10 +86,10 @@ void Host::begin_outbound(Guest& guest) {
   set_tombstone(guest, outbound);
   switchboard_.add(outbound);
   outbound->begin();
-  // Promise 4: a pre-copy that an earlier agent began needs no order to go on. Its handover does.
+  // Promise 4: a move that an earlier agent began goes on under the last order that it had.
   const migration::SourceRecord& record = guest.outbound_record();
   if (record.phase == migration::SourcePhase::kOffered && record.data_pages > 0) {
-    outbound->hold_handover(true);
+    outbound->hold_handover(!record.handover_allowed);
     outbound->allow_handover();
   }
   report_soon();
@@ -118,7 +119,7 @@ void Host::keep(const GuestPtr& guest) {
 // Resumes the migration of a kept image. The destination has connected, or its proof of completion
 // has arrived, so the migration can now reach its real outcome.
 void Host::reopen(Guest& guest) {
-  if (guest.stage() != Stage::kKept) return;
+  if (guest.stage() != Stage::kKept || guest.state() != wire::GuestReport::KEPT) return;
   guest.enter(Stage::kAttached);
   migration::SourceRecord& record = guest.outbound_record();
   migration::Source::reopen(record);

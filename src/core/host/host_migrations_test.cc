@@ -114,6 +114,17 @@ TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
   EXPECT_FALSE(newest->saved_tombstone.has_migration());
 }
 
+TEST_F(HostMigrations, ARefusalThatItsSourceMayNeedOutlivesTheGuestsProcess) {
+  host->obey(move("m", wire::DESTINATION));
+  host->on_attached(newest);
+  newest->inbound_block.may_be_committed = true;
+  actions.clear();
+  host->on_exit(newest, "it fell over");
+  EXPECT_THAT(actions, ElementsAre("refuse: it fell over"));
+  end("m", wire::DESTINATION, wire::Outcome::ABORTED);
+  EXPECT_THAT(actions, testing::Contains("erase"));
+}
+
 TEST_F(HostMigrations, ASplitGuestsDeathIsReportedByItsMigration) {
   host->obey(move("m", wire::DESTINATION));
   newest->inbound_block.phase = migration::DestinationPhase::kStarted;

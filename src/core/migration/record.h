@@ -84,6 +84,8 @@ enum class SourcePhase : uint32_t {
 struct SourceRecord : Record {
   std::atomic<SourcePhase> phase;
   StoredBytes<wire::kLockBytes> lock;  // from the receiver's first hello
+  // Whether the latest order allowed the handover. Only the Host uses this.
+  uint32_t handover_allowed;
 };
 
 enum class DestinationPhase : uint32_t {
@@ -104,6 +106,7 @@ struct DestinationRecord : Record {
   StoredBytes<wire::kProofBytes> secret;
   // The source commits only after we have acted on its Proceed.
   uint32_t may_be_committed;
+  uint32_t seen_running;    // the source may not free its image before this
   uint32_t bandwidth_mbit;  // the operator's cap, which starts as the spec's
   // Set when a controller says that the source is dead, after the guest was started or refused. The
   // controller may be wrong, so everything is kept in case the source returns.

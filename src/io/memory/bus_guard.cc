@@ -56,6 +56,12 @@ BusGuard::BusGuard(std::span<std::byte> mapping) {
 
 BusGuard::BusGuard(BusGuard&& other) noexcept : slot_(std::exchange(other.slot_, nullptr)) {}
 
+BusGuard& BusGuard::operator=(BusGuard&& other) noexcept {
+  BusGuard old(std::move(other));
+  std::swap(slot_, old.slot_);
+  return *this;
+}
+
 BusGuard::~BusGuard() {
   if (slot_ != nullptr) slot_->begin = nullptr;
 }

@@ -6,7 +6,7 @@
 
 namespace ferry::memory {
 
-// Keeps SIGBUS on a guest's image from killing the agent, which would pause every other migration
+// Keeps SIGBUS on a guest's files from killing the agent, which would pause every other migration
 // on the host. The signal comes if a guest truncates its image, which a tmpfs can't
 // forbid, or if a hole is touched while the tmpfs is full. The guard then trips, and replaces the
 // mapping with anonymous memory that reads as zeros. So after each read or write, check tripped()
@@ -16,6 +16,7 @@ class BusGuard {
   // The mapping must outlive the guard.
   explicit BusGuard(std::span<std::byte> mapping);
   BusGuard(BusGuard&& other) noexcept;
+  BusGuard& operator=(BusGuard&& other) noexcept;
   ~BusGuard();
 
   const std::atomic<bool>& tripped() const;

@@ -32,7 +32,9 @@ uint64_t ControlBlock::offset_of_set(uint64_t index, uint64_t pages) {
 }
 
 ControlBlock::ControlBlock(SharedFile file, uint64_t pages)
-    : file_(std::move(file)), pages_(pages) {
+    : file_(std::move(file)),
+      pages_(pages),
+      guard_({file_.data(), offset_of_set(kPageSets, pages) + wire::kMaxStateBytes}) {
   // Safe: the advice changes no byte. A huge page would be mostly waste.
   ::madvise(file_.data(), offset_of_set(kPageSets, pages) + wire::kMaxStateBytes, MADV_NOHUGEPAGE);
 }
@@ -80,6 +82,13 @@ Result<ControlBlock> ControlBlock::adopt(int read_only_fd, uint64_t pages) {
     if (const Result<> sound = check(block.outbound(), pages); !sound) return fail(sound.error());
   }
   return block;
+}
+
+bool ControlBlock::is_of_another_version(int fd) {
+  constexpr uint64_t kVersionByte = uint64_t{0xff} << 40;
+  uint64_t format = 0;
+  return ::pread(fd, &format, sizeof format, 0) == sizeof format && format != kFormat &&
+         (format & ~kVersionByte) == (kFormat & ~kVersionByte);
 }
 
 Result<Fd> ControlBlock::open_read_only() const { return reopen(file_.fd(), O_RDONLY); }

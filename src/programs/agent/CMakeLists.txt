@@ -4,7 +4,7 @@ find_package(prometheus-cpp REQUIRED)
 ferry_library(ferry_outcome_files outcome_files.cc LINKS ferry_base ferry_messages)
 
 ferry_program(ferry-agent
-  admin_socket.cc counters.cc cpu_budget.cc disk.cc fault_poller.cc guest.cc guest_folder.cc
+  admin_socket.cc confinement.cc counters.cc cpu_budget.cc disk.cc fault_poller.cc guest.cc guest_folder.cc
   guest_link.cc guest_memory.cc hold_socket.cc hypervisor_probe.cc image_folder.cc inbound.cc key_folder.cc lane_router.cc
   line_socket.cc machine.cc main.cc migration.cc options.cc outbound.cc probes.cc process.cc
   retired_lanes.cc runtime.cc state_file.cc write_watch.cc

@@ -17,7 +17,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
 
   // Finds the guest of a folder that an earlier agent left. Null if its process is gone.
   static Result<std::shared_ptr<Guest>> find(Machine& machine, const std::filesystem::path& folder);
-  // The same for a guest whose process is gone. Null unless it was leaving, and has left its image.
+  static Result<std::shared_ptr<Guest>> find(Machine& machine, const LiveGuest& live);
+  // The same for a guest whose process is gone. Null unless it was moving, and has left its image.
   static std::shared_ptr<Guest> find_image(Machine& machine, const std::filesystem::path& folder);
   static wire::Outcome read_tombstone(const std::filesystem::path& folder);
 
@@ -35,7 +36,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool save_tombstone(const wire::Outcome& tombstone) override;
   void erase_tombstone() override;
   void erase() override;
-  Result<Process> spawn() const;
+  Result<Process> spawn(const wire::Report& who) const;
   void watch(Process process);
   // The first line of the process's output, or a general reason if there is none.
   std::string cause_of_death() const;
@@ -46,7 +47,9 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   migration::DestinationRecord& inbound_record() const override { return block_->inbound(); }
   migration::SourceRecord& outbound_record() const override { return block_->outbound(); }
   void clear_copied() override;
-  bool image_is_intact() const override { return !memory_->image().truncated(); }
+  bool image_is_intact() const override {
+    return !memory_->image().truncated() && !block_->damaged();
+  }
   bool open_image() override;
   void attach() override;
   void supervise() override;
@@ -58,6 +61,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void make_link(wire::GuestStatus status);
   void reserve_holes();
   void on_attach_answer(Fd& socket);
+  void attach_later();
   void attach_without_answer();
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
@@ -72,6 +76,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   std::shared_ptr<const memory::ControlBlock> block_;
   std::optional<memory::Userfault> faults_;  // until the destination takes it
   std::shared_ptr<GuestLink> link_;          // once it has attached
+  bool will_attach_ = false;                 // attach_without_answer() is due
   bool reserved_ = false;   // its image has all of its memory, or is being given it
   bool truncated_ = false;  // it truncated its image, and has been killed
 };

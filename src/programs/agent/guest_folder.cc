@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "base/files.h"
 #include "base/log.h"
+#include "core/migration/orders.h"
 
 namespace ferry::agent {
 namespace {
@@ -16,16 +18,27 @@ fs::path held_file(pid_t pid, GuestFd which) {
   return fmt::format("/proc/{}/fd/{}", pid, static_cast<int>(which));
 }
 
-bool is_missing(const fs::path& path) {
-  struct stat status{};
-  return ::lstat(path.c_str(), &status) != 0 && errno == ENOENT;
+fs::file_type type_of(const fs::path& path) {
+  std::error_code ignored;
+  return fs::symlink_status(path, ignored).type();
 }
 
 // A stranger's descriptor may be a pipe, and reading that could block for ever.
 Result<std::string> read_held_identity(pid_t pid) {
-  const fs::path path = held_file(pid, GuestFd::kIdentity);
+  const fs::path path = held_file(pid, GuestFd::kSealedIdentity);
   std::error_code ignored;
   return fs::is_regular_file(path, ignored) ? read_file(path) : std::string();
+}
+
+wire::Report parse_identity(const std::string& bytes) {
+  wire::Report identity;
+  const bool is_sound = identity.ParseFromString(bytes) && !identity.guests().empty() &&
+                        migration::check_spec(identity.guests(0).spec());
+  return is_sound ? identity : wire::Report();
+}
+
+std::string name_of_folder(const wire::Report& identity) {
+  return folder_name(identity.guests(0).spec(), Generation(identity.guests(0).generation()));
 }
 
 // The folder under `guests` with which the process was started, or an empty path.
@@ -50,10 +63,37 @@ fs::path folder_of(pid_t pid, const fs::path& guests) {
 
 }  // namespace
 
+std::string folder_name(const wire::VmSpec& spec, Generation generation) {
+  return fmt::format("{}{}{}.{}", spec.name(), spec.name().empty() ? "" : "@", spec.vm(),
+                     generation.value);
+}
+
+bool may_be_guests_folder(const fs::path& folder) {
+  const std::string ending = folder.extension();
+  if (type_of(folder) != fs::file_type::directory || ending.size() < 2 ||
+      ending.find_first_not_of("0123456789", 1) != std::string::npos) {
+    return false;
+  }
+  const wire::Report identity = read_identity(folder);
+  return identity.guests().empty() || name_of_folder(identity) == folder.filename();
+}
+
+std::string read_plain_file(const fs::path& path) {
+  return type_of(path) == fs::file_type::regular ? read_file(path).value_or("") : "";
+}
+
+Result<Fd> seal_identity(const wire::Report& identity) {
+  constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE | F_SEAL_SEAL;
+  Fd file(::memfd_create("ferry-identity", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || !identity.SerializeToFileDescriptor(file.get()) ||
+      ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
+    return fail_with_errno("can't write the guest's identity");
+  }
+  return file;
+}
+
 wire::Report read_identity(const fs::path& folder) {
-  wire::Report identity;
-  const bool parsed = identity.ParseFromString(read_file(folder / "identity").value_or(""));
-  return parsed ? identity : wire::Report();
+  return parse_identity(read_plain_file(folder / "identity"));
 }
 
 Fd open_held_file(pid_t pid, GuestFd which, int flags) {
@@ -63,41 +103,53 @@ Fd open_held_file(pid_t pid, GuestFd which, int flags) {
 Result<bool> is_guest_of(const fs::path& folder, pid_t pid) {
   const Result<std::string> held = read_held_identity(pid);
   if (!held) return fail(held.error());
-  return !held->empty() && read_file(folder / "identity") == *held;
+  return !held->empty() && read_plain_file(folder / "identity") == *held;
 }
 
 Result<bool> restore_folder(const fs::path& folder, pid_t pid) {
-  const bool lacks_files = is_missing(folder / "identity") || is_missing(folder / "pid");
-  if (!lacks_files && !is_missing(folder / "socket")) return false;
   const Result<std::string> identity = read_held_identity(pid);
   if (!identity || identity->empty()) return fail("can't read a guest's identity");
-  Result<> written = write_file(folder / "identity", *identity, Readers::kOwner);
-  if (written) written = write_file(folder / "pid", std::to_string(pid), Readers::kOwner);
-  if (!written) return fail(written.error());
-  // A socket's file can't be made again, but the removed one still takes connections.
-  if (::symlink(held_file(pid, GuestFd::kSocketFile).c_str(), (folder / "socket").c_str()) != 0 &&
-      errno != EEXIST) {
-    return fail_with_errno("can't restore " + folder.string());
+  std::error_code ignored;
+  if (type_of(folder) != fs::file_type::directory) fs::remove(folder, ignored);
+  bool restored = false;
+  for (const auto& [name, text] :
+       {std::pair("identity", *identity), {"pid", std::to_string(pid)}}) {
+    if (read_plain_file(folder / name) == text) continue;
+    if (type_of(folder / name) == fs::file_type::directory) fs::remove_all(folder / name, ignored);
+    const Result<> written = write_file(folder / name, text, Readers::kOwner);
+    if (!written) return fail(written.error());
+    restored = true;
   }
-  log_warning("guest_folder_restored", {{"folder", folder.string()}});
-  return true;
+  // A socket's file can't be made again, but the removed one still takes connections.
+  const fs::path socket = folder / "socket";
+  const fs::path held = held_file(pid, GuestFd::kSocketFile);
+  if (type_of(socket) != fs::file_type::socket && fs::read_symlink(socket, ignored) != held) {
+    fs::remove_all(socket, ignored);
+    if (::symlink(held.c_str(), socket.c_str()) != 0) {
+      return fail_with_errno("can't restore " + folder.string());
+    }
+    restored = true;
+  }
+  if (restored) log_warning("guest_folder_restored", {{"folder", folder.string()}});
+  return restored;
 }
 
-Result<std::vector<fs::path>> restore_folders(const fs::path& guests) {
-  std::vector<fs::path> folders;
+Result<LiveGuests> find_live_guests(const fs::path& guests) {
+  LiveGuests live;
   std::error_code error;
   const fs::path canonical = fs::canonical(guests, error);
   for (fs::directory_iterator entry("/proc", error), end; !error && entry != end;
        entry.increment(error)) {
     const pid_t pid = std::atoi(entry->path().filename().c_str());
-    const fs::path folder = pid > 0 ? folder_of(pid, canonical) : fs::path();
-    if (folder.empty()) continue;
-    const Result<bool> restored = restore_folder(folder, pid);
-    if (!restored && !folder_of(pid, canonical).empty()) return fail(restored.error());
-    if (restored) folders.push_back(folder);
+    if (pid <= 0 || folder_of(pid, canonical).empty()) continue;
+    const Result<std::string> held = read_held_identity(pid);
+    if (!held && !folder_of(pid, canonical).empty()) return fail(held.error());
+    // The folder may have been renamed, so its name is taken from the identity.
+    const wire::Report identity = parse_identity(held.value_or(""));
+    if (!identity.guests().empty()) live[name_of_folder(identity)] = {pid, identity};
   }
   if (error) return fail("can't list the processes: " + error.message());
-  return folders;
+  return live;
 }
 
 }  // namespace ferry::agent

@@ -85,6 +85,7 @@ GuestLink::Replies GuestLink::work() {
   Replies replies;
   while (!closed_) {
     host::Supervisor::Work next = supervisor_.poll();
+    if (block_->damaged()) break;  // its zeros would say that the guest should run
     std::ranges::move(next.replies, std::back_inserter(replies));
     if (next.thaw) process_->thaw();
     if (next.connect) {

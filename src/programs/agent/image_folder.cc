@@ -44,6 +44,11 @@ Result<ImageFolder::Memory> ImageFolder::create(const fs::path& name, const wire
   return created;
 }
 
+bool ImageFolder::has(const fs::path& name) const {
+  std::error_code ignored;
+  return fs::exists(find(name) / memory::Image::kFileName, ignored);
+}
+
 Result<ImageFolder::Memory> ImageFolder::open(const fs::path& name) const {
   return memory::GuestMemory::open(find(name));
 }

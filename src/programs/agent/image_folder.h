@@ -31,6 +31,7 @@ class ImageFolder {
 
   // `name` is that of the guest's folder.
   Result<Memory> create(const std::filesystem::path& name, const wire::VmSpec& spec);
+  bool has(const std::filesystem::path& name) const;
   Result<Memory> open(const std::filesystem::path& name) const;
   std::shared_ptr<memory::GuestMemory> share(Memory memory, Charge charge);
   // An image that has no charge, because no guest was found for it, is given one.

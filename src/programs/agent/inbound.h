@@ -19,7 +19,7 @@ class Inbound final : public Migration {
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   // Called once the guest's process has answered Attach. It is sent no command before that.
-  // There are no `faults` for a guest that hangs, has every page, and has begun its next move.
+  // There may be no `faults` for an adopted guest that has hung or died, unless it is split.
   void on_attached(std::shared_ptr<GuestLink> link, std::optional<memory::Userfault> faults);
   // Stops reading the guest's page faults.
   void retire() override;

@@ -9,7 +9,7 @@ std::vector<wire::Outcome> read_outcomes(const std::filesystem::path& folder) {
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
     wire::Outcome outcome;
-    if (outcome.ParseFromString(read_file(file).value_or("")) &&
+    if (file.is_regular_file(ignored) && outcome.ParseFromString(read_file(file).value_or("")) &&
         outcome.id() == file.path().filename()) {
       outcomes.push_back(std::move(outcome));
     } else {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -37,6 +39,8 @@ int become(void* pointer) {
   auto& launch = *static_cast<Launch*>(pointer);
   const Process::Command& command = launch.command;
   ::setsid();
+  // The next agent is not its parent, so Yama would otherwise refuse it copy_descriptor().
+  ::syscall(SYS_prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY, 0, 0, 0);
   std::array<char, 16> pid{};
   const char* end = std::to_chars(pid.begin(), pid.end(), ::syscall(SYS_getpid)).ptr;
   bool ready = command.pid_file < 0 ||
@@ -44,12 +48,18 @@ int become(void* pointer) {
   ready = ready && ::syscall(SYS_dup3, command.output, STDOUT_FILENO, 0) >= 0 &&
           ::syscall(SYS_dup3, STDOUT_FILENO, STDERR_FILENO, 0) >= 0;
 
-  // First copy the descriptors to higher numbers, because one may now have the number that another
-  // is to get.
+  if (command.confinement >= 0) {
+    ready = ready && ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+            ::syscall(SYS_landlock_restrict_self, command.confinement, 0) == 0;
+  }
+
+  // First copy to a higher number any descriptor that has the number that another is to get.
   std::array<int, 8> moved{};
   const int count = static_cast<int>(command.inherited.size());
   for (int i = 0; i < count; ++i) {
-    moved[i] = ::fcntl(command.inherited[i], F_DUPFD_CLOEXEC, kFirstInherited + count);
+    const int fd = command.inherited[i];
+    const int first_spare = kFirstInherited + count;
+    moved[i] = fd >= first_spare ? fd : ::fcntl(fd, F_DUPFD_CLOEXEC, first_spare);
   }
   for (int i = 0; i < count; ++i) {
     ready = ready && ::syscall(SYS_dup3, moved[i], kFirstInherited + i, 0) >= 0;
@@ -121,6 +131,21 @@ bool Process::freeze() const {
 void Process::thaw() const { signal_group(SIGCONT); }
 
 void Process::thaw_alone() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGCONT, nullptr, 0); }
+
+Fd Process::copy_descriptor(uint64_t inode) const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid_), error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::error_code ignored;
+    struct stat file{};
+    if (std::filesystem::read_symlink(*entry, ignored).string().starts_with("anon_inode:") &&
+        ::stat(entry->path().c_str(), &file) == 0 && file.st_ino == inode) {
+      const int number = std::atoi(entry->path().filename().c_str());
+      return Fd(static_cast<int>(::syscall(SYS_pidfd_getfd, fd(), number, 0)));
+    }
+  }
+  return {};
+}
 
 int Process::reap() const {
   siginfo_t info{};

@@ -13,7 +13,7 @@ bool StateFile::exists() const { return ::access(path_.c_str(), F_OK) == 0; }
 bool StateFile::has_its_room() const { return exists() && ::access(spare_.c_str(), F_OK) == 0; }
 
 Result<wire::Report> StateFile::read() const {
-  const Fd file(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   google::protobuf::io::FileInputStream stream(file.get());
   wire::Report state;
   if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&state, &stream, nullptr) ||
@@ -35,6 +35,9 @@ Result<> StateFile::save(const wire::Report& state) const {
   return {};
 }
 
-void StateFile::remove() const { ::unlink(path_.c_str()); }
+void StateFile::remove() const {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
 
 }  // namespace ferry::agent

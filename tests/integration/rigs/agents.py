@@ -132,7 +132,7 @@ class Move:
         return self
 
     def repeat_order(self):
-        """As a controller would: a source that restarts before its commit waits to hear it again."""
+        """As a controller would: a source that restarts before its move has begun waits to hear it again."""
         until(lambda: self.vm.state(self.source) != "BOOTING", "the source to adopt its guest")
         self.source.ask({"migrate": [{"spec": self.spec}]})
 

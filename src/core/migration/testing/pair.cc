@@ -123,10 +123,10 @@ void Pair::poll() {
     }
     if (!guests_answer) continue;
     for (const GuestRequest request : std::exchange(asked_of_source_, {})) {
-      if (source) source->on_guest_answer({.request = request, .text = state});
+      if (source) source->on_guest_answer({request, guests_say, state});
     }
     for (const GuestRequest request : std::exchange(asked_of_destination_, {})) {
-      if (destination) destination->on_guest_answer({request});
+      if (destination) destination->on_guest_answer({request, guests_say});
     }
   }
 }
@@ -221,6 +221,7 @@ void Pair::greet(LaneId lane, const wire::Frame& frame) {
 
 // Whatever the source says, nothing that the guest could have seen may be written.
 void Pair::install(const Install& install, std::span<const std::byte> payload) {
+  if (installs_fail) return destination->on_install_failed(install, "no room", now);
   const auto write = [&](uint64_t page, std::byte value) {
     FERRY_CHECK(!view(held_).contains(PageIndex(page)) && !mapped_.contains(PageIndex(page)));
     image_.at(page) = static_cast<uint8_t>(value);

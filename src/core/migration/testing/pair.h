@@ -66,6 +66,7 @@ class Pair {
 
   // The guest reads a page wherever it runs, and then writes it if a value is given.
   void touch(uint64_t page, std::optional<uint8_t> value = {});
+  bool is_connected(LaneId lane) const { return greeted_.contains(lane); }
   bool destination_has_it_all() const { return image_ == truth_; }
 
   // What has arrived and happened since the last call, a line each, bulk and heartbeats aside.
@@ -77,6 +78,8 @@ class Pair {
   std::function<bool(const Packet&)> loses = [](const Packet&) { return false; };
   bool dials_connect = true;
   bool guests_answer = true;
+  GuestAnswer::Kind guests_say = GuestAnswer::Kind::kDone;
+  bool installs_fail = false;
   std::string state = "state";  // what the guest says when it stops
   std::string loaded_state;
   Time now{1000s};
