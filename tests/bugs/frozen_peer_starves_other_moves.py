@@ -24,7 +24,7 @@ def check():
 
     def begin(vm):
         second = {"source_fallback_address": vm.host.flags["fallback-listen"]} if FALLBACK else {}
-        return bed.move(vm, destination, bandwidth_mbit=1, **second)
+        return bed.move(vm, destination, MODE.upper(), bandwidth_mbit=1, **second)
 
     others = [
         bed.boot(8, on=sick, vcpus=1, pattern="uniform", accesses_per_s=10)
@@ -33,7 +33,7 @@ def check():
     vm = bed.boot(64, on=healthy, vcpus=1, pattern="idle")
     moves = [begin(each) for each in (*others, vm)]
     for move in moves:
-        move.wait("started")
+        move.wait("started" if MODE == "postcopy" else "flowing")
     move = moves[-1]
 
     bed.fault("pause", sick.name)

@@ -1,6 +1,7 @@
 """A stream that hangs for over a minute delivers its stale pages to a closed socket, and nothing counts them.
 
 The guest's memory is not harmed. The brief's switches stay down for longer than that. `control` hangs for 10 s.
+HANG_S=130 also outlasts the kernel's patience with an unanswered connection.
 
 Admitted in promises.md (promise 3, "Limits"). Breaks promise 3's "and counted".
 Cause: retired_lanes.cc:6 resets a fenced lane after 60 s, and leaves no trace of having done so.
@@ -8,7 +9,7 @@ Cause: retired_lanes.cc:6 resets a fenced lane after 60 s, and leaves no trace o
 
 from admitted_rig import *
 
-HANG_S = 10 if CONTROL else 65
+HANG_S = 10 if CONTROL else int(os.environ.get("HANG_S", 65))
 
 
 def check():

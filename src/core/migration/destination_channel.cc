@@ -23,6 +23,7 @@ void Destination::on_channel_closed(Time now) {
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;
   installed_at_.reset();
+  early_lanes_.reset();
   pinger_.restart();
 }
 
@@ -62,7 +63,7 @@ void Destination::keep_channel(Time now) {
     }
   }
   if (auto* agreed = std::get_if<Agreed>(&channel_)) {
-    if (!agreed->lanes_due_at) dial_bulk_lanes(*agreed, now);
+    if (!agreed->lanes_due_at) open_bulk_lanes(*agreed, now);
     const wire::Status current = status();
     if (current.phase() == agreed->told) return;
     if (current.phase() == wire::PHASE_FINISHED && !passes(HoldPoint::kFinish)) return;
@@ -71,10 +72,20 @@ void Destination::keep_channel(Time now) {
   }
 }
 
-void Destination::on_lane_connected(LaneId lane, Time now) {
+void Destination::on_lane_connected(LaneId lane, Time now, Duration round_trip) {
   if (lane.is_probe()) return finder_.on_probe_connected(lane, now);
   if (!is_current(lane) || lane.index != kUrgentLane || has_lane(kUrgentLane)) return;
   finder_.on_dial_connected(now);
+  set_round_trip(round_trip);
+  if (patience().is_long_path()) {
+    patience().expect_congestion(now);
+    // With no vCPU waiting, the first page needs a bulk lane, whose round trips must not add to
+    // these.
+    if (puller_.blocked_vcpus() == 0 && !early_lanes_) {
+      early_lanes_.emplace();
+      dial_bulk_lanes();
+    }
+  }
   channel_ = Dialing{.give_up_at = now + patience().silence_limit(now), .connected = true};
 }
 
@@ -85,6 +96,8 @@ void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
   if (lane.index == kUrgentLane) {
     finder_.on_dial_done();
     pinger_.set_padding(padding);
+  } else if (early_lanes_) {
+    return early_lanes_->push_back(lane.index);
   }
   say_hello(lane.index, {}, now);
 }
@@ -172,9 +185,15 @@ void Destination::agree(uint64_t bytes, bool full_map) {
 }
 
 // In a crowd, these handshakes would compete with the pages that blocked guests are waiting for.
-void Destination::dial_bulk_lanes(Agreed& agreed, Time now) {
+void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
   if (puller_.window().is_rationed() && !installed_at_ && puller_.awaits_answers()) return;
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
+  const auto early = std::exchange(early_lanes_, std::nullopt);
+  if (!early) return dial_bulk_lanes();
+  for (const uint32_t lane : *early) say_hello(lane, {}, now);
+}
+
+void Destination::dial_bulk_lanes() {
   for (uint32_t lane = 1; lane < lanes_; ++lane) {
     emit(Dial{{epoch(), lane}, finder_.endpoint(path())});
   }

@@ -41,6 +41,8 @@ class Side {
   void on_bad_frame(LaneId lane, std::string_view reason, Time now);
   // A frame came on a lane that was fenced.
   void count_stale_frame(Epoch frame_epoch);
+  // Of the current channel's urgent lane, as it connected.
+  void set_round_trip(Duration round_trip) { patience_.set_round_trip(round_trip); }
   void release(HoldPoint point);
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
   virtual void on_guest_answer(const GuestAnswer& answer) = 0;

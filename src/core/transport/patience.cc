@@ -21,7 +21,9 @@ void Patience::expect_congestion(Time now) { congested_until_ = now + kCongestio
 // Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
 // redial would only add to the load.
 Duration Patience::silence_limit(Time since) const {
-  return std::max(usual_limit_, is_congested(since) ? kCongestedSilenceLimit : 0ns);
+  const Duration for_path = is_long_path() ? usual_limit_ + round_trip_ : 0ns;
+  return std::max({usual_limit_, std::min(for_path, kCongestedSilenceLimit),
+                   is_congested(since) ? kCongestedSilenceLimit : 0ns});
 }
 
 // Heartbeats are rarer under congestion, since those of hundreds of migrations can fill a thin

@@ -26,6 +26,11 @@ class Patience {
   // A connection opened and then got no answer, so the path is more likely overloaded than cut.
   void expect_congestion(Time now);
   void on_new_path() { congested_until_ = {}; }
+  // As a new urgent lane measured it while it connected.
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+
+  // A handshake, or a lost packet, might then take longer than the usual limit.
+  bool is_long_path() const { return round_trip_ > usual_limit_ / 2; }
 
   // A late answer is then no sign that the path is broken.
   bool is_congested(Time now) const { return now < congested_until_; }
@@ -35,6 +40,7 @@ class Patience {
 
  private:
   Duration usual_limit_;
+  Duration round_trip_{};
   Time congested_until_;
   bool rationed_ = false;
 };

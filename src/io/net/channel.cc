@@ -24,8 +24,6 @@ constexpr Duration kBeatInterval = 500ms;
 constexpr int kSilentBeatsLimit = 4;
 // A handshake may queue behind thousands of others. Giving up then would only lengthen the queue.
 constexpr int kHandshakeBeatsLimit = 6;
-// Well below TCP's first retry: a fresh attempt finds a healed path sooner.
-constexpr Duration kConnectLimit = 300ms;
 constexpr size_t kHeaderBytes = sizeof(uint32_t);
 constexpr size_t kMaxUnsentBytes = 4 * Channel::kMaxFrameBytes;
 constexpr size_t kKeptBufferBytes = 16 * kKiB;
@@ -50,10 +48,10 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     setsockopt(socket_.native_handle(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
   }
 
-  void start_as_client() {
+  void start_as_client(Duration connect_limit) {
     if (closed()) return;
     is_client_ = true;
-    timer_.after(kConnectLimit, [this] { finish("no answer"); });
+    timer_.after(connect_limit, [this] { finish(kNoAnswer); });
     wait(Socket::wait_write, &TlsChannel::finish_connecting);
   }
 
@@ -97,7 +95,10 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
     connected_ = error == ECONNRESET;  // it was accepted, and turned away already
     if (error != 0) return finish(std::generic_category().message(error));
+    beats_to_answer_ = static_cast<int>(first_round_trip(socket_.native_handle()) / kBeatInterval);
+    silent_beats_ = -beats_to_answer_;
     start();
+    handlers_.on_connected(shared_from_this());
     shake_hands_later();
   }
 
@@ -135,7 +136,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     const auto peer = peer_identity(ssl_.get());
     if (!peer) return finish("the peer's certificate names nobody");
     open_ = true;
-    silent_beats_ = 0;
+    silent_beats_ = -beats_to_answer_;
     handlers_.on_open(shared_from_this(), *peer);
     write();
     read();
@@ -243,6 +244,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   bool connected_ = false;
   bool open_ = false;
   int silent_beats_ = 0;
+  int beats_to_answer_ = 0;  // the round trip, for which a new channel is rightly silent
   std::string received_;
   std::string unsent_;
   size_t sent_ = 0;  // of unsent_
@@ -253,13 +255,13 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 }  // namespace
 
 Result<ChannelPtr> Channel::dial(EventLoop& loop, const Credentials& credentials,
-                                 const std::string& address, Handlers handlers,
-                                 bool small_segments) {
+                                 const std::string& address, Handlers handlers, bool small_segments,
+                                 Duration connect_limit) {
   auto socket = start_connecting(address, small_segments);
   if (!socket) return fail(socket.error());
   auto channel =
       std::make_shared<TlsChannel>(loop, credentials, std::move(*socket), std::move(handlers));
-  loop.post([channel] { channel->start_as_client(); });
+  loop.post([channel, connect_limit] { channel->start_as_client(connect_limit); });
   return channel;
 }
 

@@ -23,6 +23,7 @@ class Channel {
  public:
   static constexpr size_t kMaxFrameBytes = 32 * kMiB;
   // The reasons for closing when nothing arrives.
+  static constexpr const char* kNoAnswer = "no answer";
   static constexpr const char* kSilence = "silence";
   static constexpr const char* kSlowHandshake = "the handshake took too long";
 
@@ -32,12 +33,20 @@ class Channel {
     std::function<void(const ChannelPtr&, std::string_view frame)> on_frame;
     // Exactly once, and last, even if the channel never opened.
     std::function<void(const ChannelPtr&, const std::string& reason)> on_close;
+    // TCP has connected, and no handshake has been paid for yet. Only for dial.
+    std::function<void(const ChannelPtr&)> on_connected = [](const ChannelPtr&) {};
   };
 
-  // One short attempt.
+  // Well below TCP's first retry: a fresh attempt finds a healed path sooner.
+  static constexpr Duration kShortConnectLimit = 300ms;
+  // For a long path, or one whose queue is full.
+  static constexpr Duration kLongConnectLimit = 3s;
+
+  // One attempt.
   static Result<ChannelPtr> dial(EventLoop& loop, const Credentials& credentials,
                                  const std::string& address, Handlers handlers,
-                                 bool small_segments = false);
+                                 bool small_segments = false,
+                                 Duration connect_limit = kShortConnectLimit);
   // The handshake checks all but the dates of the caller's certificates. That is left to on_open,
   // so that a refusal can name the caller.
   static ChannelPtr accept(EventLoop& loop, const Credentials& credentials, Fd socket,

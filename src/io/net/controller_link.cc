@@ -27,6 +27,9 @@ const std::string kUnwanted = "no longer wanted";
 //
 // A controller that doesn't answer on the main network is tried on the fallback network. While the
 // guide is reached that way, its main address is tried now and then, and takes over if it answers.
+//
+// An attempt is short, and can't cross a long path or a full queue. So one that goes unanswered is
+// repeated with more patience, beside those that follow, and takes their place if it connects.
 class ControllerLink::State {
  public:
   State(EventLoop& loop, const Credentials& credentials, std::vector<std::string> controllers,
@@ -67,6 +70,7 @@ class ControllerLink::State {
       *stopped_ = true;
       redial_.cancel();
       drop(attempt_);
+      drop(patient_);
       drop(guide_);
     });
   }
@@ -114,14 +118,37 @@ class ControllerLink::State {
   void attempt(std::string address, bool over_fallback) {
     attempt_address_ = std::move(address);
     attempt_over_fallback_ = over_fallback;
-    auto channel = Channel::dial(
-        loop_, credentials_, over_fallback ? *fallback_for(attempt_address_) : attempt_address_,
-        {.on_open = std::bind_front(&State::on_open, this),
-         .on_frame = std::bind_front(&State::on_frame, this),
-         .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); }},
-        small_segments_);
-    if (!channel) return on_unanswered();
-    attempt_ = *channel;
+    attempt_ = connect(Channel::kShortConnectLimit);
+    if (!attempt_) on_unanswered();
+  }
+
+  // Null if it fails at once.
+  ChannelPtr connect(Duration limit) {
+    const std::string& address =
+        attempt_over_fallback_ ? *fallback_for(attempt_address_) : attempt_address_;
+    const Channel::Handlers handlers{
+        .on_open = std::bind_front(&State::on_open, this),
+        .on_frame = std::bind_front(&State::on_frame, this),
+        .on_close = [this](auto& closed, auto& reason) { on_close(closed, reason); },
+        .on_connected = std::bind_front(&State::on_connected, this)};
+    return Channel::dial(loop_, credentials_, address, handlers, small_segments_, limit)
+        .value_or(nullptr);
+  }
+
+  void repeat_with_patience() {
+    if (patient_) return;
+    patient_ = connect(Channel::kLongConnectLimit);
+    patient_address_ = attempt_address_;
+    patient_over_fallback_ = attempt_over_fallback_;
+  }
+
+  void on_connected(const ChannelPtr& channel) {
+    if (channel != patient_) return;
+    if (attempt_ && attempt_->was_connected()) return drop(patient_);
+    drop(attempt_);
+    attempt_ = std::exchange(patient_, nullptr);
+    attempt_address_ = patient_address_;
+    attempt_over_fallback_ = patient_over_fallback_;
   }
 
   const std::string* fallback_for(const std::string& address) const {
@@ -166,6 +193,7 @@ class ControllerLink::State {
       guide_over_fallback_ = attempt_over_fallback_;
     }
     drop(attempt_);
+    drop(patient_);
     has_leader = leader.here();
     leader_address_ = leader.here() ? "" : leader.address();
     if (has_leader && keys_.has_keys()) guide_->send(keys_.SerializeAsString());
@@ -185,7 +213,10 @@ class ControllerLink::State {
     }
     if (channel == attempt_) {
       attempt_ = nullptr;
+      if (reason == Channel::kNoAnswer) repeat_with_patience();
       channel->was_connected() ? dial_after(kRefusedPause) : on_unanswered();
+    } else if (channel == patient_) {
+      patient_ = nullptr;
     } else if (channel == guide_) {
       guide_ = nullptr;
       has_leader = false;
@@ -218,6 +249,9 @@ class ControllerLink::State {
   ChannelPtr attempt_;
   std::string attempt_address_;
   bool attempt_over_fallback_ = false;
+  ChannelPtr patient_;
+  std::string patient_address_;
+  bool patient_over_fallback_ = false;
   bool small_segments_ = false;
 };
 

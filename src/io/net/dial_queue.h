@@ -29,6 +29,7 @@ class DialQueue {
   struct Waiter {
     std::string address;
     bool is_urgent;
+    Time since;
     Send send;
   };
 

@@ -11,7 +11,7 @@ struct DialRequest {
   // Asked now and then; once false, the attempt ends without an answer.
   std::function<bool()> still_wanted;
   // TCP has connected, and the TLS handshake begins.
-  std::function<void()> on_connected = [] {};
+  std::function<void(Duration round_trip)> on_connected = [](Duration) {};
   // The lane is attached to the dialling reactor, and the handler must move or close it.
   std::function<void(Result<std::shared_ptr<Lane>>)> on_done;
   bool is_urgent = true;  // it goes ahead of those that are not
@@ -19,7 +19,8 @@ struct DialRequest {
 
 // Connects and makes the TLS handshake, on `reactor`. TCP would resend a lost SYN only after a
 // second, so a fresh one goes out several times a second until one is answered. Only a few of a
-// reactor's dials make handshakes at once (dial_queue.h).
+// reactor's dials make handshakes at once (dial_queue.h). An answer is taken for up to 4 s after
+// its SYN, if need be by the next dial to that address.
 void dial_lane(Reactor& reactor, const Credentials& credentials, DialRequest request);
 
 }  // namespace ferry::net

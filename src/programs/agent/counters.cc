@@ -18,6 +18,8 @@ struct Description {
 
 constexpr std::array<Description, static_cast<size_t>(Counter::kCount)> kCounters = {{
     {"stale_frames_rejected", "Frames of older epochs that were rejected."},
+    {"stale_lanes_reset",
+     "Connections of older epochs that were ended with frames perhaps unread."},
     {"duplicate_pages_dropped", "Pages that arrived again and were not installed."},
     {"bad_frames", "Malformed, corrupt or unexpected frames, each of which cost a channel."},
     {"bad_guest_messages", "Answers from guests that made no sense."},

@@ -10,6 +10,7 @@ namespace ferry::agent {
 
 enum class Counter {
   kStaleFramesRejected,
+  kStaleLanesReset,
   kDuplicatePagesDropped,
   kBadFrames,
   kBadGuestMessages,

@@ -69,9 +69,9 @@ class Filters:
         note = f"tcp dport {LANE_PORT} tcp flags & (syn | ack) == syn add @{fresh} {{ {dialler} }}"
         return self._add(Rules([note], rules, [fresh], rank=1))
 
-    def divert_all_streams(self, targets, network, trap):
+    def divert_all_streams(self, targets, network, trap, port=LANE_PORT):
         rules = [
-            f'{match} tcp {end} {LANE_PORT} meta mark != {REINJECTED_MARK} fwd to "{trap}"'
+            f'{match} tcp {end} {port} meta mark != {REINJECTED_MARK} fwd to "{trap}"'
             for match in self._touching(targets, network)
             for end in ("sport", "dport")
         ]
