@@ -41,6 +41,11 @@ bool all_terms(std::string_view selector, auto holds) {
   return true;
 }
 
+bool holds(const Term& term, const Labelled& subject) {
+  const std::optional<std::string_view> value = subject.value_of(term.key);
+  return (term.value ? value == term.value : value.has_value()) != term.negated;
+}
+
 }  // namespace
 
 Result<> check_labels(const Labels& labels) {
@@ -90,10 +95,16 @@ Result<> check_selector(std::string_view selector) {
 }
 
 bool selects(std::string_view selector, const Labelled& subject) {
-  return all_terms(selector, [&](const Term& term) {
-    const std::optional<std::string_view> value = subject.value_of(term.key);
-    return (term.value ? value == term.value : value.has_value()) != term.negated;
-  });
+  return all_terms(selector, [&](const Term& term) { return holds(term, subject); });
+}
+
+std::optional<bool> selects_unlabelled(std::string_view selector, const Labelled& subject) {
+  const auto is_known = [](const Term& term) {
+    return term.key == "name" || term.key == "rack" || term.key == "cell";
+  };
+  const auto may_hold = [&](const Term& term) { return !is_known(term) || holds(term, subject); };
+  if (!all_terms(selector, may_hold)) return false;
+  return all_terms(selector, is_known) ? std::optional(true) : std::nullopt;
 }
 
 }  // namespace ferry::wire

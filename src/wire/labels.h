@@ -35,5 +35,7 @@ struct Labelled {
 // (the label exists) or !KEY. The empty selector matches everything.
 Result<> check_selector(std::string_view selector);
 bool selects(std::string_view selector, const Labelled& subject);
+// For a subject of which only the built-in labels are known. Nothing, if they don't decide it.
+std::optional<bool> selects_unlabelled(std::string_view selector, const Labelled& subject);
 
 }  // namespace ferry::wire

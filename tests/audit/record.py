@@ -52,6 +52,10 @@ def _read_call(line):
     return call
 
 
+def is_only_in_a_backup(vm):
+    return vm["state"] == "presumed_lost" and "only a restored backup" in vm.get("reason", "")
+
+
 class Record:
     def __init__(self, folder):
         def read(kind):
@@ -152,6 +156,14 @@ class Record:
             for loss in self.amnesia
             if loss.disk == "backup"
             for deletion in self.writes("DELETE", "vms", vm)
+        )
+
+    def has_vanished(self, call, item):
+        """Whether the guest is rightly presumed lost because only a restored backup names it."""
+        return (
+            is_only_in_a_backup(item)
+            and any(loss.disk == "backup" and loss.began < call.got for loss in self.amnesia)
+            and all(run.last < call.got for run in self.runs.get(item["id"], []))
         )
 
     def wrong_declarations(self):

@@ -7,6 +7,7 @@ import time
 
 from tests.audit.client import Client
 from tests.audit.fault_injector import FaultInjector
+from tests.audit.record import is_only_in_a_backup
 from tests.audit.users import FINAL, POPULATION, Users
 from tests.lab import system
 from tests.lab.background import BackgroundWork
@@ -130,7 +131,10 @@ class Run:
             return (
                 not open_jobs
                 and moves.get("items") == []
-                and all(vm["state"] in ("running", "lost", "failed") for vm in vms.get("items", []))
+                and all(
+                    vm["state"] in ("running", "lost", "failed") or is_only_in_a_backup(vm)
+                    for vm in vms.get("items", [])
+                )
                 and all(h["reachable"] and not h["safe_to_reboot"] for h in hosts.get("items", []))
             )
 

@@ -33,14 +33,20 @@ def check():
     in_background(lie)
     start()
     until(lambda: all_hosts_heard(fleet), "a new leader", 60)
-    time.sleep(2)
+    until(lambda: liar.reports_heeded > 3, "the leader to hear the liar", 60)
     fleet.hosts["r1h0"].power_off()
-    if not within(20, lambda: state_of(fleet, "vm") == "lost"):
+    until(lambda: fleet.get("hosts/r1h0")["state"] == "dead", "the probe", 60)
+
+    # Which of two hosts lies is for an operator to say, so the loss follows the settlement.
+    if not CONTROL:
+        if within(5, lambda: state_of(fleet, "vm") != "conflict"):
+            return f"after its host lost power, the disputed guest is {state_of(fleet, 'vm')}"
+        if "contradict" not in fleet.concerns():
+            return f"nobody is asked to look at the disputed guest: {fleet.concerns()}"
+        fleet.post("vms/vm/settle", host="r1h0")
+    if not within(20, lambda: state_of(fleet, "vm") == "lost" and events(fleet, "state=lost")):
         vm = fleet.get("vms/vm")
-        say(fleet.concerns())
-        return (
-            f"20 s after its host lost power, the guest is shown as {vm['state']} on {vm['host']}"
-        )
+        return f"20 s after its host lost power, the guest is {vm['state']} on {vm['host']}"
 
 
 main(check)

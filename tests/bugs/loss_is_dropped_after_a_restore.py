@@ -52,7 +52,11 @@ def check_split():
         )
 
     restore(fleet, lose_the_source)
-    return judge(fleet, "r1h0")
+    if fault := judge(fleet, "r1h0"):
+        return fault
+    moves = fleet.get("migrations?state=lost")["items"]
+    if not any(move.get("pages_missing") for move in moves):
+        return f"the loss is reported without its missing pages: {moves}"
 
 
 def check_at_rest():

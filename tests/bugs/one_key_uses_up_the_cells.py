@@ -13,7 +13,7 @@ from stolen_key import *
 
 def check():
     fleet = Fleet(racks=1, hosts_per_rack=2, host_link_mbit=20, flags={"max-in-flight": 256})
-    credentials.add_unlisted_host("retired")
+    credentials.certify_hosts(["retired"])
     fleet.start()
     for number in range(4):
         fleet.boot(f"vm{number}", "r0h0")
@@ -37,6 +37,8 @@ def check():
     if not within(15, lambda: at_once() == 4):
         cells = len(fleet.get("status")["cells"])
         return f"after a revocation and a restart the fleet has {cells} cells, and under a ceiling of 256 it moves {at_once()} of 4 guests at once"
+    if cells := [cell["id"] for cell in fleet.get("status")["cells"] if cell["id"] != "cell0"]:
+        return f"{len(cells)} cells exist that no hosts file has"
 
 
 main(check)

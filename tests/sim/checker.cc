@@ -238,7 +238,16 @@ void Checker::on_killed(const Guest& guest) {
 
 void Checker::on_recorded(const records::Vm& record) {
   const auto found = vms_.find(record.spec().vm());
-  if (found != vms_.end()) found->second.in_store |= record.life() == records::Vm::ALIVE;
+  if (found == vms_.end()) return;
+  found->second.in_store |= record.life() == records::Vm::ALIVE;
+  found->second.called_failed |= record.life() == records::Vm::FAILED;
+}
+
+// The host now forgets the outcome, which may have been the guest's last trace.
+void Checker::on_loss_acknowledged(const std::string& name, const fleet::Cell& leader) const {
+  if (!knows(name) || vms_.at(name).deleted || vms_.at(name).called_failed) return;
+  demand(!leader.vms({.vm = name}).empty(), "no hidden loss",
+         "the loss of {} is acknowledged, and it is not listed", name);
 }
 
 void Checker::on_rollback() {

@@ -40,6 +40,7 @@ class Checker {
   // Controllers.
   void on_recorded(const records::Vm& record);
   void on_event(const api::Event& event);
+  void on_loss_acknowledged(const std::string& vm, const fleet::Cell& leader) const;
   void on_called_safe(Node node) const;
 
   // Faults that make some later verdict legitimate.
@@ -83,7 +84,8 @@ class Checker {
     bool doomed = false;                  // a fault took an image that it needed
     bool deleted = false;
     bool called_lost = false;
-    bool in_store = false;  // the store records that it has run
+    bool called_failed = false;  // so the next creation under its name deletes it
+    bool in_store = false;       // the store records that it has run
     // A host of its images was declared dead, and was not. It may be called lost for a while.
     bool wrongly_declared = false;
     bool lied_about = false;

@@ -114,6 +114,7 @@ void Controller::step_down(std::string_view reason) {
   world_.trace("c{} steps down: {}", node, reason);
   cell_.reset();
   seen_running_.clear();
+  losses_.clear();
   lease_id_ = 0;
   links_.clear();
   world_.network.close_all(node);
@@ -166,6 +167,12 @@ void Controller::on_packet(const HostId& host, Socket& socket, const Packet& pac
 void Controller::hear(wire::Report report, Time now) {
   const Machine& host = world_.machine(report.host());
   std::erase_if(seen_running_, [&](const std::string& id) { return !cell_->vm(VmId(id)); });
+  for (const wire::Outcome& outcome : report.outcomes()) {
+    const bool had_process = outcome.has_migration() || outcome.has_spec();
+    if (outcome.result() == outcome.LOST || (outcome.result() == outcome.DIED && had_process)) {
+      losses_[{host.name, outcome.id()}] = outcome.vm();
+    }
+  }
   if (host.liars > 0) {
     const wire::Report claims = world_.liar.claims(host, *cell_, seen_running_);
     if (world_.tracing) world_.trace("      and the lies {}", claims.ShortDebugString());
@@ -233,6 +240,10 @@ void Controller::poll() {
     if (reply.has_error()) world_.trace("c{} answers: {}", node, reply.error().message());
   }
   for (auto& [host, orders] : effects.orders) {
+    for (const std::string& id : orders.acknowledged_outcomes()) {
+      const auto loss = losses_.find({host.value, id});
+      if (loss != losses_.end()) world_.checker.on_loss_acknowledged(loss->second, *cell_);
+    }
     if (links_.contains(host)) links_[host].socket->send(std::move(orders));
   }
   for (const fleet::Probe& asked : effects.probes) probe(asked);

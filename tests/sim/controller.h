@@ -66,6 +66,8 @@ class Controller {
   uint64_t highest_term_ = 0;
   std::optional<fleet::Cell> cell_;
   std::set<std::string> seen_running_;  // guests, in this term
+  std::map<std::pair<std::string, std::string>, std::string>
+      losses_;  // guests, by host and outcome
   uint64_t lease_id_ = 0;
   Time store_heard_at_;
   bool poll_due_ = false;

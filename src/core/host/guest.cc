@@ -1,6 +1,7 @@
 #include "core/host/guest.h"
 
 #include "core/host/supervisor.h"
+#include "wire/texts.h"
 
 namespace ferry::host {
 namespace {
@@ -145,6 +146,7 @@ bool Guest::end_migration(const MigrationPtr& migration) {
 // died here, when in fact it has moved away.
 void Guest::replace_tombstone(wire::Outcome tombstone) {
   tombstone_ = std::move(tombstone);
+  tombstone_.set_reason(wire::plain_text(tombstone_.reason()));
   if (!save_tombstone(tombstone_)) erase_tombstone();
 }
 

@@ -60,6 +60,15 @@ TEST_F(HostService, SafeToRebootIsLatchedUntilTheHostIsBackInService) {
   EXPECT_FALSE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostService, AnotherCellsTermIsForgotten) {
+  saved_state->set_highest_term(7);
+  start_agent();
+  EXPECT_EQ(host->report().highest_term(), 7u);
+  saved_state->set_cell("former");
+  start_agent();
+  EXPECT_EQ(host->report().highest_term(), 0u);
+}
+
 TEST_F(HostService, AnOldDiskDoesNotCloseAnOpenHostAtItsNextBoot) {
   saved_closed = true;
   start_agent();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/texts.h"
+
 namespace ferry::host {
 
 Outcomes::Outcomes(Machine& machine, const std::vector<wire::Outcome>& saved) : machine_(machine) {
@@ -9,8 +11,10 @@ Outcomes::Outcomes(Machine& machine, const std::vector<wire::Outcome>& saved) : 
 }
 
 void Outcomes::add(const wire::Outcome& outcome) {
-  unacknowledged_[outcome.id()] = outcome;
-  machine_.save_outcome(outcome);
+  wire::Outcome& kept = unacknowledged_[outcome.id()] = outcome;
+  kept.set_reason(wire::plain_text(kept.reason()));
+  if (kept.has_last_report()) wire::make_texts_plain(*kept.mutable_last_report());
+  machine_.save_outcome(kept);
 }
 
 void Outcomes::acknowledge(const std::string& id) {

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/mutex.h"
 #include "io/net/channel.h"
+#include "wire/texts.h"
 
 namespace ferry::net {
 namespace {
@@ -95,6 +96,7 @@ class ControllerLink::State {
     hello_.mutable_hello()->set_highest_term(message.report().highest_term());
     hello_.mutable_hello()->set_allocated_term_proof(
         message.mutable_report()->release_term_proof());
+    wire::make_texts_plain(message);
     newest_report_ = message.SerializeAsString();
     if (first) dial();
     if (has_leader) send_report();

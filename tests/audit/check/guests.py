@@ -7,6 +7,7 @@ import math
 from tests.audit.check.order import told
 
 RESUME_S = 10
+_STOPPING_S = 10  # for every member of the store
 _FROM_AN_OLD_STORE = ("creating", "failed", "unknown", "presumed_lost")
 
 
@@ -106,7 +107,14 @@ def a_loss_is_true(record):
             needed.append(runs[-2])
         deaths = [record.killed_at(p) for p in needed]
         excused = not runs or any(death and death < call.got for death in deaths)
-        excused |= any(c.sent < call.got for c in record.writes("DELETE", "vms", vm))
+        # A guest that is merely missing after a restore is not evidence of a loss.
+        is_merely_missing = (
+            record.deleted_since_the_backup(vm, 0, call)
+            and "no longer has the image" in item.get("reason", "")
+            and "migration" not in item
+        )
+        deletions = [] if is_merely_missing else record.writes("DELETE", "vms", vm)
+        excused |= any(c.sent < call.got for c in deletions)
         yield excused, f"{told(call)} that {vm} was lost, for no cause: {item.get('reason')}"
 
 
@@ -159,6 +167,18 @@ def honest_hosts_never_conflict(record):
             yield item["state"] != "conflict", f"{told(call)} that {vm} was in conflict"
 
 
+def _left_no_trace(record, runs, loss):
+    """Whether a leader of the lost store may have taken the word of the guest's death, or its host
+    lost that word before the next leader could."""
+    death = min(record.killed_at(run) or math.inf for run in runs)
+    if death >= loss.time + RESUME_S:
+        return False
+    return death < loss.began + _STOPPING_S or any(
+        fault.do == "power_off" and death <= fault.healed and fault.time < loss.time + RESUME_S
+        for fault in record.faults_on(*(run.host for run in runs))
+    )
+
+
 def no_guest_is_stranded(record):
     """In the end each runs, or is reported lost, or was deleted; and no image is left over."""
     last, losses = record.last("vms"), first_losses(record)
@@ -166,17 +186,14 @@ def no_guest_is_stranded(record):
     for vm, runs in record.runs.items():
         state = last.get(vm, {}).get("state")
         if state is None:
-            forgotten = any(
-                (record.killed_at(run) or math.inf) < loss.time + RESUME_S
-                for run in runs[-2:]
-                for loss in record.amnesia
-            )
+            forgotten = any(_left_no_trace(record, runs[-2:], loss) for loss in record.amnesia)
             gone = record.writes("DELETE", "vms", vm) or vm in losses or forgotten
             yield bool(
                 gone
             ) and vm not in alive, f"{vm} is not listed; it has an image: {vm in alive}"
         else:
-            yield state in ("running", "lost", "failed"), f"{vm} ends {state}"
+            vanished = record.has_vanished(record.calls[-1], last[vm]) and vm not in alive
+            yield state in ("running", "lost", "failed") or vanished, f"{vm} ends {state}"
     for replay in record.replays:
         item = last.get(replay.vm, {})
         home = item.get("state") == "running" and item["host"] == replay.host

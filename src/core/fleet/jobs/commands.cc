@@ -355,8 +355,8 @@ Reply with_vm(Model& model, const std::string& name, Action action, const auto&.
 template <typename Action>
 Reply with_host(Model& model, const std::string& name, Action action, const auto&... more) {
   const Host* host = find(model.hosts(), name);
-  return host ? action(model, *host, more...)
-              : refuse(Error::not_found, "there is no host '{}'", name);
+  return host && !host->status->retired ? action(model, *host, more...)
+                                        : refuse(Error::not_found, "there is no host '{}'", name);
 }
 
 template <typename Action>

@@ -386,6 +386,28 @@ TEST(Rolls, APatchIsCalledOffByTheVeryReportThatShowsAHang) {
   EXPECT_FALSE(rig.cell->confirm_patch(patch, rig.now));
 }
 
+// The simulator's seed 930137342, at 6a2bb694.
+TEST(Rolls, AHostThatClaimsAGuestInMidPatchIsNotOpenedByACancellation) {
+  Rig rig(1, 2, 2048, {.patch_command = true});
+  rig.reboots_safe_hosts = false;
+  rig.submit("kind: rolling hosts: 'r0h0' patch_level: 'new'");
+  ASSERT_TRUE(rig.run_until([&] { return rig.host("r0h0").state() == api::patching; }));
+  rig.run(1s);
+  rig.depose();
+  ModelHosts::Host& liar = rig.hosts["r0h0"];
+  rig.hosts.power_off(liar);
+  rig.hosts.power_on(liar);
+  liar.self.set_stays_closed(false);
+  liar.images["false"].guest.mutable_spec()->set_vm("false");
+  rig.hosts["r0h1"].cut = true;  // so that the guest has nowhere to go
+  rig.elect();
+  rig.run(3s);
+  rig.command("cancel_job: 'job'");
+  rig.finish();
+  rig.run(2s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::cordoned);
+}
+
 // The simulator's seed 915217244, at cd5ff09e.
 TEST(Rolls, APatchWaitsUntilAFailureThatIsToleratedHasBeenRecorded) {
   Rig rig(1, 3, 2048);

@@ -24,6 +24,18 @@ const wire::GuestReport* Host::image(std::string_view vm, uint64_t generation) c
   return nullptr;
 }
 
+wire::Labels Host::labels() const {
+  return {status->recorded.labels.begin(), status->recorded.labels.end()};
+}
+
+bool Host::is_selected_by(std::string_view selector) const {
+  if (selector.empty()) return true;
+  const wire::Labels own = labels();
+  const wire::Labelled subject{own, id, rack(), cell};
+  if (status->recorded.incarnation != 0) return wire::selects(selector, subject);
+  return wire::selects_unlabelled(selector, subject).value_or(false);
+}
+
 Model::Model(Leadership new_leadership, Settings chosen)
     : leadership(std::move(new_leadership)), settings(chosen), now_(leadership.start) {}
 
@@ -118,7 +130,8 @@ void Model::touch(const Migration& migration) {
 }
 
 const Host& Model::add_host(const records::Host& record) {
-  const Host& host = add(hosts_, record.name());
+  Host& host = add(hosts_, record.name());
+  host.cell = leadership.cell.value;
   host.intent.value_.record = record;
   touch(host);
   return host;

@@ -40,6 +40,7 @@ struct HostStatus {
   bool keeps_only_lost_images = false;
   bool has_guest_orders = false;  // a guest is to be created, verified or deleted there
   bool has_lied = false;
+  bool retired = false;  // silent, empty and not in the hosts file, so it is no longer shown
   bool has_disobedient_guest = false;
 
   uint64_t addressee = 0;  // the boot that orders go to; 0 while there is no connection
@@ -68,6 +69,8 @@ struct VmStatus {
     bool shut_down = false;  // it is LOST only because it powered itself off, which is no loss
     std::vector<std::string> lost_by;  // the jobs that count it as lost
     Table<uint64_t> claims;            // see VmObserved
+    bool vanished = false;  // it is LOST with no sign of a death, so it is only presumed lost
+    uint64_t store = 0;     // the id of the store whose leader last had word of it
 
     bool operator==(const Recorded&) const = default;
   };
@@ -95,7 +98,7 @@ struct VmStatus {
   bool can_be_planned() const { return is_alive() && !moving; }
   bool is_sick() const {
     return state == api::Vm::stopped || state == api::Vm::unresponsive ||
-           state == api::Vm::presumed_lost;
+           (state == api::Vm::presumed_lost && !recorded.vanished);
   }
   // Nothing more is expected of it.
   bool is_settled() const {

@@ -4,11 +4,13 @@
 #include <vector>
 
 #include "core/fleet/model/model.h"
+#include "core/fleet/observe/door.h"
 
 namespace ferry::fleet {
 
 inline bool is_sound(const wire::VmSpec& spec) {
-  return is_valid_name(spec.vm()) && is_valid_name(wire::name_of(spec));
+  return is_valid_name(spec.vm()) && is_valid_name(wire::name_of(spec)) &&
+         spec.ByteSizeLong() <= kLongestSpec;
 }
 
 // The only writer of what is observed. It reads no status and draws no conclusion: it notes what it
@@ -81,7 +83,8 @@ class Observer {
   void note_departure(const Migration& migration);
   void note_arrival(const Migration& migration, bool is_whole);
   void absorb(const Host& host, const wire::MigrationReport& report);
-  void note_last_trace(const Host& host, const wire::Outcome& outcome);
+  void note_last_trace(const Host& host, const wire::Outcome& outcome, bool is_first);
+  void revive(const Host& host, const wire::MigrationReport& side);
   void absorb_end(const Host& host, const wire::Outcome& outcome);
   void note_figures(const Migration& migration, const wire::MigrationReport& report);
 

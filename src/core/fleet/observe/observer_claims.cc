@@ -58,10 +58,12 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
     model_.touch(*migration);
   }
 
-  for (const int index : list_images(host, before, is_first)) absorb_image(host, index);
+  const std::vector<int> changed = list_images(host, before, is_first);
+  for (const wire::MigrationReport& side : report.migrations()) revive(host, side);
+  for (const int index : changed) absorb_image(host, index);
   for (const wire::MigrationReport& side : report.migrations()) absorb(host, side);
   for (const Outcome& outcome : report.outcomes()) {
-    if (is_first) note_last_trace(host, outcome);
+    note_last_trace(host, outcome, is_first);
     absorb(host, outcome);
   }
 
@@ -141,6 +143,7 @@ const Vm* Observer::introduce(const Host& host, const wire::VmSpec& spec) {
 }
 
 void Observer::forget(const Vm& vm) {
+  for (const Migration* move : *vm.migrations) observed(*move).outlived_its_guest = true;
   for (const Copy& copy : observed(vm).copies) {
     observed(*copy.host).images[copy.index] = nullptr;
     model_.touch(*copy.host);

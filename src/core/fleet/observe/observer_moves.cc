@@ -10,7 +10,8 @@ constexpr Duration kSampleTime = 200ms;
 
 bool is_sound_side(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
   return is_valid_name(spec.id()) && is_sound(spec.vm()) && is_valid_name(spec.source()) &&
-         is_valid_name(spec.destination()) && spec.source() != spec.destination() &&
+         is_valid_name(spec.destination()) && (spec.job().empty() || is_valid_name(spec.job())) &&
+         spec.ByteSizeLong() <= kLongestSpec && spec.source() != spec.destination() &&
          (role == wire::SOURCE ? spec.source() : spec.destination()) == host.id;
 }
 
@@ -103,18 +104,50 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   note_figures(*migration, report);
 }
 
-// If the store has forgotten both a host and a guest, an outcome in that host's first report may be
-// the last trace of a loss. Any other of an unknown move is an old disk's, from long ago.
-void Observer::note_last_trace(const Host& host, const Outcome& outcome) {
+// Every outcome is acknowledged, so one that tells of a loss must put its guest on record first,
+// however much the store has forgotten. Any other may be the last trace of a loss too, but only if
+// it is in the first report of a forgotten host. Otherwise it is an old disk's, from long ago.
+void Observer::note_last_trace(const Host& host, const Outcome& outcome, bool is_first) {
+  const bool is_loss = outcome.result() == Outcome::LOST || outcome.result() == Outcome::DIED;
+  if (!is_loss && (!is_first || observed(host).in_store)) return;
   const wire::MigrationSpec& spec = outcome.migration();
-  const std::string& id = spec.vm().vm();
-  if (observed(host).in_store || model_.vms().contains(id) || model_.deletions->contains(id) ||
-      find_migration(host, spec.id()) || !is_sound_side(spec, outcome.role(), host) ||
-      !introduce(host, spec.vm())) {
+  const bool was_moving = outcome.has_migration();
+  const wire::VmSpec& guest = was_moving ? spec.vm() : outcome.spec();
+  const bool is_sound_trace =
+      was_moving
+          ? is_sound_side(spec, outcome.role(), host) && !find_migration(host, spec.id())
+          : outcome.result() == Outcome::DIED && is_sound(guest) && guest.vm() == outcome.vm();
+  if (!is_sound_trace || model_.deletions->contains(guest.vm())) return;
+  if (const Vm* known = find(model_.vms(), guest.vm())) {
+    // Its orphan is on record, but only the move says which pages were lost.
+    const bool is_its_end =
+        outcome.result() == Outcome::LOST && was_moving && observed(*known).place.host == &host &&
+        observed(*known).copy_on(&host, outcome.generation()) && !observed(*known).is_tracked;
+    if (const Migration* move = is_its_end ? adopt(host, spec) : nullptr) note_departure(*move);
     return;
   }
-  note_departure(add_migration(spec, /*has_guest=*/true));
-  observed(host).may_have.insert(id);
+  const Vm* vm = introduce(host, guest);
+  if (vm == nullptr) return;
+  if (was_moving) {
+    note_departure(add_migration(spec, /*has_guest=*/true));
+  } else {
+    note_started(*vm, {&host, observed(host).incarnation, outcome.generation()});
+  }
+  observed(host).may_have.insert(guest.vm());
+}
+
+// A guest that was deleted as lost is listed again if it still runs, and so gets its move back.
+void Observer::revive(const Host& host, const wire::MigrationReport& side) {
+  const Migration* move = find_migration(host, side.spec().id());
+  if (move == nullptr || *move->vm != nullptr || !observed(*move).outlived_its_guest ||
+      !is_sound_side(side.spec(), side.role(), host) || !is_same_move(move->spec, side.spec())) {
+    return;
+  }
+  const Vm* vm = find(model_.vms(), move->spec.vm().vm());
+  if (vm == nullptr) return;
+  observed(*move).outlived_its_guest = false;
+  model_.attach(*move, vm);
+  model_.touch(*vm);
 }
 
 void Observer::absorb_end(const Host& host, const Outcome& outcome) {

@@ -20,8 +20,8 @@ struct Outage {
 // A host that has failed its patch has a concern of its own, until an operator skips it.
 bool is_silent(const Host& host) {
   const HostStatus& status = *host.status;
-  return status.state == api::unreachable && (status.missed || status.declared_dead) &&
-         !(status.out_for_failure && host.vms->empty());
+  return status.state == api::unreachable && !status.retired &&
+         (status.missed || status.declared_dead) && !(status.out_for_failure && host.vms->empty());
 }
 
 std::map<std::string, Outage> outages_by_rack(const Model& model) {
@@ -111,6 +111,7 @@ void write_counts(const std::map<State, uint32_t>& counts,
 }
 
 void add_concerns(const Host& host, api::CellStatus& status) {
+  if (host.status->retired) return;
   if (host.is_on_fallback()) add_concern(status, api::Concern::hosts_on_fallback, host.id);
   if (host.status->has_lied) add_concern(status, api::Concern::false_report, host.id);
   if (host.status->state == api::quarantined)

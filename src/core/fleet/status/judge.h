@@ -56,6 +56,8 @@ class Judge {
   bool is_accounted_for(const Vm& vm) const;
   static const Host* overdue_host(const Vm& vm, const Verdict& verdict);
   static bool has_answered(const Place& place);
+  static bool is_only_in_backup(const Vm& vm);
+  static bool has_vanished(const Vm& vm);
   static bool may_run(const Vm& vm, const Verdict& verdict);
   Facts facts_of(const Vm& vm, const Verdict& verdict) const;
   void judge_end(const Migration& migration, const Vm& vm, MigrationStatus& status) const;

@@ -41,6 +41,9 @@ HostStatus Judge::status_of(const Host& host) const {
                   seen.silence == Silence::kNone &&
                   (*host.heard_at >= heard->unsteady_until || model_.cell->isolated);
   status.has_lied = !seen.refused.empty();
+  const auto* dead = std::get_if<RememberedDead>(&seen.liveness);
+  status.retired = !seen.listed && !status.reachable && host.vms->empty() &&
+                   host.migrations->empty() && report.guests().empty() && !(dead && dead->is_named);
   status.addressee = seen.connected ? seen.claimed_incarnation : 0;
   status.as_of = seen.as_of;
 
@@ -137,7 +140,8 @@ std::string Judge::explain(const Host& host) const {
     return "it failed in a roll: " + record.patch_failure();
   }
   if (state == api::unreachable) {
-    return fmt::format("silent for {:.0f} s", to_seconds(model_.silence(host)));
+    return fmt::format("silent for {:.0f} s{}", to_seconds(model_.silence(host)),
+                       status.recorded.incarnation == 0 ? ", and its guests are not known" : "");
   }
   if (state == api::quarantined) {
     return "it came back after being called dead; look, then uncordon it";

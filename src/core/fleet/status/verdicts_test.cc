@@ -319,6 +319,149 @@ TEST_F(VerdictsWithoutProbe, AGuestThatWasDeletedAsLostIsListedAgainIfItStillRun
   EXPECT_EQ(source.images.size(), 1u);
 }
 
+// The simulator's seed 930107562, at 6a2bb694.
+TEST_F(VerdictsWithoutProbe, AGuestThatWasDeletedAsLostInMidMoveIsNotContestedIfItLives) {
+  rig.hosts.pages_per_step = 1024;
+  move_until(Guest::SPLIT);
+  source.cut = destination.cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  rig.command("declare_dead { host: 'r0h1' }");
+  rig.command("delete_vm: 'vm'");
+  rig.run(1s);
+  source.images.at("vm").guest.set_state(Guest::RUNNING);  // as just before its handover
+  source.cut = false;
+  ASSERT_TRUE(rig.run_until([&] { return !rig.cell->vms().empty(); }, 5s));
+  source.images.at("vm").guest.set_state(Guest::FROZEN);
+  destination.cut = false;
+  rig.run(60s);
+  EXPECT_EQ(std::ranges::count(rig.events, "conflict", &api::Event::state), 0);
+}
+
+// The backup is older than the guest, though it has the guest's hosts.
+class Restored : public Verdicts {
+ protected:
+  void restore(const Store& backup) {
+    rig.store = backup;
+    ++rig.store_id;
+    rig.events.clear();
+    rig.elect();
+  }
+  void restore_without_guests() {
+    std::erase_if(rig.store, [](const auto& entry) { return !entry.first.starts_with("host/"); });
+    restore(rig.store);
+  }
+  bool is_told(const std::string& state) const {
+    return std::ranges::any_of(rig.events, [&](const api::Event& event) {
+      return event.kind() == "vm" && event.state() == state;
+    });
+  }
+};
+
+TEST_F(Restored, ADeathAtRestIsAnnounced) {
+  rig.depose();
+  rig.hosts.kill_guest(source, "vm");
+  restore_without_guests();
+  EXPECT_TRUE(becomes(api::Vm::lost));
+  rig.run(1s);
+  EXPECT_TRUE(is_told("lost"));
+}
+
+TEST_F(Restored, ADeathInMidMoveIsAnnounced) {
+  move_until(Guest::SPLIT);
+  rig.depose();
+  rig.hosts.kill_guest(destination, "vm");
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  restore_without_guests();
+  EXPECT_TRUE(becomes(api::Vm::lost));
+  EXPECT_EQ(rig.cell->migrations({.states = {"lost"}}).size(), 1u);
+}
+
+TEST_F(Restored, ADeletedGuestIsOnlyPresumedLostAndHoldsNothingUp) {
+  const Store backup = rig.store;
+  rig.command("delete_vm: 'vm'");
+  rig.run(2s);
+  restore(backup);
+  EXPECT_TRUE(becomes(api::Vm::presumed_lost));
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::presumed_lost);
+  EXPECT_TRUE(is_told("presumed_lost") && !is_told("lost"));
+  rig.command("delete_vm: 'vm'");
+  EXPECT_TRUE(rig.run_until([&] { return rig.cell->vms().empty(); }, 5s));
+}
+
+TEST_F(Restored, AGuestWhoseHostHasRebootedIsLost) {
+  rig.depose();
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  restore(rig.store);
+  EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(Verdicts, ASilentHostIsShownWithItsRecordedGuestsAndLabels) {
+  source.self.add_labels("disk=ssd");
+  rig.run(1s);
+  source.cut = true;
+  rig.elect();
+  rig.submit("hosts: 'all' selector: 'disk=ssd'");
+  EXPECT_EQ(rig.host("r0h0").vms(), 1u);
+  EXPECT_EQ(rig.host("r0h0").used_mib(), 1024u);
+  EXPECT_EQ(rig.job().hosts().total(), 1u);
+}
+
+TEST_F(VerdictsWithoutProbe, AnEmptyHostThatIsNoLongerListedIsNeitherAwaitedNorShown) {
+  rig.hosts_file.pop_back();
+  rig.hosts.power_off(rig.hosts["r0h2"]);
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  rig.elect();
+  EXPECT_TRUE(becomes(api::Vm::lost, 5s));
+  EXPECT_EQ(rig.cell->hosts().size(), 2u);
+  EXPECT_EQ(rig.cell->status().hosts().at("total"), 2u);
+  rig.submit("hosts: 'all'");
+  EXPECT_EQ(rig.job().hosts().total(), 2u);
+}
+
+TEST_F(Verdicts, ACancelDoesNotReopenAHostThatThisLeaderHasNotHeard) {
+  rig.submit("hosts: 'r0h0'", "first");
+  rig.finish("first");
+  rig.run(1s);
+  ASSERT_TRUE(rig.host("r0h0").safe_to_reboot());
+  source.cut = true;
+  rig.elect();
+  rig.submit("hosts: 'r0h0'");
+  rig.command("cancel_job: 'job'");
+  rig.finish();
+  source.cut = false;
+  rig.run(5s);
+  EXPECT_TRUE(rig.host("r0h0").safe_to_reboot());
+}
+
+TEST_F(Verdicts, ANameThatIsAnotherGuestsIdMeansBoth) {
+  const std::string uid = rig.vm("vm").uid();
+  Guest& image = destination.images["false"].guest = source.images.at("vm").guest;
+  image.mutable_spec()->set_vm("false");
+  image.mutable_spec()->set_name(uid);
+  rig.run(1s);
+  EXPECT_EQ(rig.cell->vms({.vm = uid}).size(), 2u);
+}
+
+TEST_F(Verdicts, OnlyTheSameRequestToCreateIsARepeat) {
+  const auto create = [&](const std::string& more) {
+    return rig.command("create_vm { id: 'vm' memory_mib: 1024 " + more + " }").has_vm();
+  };
+  rig.elect();
+  EXPECT_TRUE(create("host: 'r0h0'"));
+  EXPECT_FALSE(create("host: 'r0h1'"));
+  EXPECT_FALSE(create("host: 'r0h0' workload: '{}'"));
+}
+
 TEST(Deletions, OnlyTheLatestAreRemembered) {
   Rig rig(1, 1, 2048, {.deletions_kept = 2});
   std::vector<std::string> keys;

@@ -69,6 +69,19 @@ void count_guests(const Model& model, const Job& job, api::Job::Vms& counts) {
   }));
 }
 
+// Not heard is not empty. Without its report, a host has the guests that the records give it.
+void count_recorded_guests(const Host& host, api::Host& view) {
+  Members<Vm> guests = *host.vms;
+  for (const Migration* move : *host.migrations) guests.set(**move->vm, true);
+  uint64_t pages = 0;
+  for (const Vm* vm : guests) {
+    if (vm->status->is_settled()) continue;
+    view.set_vms(view.vms() + 1);
+    pages += vm->spec->pages();
+  }
+  view.set_used_mib(to_mib(pages));
+}
+
 // While most of a cell's guests wait, it is quicker to walk the index of names than to sort them.
 std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
   std::vector<const Vm*> guests;
@@ -152,7 +165,7 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_patched(job && job->is(api::JobRequest::rolling) && host.phase() == Phase::DONE);
   view.set_patch_level(host.report->patch_level());
   view.set_hypervisor(describe(host.report->hypervisor()));
-  *view.mutable_labels() = host.report->labels();
+  *view.mutable_labels() = host.labels();
   view.set_incarnation(status.recorded.incarnation);
   view.set_address(host.report->address());
   view.set_fallback_address(host.report->fallback_address());
@@ -160,6 +173,7 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_memory_mib(to_mib(status.recorded.memory_pages));
   view.set_used_mib(to_mib(status.used_pages));
   view.set_vms(host.report->guests_size());
+  if (host.report->host().empty() && !status.powered_off) count_recorded_guests(host, view);
   view.set_migrations_out(std::ranges::count(*host.migrations, &host, &Migration::source));
   view.set_migrations_in(host.migrations->size() - view.migrations_out());
   view.set_reason(Judge(model).explain(host));

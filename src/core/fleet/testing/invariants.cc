@@ -55,7 +55,7 @@ void check_hosts(const Model& model) {
     FERRY_CHECK(!status.job || status.job->status->hosts.find(id) == &host);
     FERRY_CHECK(!status.safe_to_reboot || !status.takes_guests);
     guests += host.vms->size();
-    ++counts[*status.state];
+    if (!status.retired) ++counts[*status.state];
   }
   check_counts(model.totals->hosts, counts);
   FERRY_CHECK(guests == model.vms().size());

@@ -50,6 +50,8 @@ Outcome& ModelHosts::conclude(Host& host, const Image& image, Outcome::Result re
     *outcome.mutable_migration() = side->spec();
     outcome.set_role(side->role());
     *outcome.mutable_last_report() = *side;
+  } else if (result == Outcome::DIED) {
+    *outcome.mutable_spec() = image.guest.spec();
   }
   return outcome;
 }

@@ -20,6 +20,11 @@ Row host_row(const Json& host) {
           text(host, "patch_level")};
 }
 
+// A silent host may have more than is on record.
+std::string guests_text(const Json& host) {
+  return counted(number(host, "vms"), "guest") + (flag(host, "reachable") ? "" : " on record");
+}
+
 // The host must be reachable. Otherwise it may have rebooted and taken guests since it last said
 // that it was safe.
 bool is_safe_to_reboot(const Json& host) {
@@ -123,12 +128,12 @@ Exit check_safe_to_reboot(Client& client, const Json& given) {
   }
   const std::string state = text(host, "state");
   const bool is_undrained = state == "in_service" || state == "cordoned";
-  client.print(host,
-               fmt::format("{} is NOT safe to reboot: {}, with {} and {}.{}\n", id, state,
-                           counted(number(host, "vms"), "guest"),
-                           counted(number(host, "migrations_in") + number(host, "migrations_out"),
-                                   "migration"),
-                           is_undrained ? " Run 'ferry evacuate " + id + "'." : ""));
+  client.print(
+      host,
+      fmt::format(
+          "{} is NOT safe to reboot: {}, with {} and {}.{}\n", id, state, guests_text(host),
+          counted(number(host, "migrations_in") + number(host, "migrations_out"), "migration"),
+          is_undrained ? " Run 'ferry evacuate " + id + "'." : ""));
   return Exit::kNotYet;
 }
 
@@ -138,7 +143,7 @@ Exit declare_dead(Client& client, const Json& given) {
   const std::string warning = fmt::format(
       "{} is {}, with {}. Declaring it dead loses, for good, every guest that depends on its "
       "memory.",
-      id, text(host, "state"), counted(number(host, "vms"), "guest"));
+      id, text(host, "state"), guests_text(host));
   if (!flag(given, "yes")) confirm(warning, id);
   // Name the boot that the operator looked at, so that a retry can't declare a later boot dead.
   boost::json::object body;

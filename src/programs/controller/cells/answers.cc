@@ -61,10 +61,20 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
       known.insert(name);
       named = true;
     }
-    const bool selected =
-        wire::selects(request.selector(), {host.labels(), host.id(), host.rack(), host.cell()}) &&
-        (request.selector().empty() || !host.address().empty());
-    answer.set_named_hosts(answer.named_hosts() + (named && selected));
+    if (!named) continue;
+    const wire::Labelled subject{host.labels(), host.id(), host.rack(), host.cell()};
+    const std::optional<bool> selected =
+        host.incarnation() != 0 ? wire::selects(request.selector(), subject)
+                                : wire::selects_unlabelled(request.selector(), subject);
+    // A job that left such a host out would end as if it had done all that was asked.
+    if (!selected && host.state() != api::dead && answer.jobs().empty()) {
+      answer.mutable_error()->set_code(api::Reply::Error::conflict);
+      answer.mutable_error()->set_message(host.id() +
+                                          " has never been heard, so its labels are not known. "
+                                          "Wait for it, declare it dead, or add name!=" +
+                                          host.id() + " to the selector");
+    }
+    answer.set_named_hosts(answer.named_hosts() + selected.value_or(false));
   }
   answer.mutable_known_names()->Add(known.begin(), known.end());
 }

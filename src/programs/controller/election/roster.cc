@@ -50,6 +50,15 @@ void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   }
 }
 
+void Roster::drop_unlisted_cells() {
+  std::erase_if(cells_, [&](const auto& cell) {
+    return std::ranges::none_of(members_, [&](const auto& member) {
+      return member.second.is_alive() &&
+             member.second.heartbeat.highest_terms().contains(cell.first.value);
+    });
+  });
+}
+
 const Roster::Member* Roster::holder(const Cell& entry) const {
   const auto found = members_.find(entry.record.controller());
   if (found == members_.end()) return nullptr;

@@ -35,6 +35,8 @@ class Roster {
   };
 
   void observe(const std::vector<store::Entry>& entries, Time now);
+  // A cell exists only while a live controller's hosts file has it, whatever the store remembers.
+  void drop_unlisted_cells();
 
   const std::map<std::string, Member>& members() const { return members_; }
   const std::map<CellId, Cell>& cells() const { return cells_; }

@@ -16,6 +16,11 @@ namespace ferry::controller {
 struct HostsFile {
   std::map<CellId, std::vector<fleet::ListedHost>> cells;
   std::map<std::string, CellId> homes;  // by host
+
+  bool is_elsewhere(const std::string& host, const CellId& cell) const {
+    const auto home = homes.find(host);
+    return home != homes.end() && home->second != cell;
+  }
 };
 Result<HostsFile> read_hosts(const std::filesystem::path& file);
 

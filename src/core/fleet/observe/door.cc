@@ -1,0 +1,108 @@
+#include "core/fleet/observe/door.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/ids.h"
+#include "wire/labels.h"
+#include "wire/texts.h"
+
+namespace ferry::fleet {
+namespace {
+
+constexpr int kLongestList = 4096;  // of moves, outcomes or offers
+constexpr int kMostImages = 16384;
+// The leader compares each of a host's images with each of its moves.
+constexpr int64_t kMostPairs = int64_t{kLongestList} * kLongestList;
+constexpr size_t kMostImagesOfAGuest = 64;
+constexpr int kMostProofs = 64;
+constexpr int kMostRangeNumbers = 2 * 1024;
+constexpr size_t kLongestPageMap = 128;
+constexpr size_t kLongestLiveDomain = kMiB;
+
+Result<> check_images(const wire::Report& report) {
+  std::map<std::string_view, std::set<uint64_t>> generations;
+  for (const wire::GuestReport& image : report.guests()) {
+    std::set<uint64_t>& own = generations[image.spec().vm()];
+    if (!own.insert(image.generation()).second || own.size() > kMostImagesOfAGuest) {
+      return fail("it lists one guest again and again");
+    }
+    if (image.proofs_size() > kMostProofs ||
+        image.condition().domain().size() > kLongestLiveDomain) {
+      return fail("it says too much of one guest");
+    }
+  }
+  return {};
+}
+
+void shorten(wire::MigrationReport& side) {
+  if (side.page_map().size() > kLongestPageMap) side.clear_page_map();
+}
+
+template <typename Number>
+void shorten(google::protobuf::RepeatedField<Number>& ranges) {
+  ranges.Truncate(std::min(ranges.size(), kMostRangeNumbers));
+}
+
+void mend(wire::VmSpec& spec) {
+  if (spec.ByteSizeLong() > kLongestSpec) {
+    spec.clear_labels();
+    if (spec.has_machine()) spec.mutable_machine()->clear_needs();
+    spec.DiscardUnknownFields();
+  }
+  wire::make_texts_plain(spec);
+}
+
+}  // namespace
+
+Result<> admit_report(wire::Report& report) {
+  if (!is_valid_name(report.rack())) return fail("its rack has no valid name");
+  if (auto labels = wire::check_labels(report.labels()); !labels) return labels;
+  const int moves = std::max(report.migrations_size(), report.orphans_size());
+  if (report.guests_size() > kMostImages || int64_t{report.guests_size()} * moves > kMostPairs ||
+      std::max(moves, report.hypervisor().offers_size()) > kLongestList) {
+    return fail("it lists more than a host can have");
+  }
+  auto& outcomes = *report.mutable_outcomes();
+  if (outcomes.size() > kLongestList)
+    outcomes.DeleteSubrange(kLongestList, outcomes.size() - kLongestList);
+  for (wire::Outcome& outcome : outcomes) {
+    shorten(*outcome.mutable_missing_ranges());
+    if (outcome.has_last_report()) shorten(*outcome.mutable_last_report());
+  }
+  for (wire::MigrationReport& side : *report.mutable_migrations()) shorten(side);
+  report.clear_term_proof();
+  report.clear_counters();
+  wire::make_texts_plain(report);
+  return check_images(report);
+}
+
+bool mend_record(records::Record& record) {
+  if (record.has_job()) return false;
+  const std::string before = record.SerializeAsString();
+  if (record.has_host()) {
+    records::Host& host = *record.mutable_host();
+    if (!is_valid_name(host.rack())) host.clear_rack();
+    for (std::string* text : {host.mutable_address(), host.mutable_level(),
+                              host.mutable_patch_level(), host.mutable_hardware()}) {
+      *text = wire::plain_text(*text);
+    }
+  } else if (record.has_vm()) {
+    mend(*record.mutable_vm()->mutable_spec());
+    record.mutable_vm()->set_reason(wire::plain_text(record.vm().reason()));
+  } else if (record.has_migration()) {
+    records::Migration& move = *record.mutable_migration();
+    mend(*move.mutable_spec()->mutable_vm());
+    if (!is_valid_name(move.spec().job())) move.mutable_spec()->clear_job();
+    if (move.spec().ByteSizeLong() > kLongestSpec) move.DiscardUnknownFields();
+    shorten(*move.mutable_view()->mutable_missing_ranges());
+    if (std::cmp_greater(move.view().page_map_size(), kLongestPageMap))
+      move.mutable_view()->clear_page_map();
+    wire::make_texts_plain(move);
+  }
+  return record.SerializeAsString() != before;
+}
+
+}  // namespace ferry::fleet
