@@ -10,13 +10,10 @@ so its names and figures may be out of date; [performance.md](../docs/performanc
 4. [paths](paths.md): one mechanism for a hung stream, a black hole and a dead switch.
 5. [rate-controller](rate-controller.md): how fast to send, when a guest's faults share a queue with its bulk.
 6. [hybrid-mode](hybrid-mode.md): copying memory first, without a longer blackout or a weaker promise.
-4. [libvirt](libvirt.md): how a stock libvirt domain is moved, and why libvirt's own post-copy would not do.
-5. [congestion](congestion.md): how fast to send, when a guest's faults share a queue with its bulk.
-6. [hybrid-by-default](hybrid-by-default.md): why copying memory first became the default, and what it costs a guest.
 7. [what-lost-means](what-lost-means.md): when a guest may be called lost, if every memory of it can be wiped.
 8. [one-health-rule](one-health-rule.md): how bad firmware got through a roll, and what stops it.
 9. [simulator](simulator.md): what it took to find bugs that show once in a million runs.
-10. [bugs-found](bugs-found.md): every bug, grouped by cause, with what each group taught.
+10. [bugs](bugs/README.md): one file for each bug since 0.2, with those that are still open.
 
 The tables below list every entry. Their last column says where to find the options that lost: *argued* means that they were weighed on paper and never built.
 
@@ -106,5 +103,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
 | [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
 | [fresh-debian](fresh-debian.md) | 0.2 on a bare Debian 12 with two cores, and its package under systemd |
-| [bugs-found](bugs-found.md) | every bug, by cause: how it was found, its fix and its test |
+| [drafts-of-0.3](drafts-of-0.3.md) | the commits that documents name, but that are not in this history |
+| [bugs](bugs/README.md) | one file for each bug that was found in 0.2 or since: fixed or open |
+| [bugs-found](bugs-found.md) | earlier bugs, by cause: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |

@@ -147,3 +147,18 @@ def test_every_check_is_shown_to_bite():
 @pytest.mark.parametrize("name, tamper", TAMPERINGS)
 def test_a_tampered_record_is_caught(audited, name, tamper):
     assert audited.catches(name, tamper)
+
+
+@pytest.mark.parametrize(
+    "cut_off, elected, heard, since",
+    [("c0", 0, False, 49), ("c1", 0, False, 52), ("c0", 50, False, 52), ("c0", 0, True, 52)],
+    ids=["the leader", "another controller", "a new term", "heard in between"],
+)
+def test_only_its_own_leaders_cut_begins_a_hosts_silence(cut_off, elected, heard, since):
+    record = SimpleNamespace(
+        drills=[SimpleNamespace(cells={"h": "cell"})],
+        faults=[SimpleNamespace(do="cut", targets=[cut_off], time=49, healed=51)],
+        election_before=lambda _, when: (elected if elected < when else 0, "c0"),
+    )
+    hosts = {"h": [(SimpleNamespace(got=51.5), {"reachable": heard})]}
+    assert drills._unheard_since(record, SimpleNamespace(time=52), "h", hosts) == since

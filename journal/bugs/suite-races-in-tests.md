@@ -1,0 +1,18 @@
+# suite-races-in-tests: several tests could fail, or miss a fault, by their own timing
+
+**Fixed.** The faults were the tests'.
+
+**How it showed.** The first two rows were seen at `1594943`, under load. The others were found by reading.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `a_hung_stream_delivers_its_frames_late` (9 runs of 430) | a detour over small segments left stale frames of its own, before the hang's | it waits for a frame of the hung epoch, and the counter must rise after the hang has ended |
+| the audit's ceilings and budgets, in hybrid mode (5 tamperings of 7 missed) | a move counted as in flight only from its handover | it counts from the start of its pre-copy |
+| `an_ordinary_resume_costs_at_most_4_kib` | it looked for a pause only from after the cut had landed | it looks from before |
+| `a_policys_mode_overrides_the_jobs` | it read the agents' logs without waiting for them | it waits for both moves' last lines |
+| two tests of disobedient guests | they had to act within a pre-copy of 1.3 s | the pre-copy is held half way until they have |
+| tests that poll for the state `postcopy` | in hybrid mode it may last less than one poll | the rigs set post-copy for a test that names no mode |
+
+**Test.** [Counts](../test-time.md#counts-under-load) has the first one's runs.
+
+**Cost.** None.
