@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.lab.linux import image
+
 HERE = Path(__file__).parent
 PATIENCE_S = 600
 FAULT_IS_THERE = 1
@@ -44,6 +46,8 @@ def run(line, mode):
 def test_bug(line, mode, case):
     if case.get("long") and os.environ.get("FERRY_SKIP_LONG"):
         pytest.skip("too long for a small machine; ./dev test all runs it")
+    if case.get("linux") and (reason := image.missing_rights()):
+        pytest.skip(reason)
     done = run(line, mode)
     print(done.stderr, done.stdout, sep="\n")
     # Python also exits with 1 if an import fails, but then prints nothing to standard output.
