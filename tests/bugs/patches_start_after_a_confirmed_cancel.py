@@ -1,7 +1,7 @@
 """Patch commands start after their roll was cancelled, if more than 1,000 were due on one controller.
 
 A patch is confirmed, and then waits in a queue for as long as the runs ahead of it take. Nothing looks at it again: not a
-cancel, a halt, nor the end of the term. By default a roll of 6,000 hosts has over 1,300 down at once.
+cancel, a halt, nor the end of the term. A wide roll of 6,000 hosts may have over 1,000 down at once.
 
 Breaks: docs/guides/runbook.md:22 (a halted job "starts no more moves or patches"), and :18-19 (cancel "ends the job").
 Cause: cells/cell_leader.cc:243 confirms the patch before services/host_command.cc:62 queues it.
@@ -20,7 +20,8 @@ def check():
     plane, api = hollow_cell(
         "c", hosts, 0, "--patch-command", f"echo $1 >>{runs}; : <{gate}; exit 1 #"
     )
-    job = api.insist("POST", "/v1/jobs", {"kind": "rolling", "hosts": ["all"], "canary_hosts": 0})
+    roll = {"kind": "rolling", "hosts": ["all"], "canary_hosts": 0, "max_hosts_down": hosts}
+    job = api.insist("POST", "/v1/jobs", roll)
     started = lambda: len(runs.read_text().split())
     until(lambda: started() == min(hosts, 1000), "the patches to start", 120)
     time.sleep(3)

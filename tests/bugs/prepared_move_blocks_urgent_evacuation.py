@@ -23,8 +23,9 @@ def check():
         fleet.boot(f"vm{number}", "r0h0", 64)
     roll = fleet.post("jobs", kind="rolling", hosts=["r0h0"], canary_hosts=0)["id"]
     moves = lambda: fleet.get("migrations?active=true")["items"]
+    first = "postcopy" if MODE == "postcopy" else "preparing"  # a pre-copy is shown so too
     until(
-        lambda: held and sorted(move["state"] for move in moves()) == ["postcopy", "preparing"],
+        lambda: held and sorted(move["state"] for move in moves()) == [first, "preparing"],
         "a move, and one behind it",
     )
     time.sleep(1)

@@ -2,6 +2,7 @@
 
 The canary is cut off while it is being emptied, and is wrongly declared dead. The roll picks another. When the first returns and is
 uncordoned, as the runbook says, it is still marked as a canary. With `calm` as an argument there is no fault, and only one host is patched.
+With `retried` the loss of its guest fails the host, which is skipped, and retried once it is back.
 
 Breaks rolls.md:14 (firmware that kills guests "costs at most the guests of one host").
 Cause: appoint_canaries in guard.cc stops counting a canary that takes no part, but does not clear its mark.
@@ -29,21 +30,26 @@ def check():
             patch_level="new",
             bandwidth_mbit=40,
             mode="hybrid",
+            max_failed_hosts=0 if "retried" in sys.argv else -1,
         )["id"]
     )
-    first = until(lambda: fleet.get(path)["canary"].get("hosts"), "a canary")[0]
+    first = until(lambda: fleet.get("hosts?state=draining")["items"], "a canary")[0]["id"]
     if "calm" not in sys.argv:
         cut = fleet.fault("cut", first)
         until(
             lambda: fleet.call("POST", f"/v1/hosts/{first}/declare-dead")[0] == 200,
             "the declaration",
         )
-        until(lambda: fleet.get(path).get("halted"), "the halt")
-        fleet.post(path + "/resume")
+        if "retried" in sys.argv:
+            until(lambda: fleet.get(path).get("halted"), "the halt")
+            fleet.post(f"hosts/{first}/skip")
+            fleet.post(path + "/resume")
         until(ASKED.exists, "the next canary's patch", 60)
         cut.end()
         until(lambda: fleet.get(f"hosts/{first}")["state"] == "quarantined", "its return")
         fleet.post(f"hosts/{first}/uncordon")
+        if "retried" in sys.argv:
+            fleet.post(f"hosts/{first}/retry")
     if within(30, lambda: ASKED.exists() and len(set(ASKED.read_text().split())) > 1):
         return f"with one canary, and no patch yet ended, the roll is patching {ASKED.read_text().split()}"
 

@@ -1,7 +1,8 @@
 """A cell forgets its part of a job that is still running elsewhere, once it has had 200 later jobs.
 
-A roll's part in cell0 ends with a failed host, and its part in cell1 goes on. After 200 small jobs in cell0 the roll no longer shows that failure, and
-tells the operator to submit it again with the same key. That patches cell0's hosts a second time.
+An evacuation's part in cell0 ends, and its part in cell1 goes on. After 200 small jobs in cell0 the job no longer shows that part, and
+tells the operator to submit it again with the same key. That empties cell0's host a second time, though it is back in service.
+(It was first seen with a roll, whose parts now end together.)
 
 Breaks: docs/reference/openapi.yaml:206 ("The same key and body give the same job again"; no document names this limit), and rolls.md:22.
 Cause: core/fleet/reconciler.cc:387-394 goes by the cell's own part; api/submit_job.cc:53 takes a missing part for one that never arrived.
@@ -10,34 +11,33 @@ CONTROL=1 runs 20 small jobs.
 
 from fleet import *
 
+LATER = {"id": "later", "host": "r0h0", "memory_mib": 2, "workload": {"pattern": "idle"}}
+
 
 def check():
-    runs = sandbox.ROOT / "runs"
-    patch = shell_script(
-        "patch.sh", f"echo $1 >>{runs}\ncase $1 in r0h0) exit 1;; r1*) sleep 600;; esac"
-    )
-    fleet = Fleet(racks_per_cell=1, flags={"patch-command": patch})
+    fleet = Fleet(racks_per_cell=1, hosts_per_rack=3)
     fleet.start()
-    roll = {"kind": "rolling", "hosts": ["all"], "canary_hosts": 0, "max_failed_patches": 1}
-    job = until(lambda: fleet.call("POST", "/v1/jobs", roll, "weekend")[1].get("id"), "the roll")
-    until(
-        lambda: (now := fleet.get(f"jobs/{job}"))["hosts"]["done"] == 1 and now.get("failures"),
-        "cell0's part",
-    )
+    fleet.boot("quick", "r0h0", 2)
+    fleet.boot("slow", "r1h0", 256)
+    request = {"kind": "evacuate", "hosts": ["r0h0", "r1h0"], "bandwidth_mbit": 8}
+    request["destination_selector"] = "name!=r0h2"
+    job = until(lambda: fleet.call("POST", "/v1/jobs", request, "weekend")[1].get("id"), "the job")
+    until(lambda: fleet.get(f"jobs/{job}")["hosts"]["done"] == 1, "cell0's part")
+    until(lambda: fleet.call("POST", "/v1/hosts/r0h0/uncordon")[0] == 200, "r0h0 to reopen")
+    until(lambda: fleet.call("POST", "/v1/vms", LATER)[0] == 201, "a guest on r0h0")
 
     for _ in range(20 if os.environ.get("CONTROL") else 200):
-        body = {"kind": "evacuate", "hosts": ["r0h1"]}
+        body = {"kind": "evacuate", "hosts": ["r0h2"]}
         until(lambda: fleet.call("POST", "/v1/jobs", body)[0] == 201, "a small job")
-    fleet.must("GET", "/v1/jobs")
     time.sleep(1)
     shown = fleet.get(f"jobs/{job}")
-    fleet.call("POST", "/v1/jobs", roll, "weekend")
-    time.sleep(5)
-    patches = runs.read_text().split().count("r0h1")
-    if not shown.get("failures") or patches > 1:
+    assert shown["state"] == "running", shown
+    fleet.call("POST", "/v1/jobs", request, "weekend")
+    again = within(5, lambda: fleet.get("hosts/r0h0")["state"] != "in_service")
+    if shown["hosts"]["total"] != 2 or again:
         return (
-            f"the roll shows {shown['hosts']['total']} of its 4 hosts, {len(shown.get('failures', []))} failures, and '{shown.get('reason')}'; "
-            f"after that, r0h1 has been patched {patches} times"
+            f"the job shows {shown['hosts']['total']} of its 2 hosts, and '{shown.get('reason')}'; "
+            f"after that, r0h0 is {fleet.get('hosts/r0h0')['state']}"
         )
 
 

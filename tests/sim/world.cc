@@ -115,7 +115,13 @@ void World::demand_last_job() {
   const bool emptied =
       std::ranges::none_of(host.guests, [](const auto& entry) { return entry.second->running(); });
   const bool possible = mix.roomy && std::ranges::count_if(machines, &Machine::powered) > 1;
-  demand(emptied == (job.state() == api::Job::completed) && (emptied || !possible),
+  // A reboot would destroy the image that it keeps of a lost guest.
+  const auto is_kept = [](const wire::GuestReport& image) {
+    return image.state() == image.KEPT || image.state() == image.ORPHANED;
+  };
+  const bool is_done =
+      emptied && std::ranges::none_of(host.agent->host().report().guests(), is_kept);
+  demand(is_done == (job.state() == api::Job::completed) && (emptied || !possible),
          "nothing stranded", "the last job is {}, and {} is{} empty",
          api::Job::State_Name(job.state()), host.name, emptied ? "" : " not");
 }

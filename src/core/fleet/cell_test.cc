@@ -31,7 +31,12 @@ class Storm {
     rig_.run(10s);
     resubmit();
     const api::Job job = rig_.finish();
-    EXPECT_EQ(job.state(), job.vms().lost() > 0 ? api::Job::failed : api::Job::completed)
+    // A guest that an earlier job lost may have left its image on one of this job's hosts.
+    const bool keeps_an_image = std::ranges::any_of(keepers_, [&](const std::string& host) {
+      return job.reason().find(host + " keeps the image") != std::string::npos;
+    });
+    EXPECT_EQ(job.state(),
+              job.vms().lost() > 0 || keeps_an_image ? api::Job::failed : api::Job::completed)
         << job.DebugString();
     EXPECT_EQ(job.vms().waiting() + job.vms().sick() + job.failures_size(), 0) << job.DebugString();
     rig_.run(70s);
@@ -53,6 +58,13 @@ class Storm {
       const api::Event& event = rig_.events[checked_events_];
       if (event.kind() != "vm" || event.state() != "lost") continue;
       EXPECT_FALSE(rig_.hosts.survives(event.vm())) << event.message();
+    }
+    for (const auto& [name, host] : rig_.hosts.hosts) {
+      for (const auto& [vm, image] : host.images) {
+        if (image.guest.state() > wire::GuestReport::RUNNING && !rig_.hosts.survives(vm)) {
+          keepers_.insert(name);
+        }
+      }
     }
     for (const auto& [vm, count] : rig_.hosts.creations) {
       ASSERT_EQ(count, 1) << vm;
@@ -97,6 +109,7 @@ class Storm {
   const std::string request_;
   std::vector<std::string> names_;
   std::vector<ModelHosts::Host*> switched_off_;
+  std::set<std::string> keepers_;  // the hosts that have had the image of a lost guest
   Store backup_;
   size_t checked_events_ = 0;
 };

@@ -18,7 +18,7 @@ struct Leadership {
   CellId cell;
   Term term;
   Time start;
-  double start_unix_s = 0;           // only for showing times
+  double start_unix_s = 0;           // the date then; Cell::set_date() corrects it
   std::function<uint64_t()> random;  // for ids and tickets, so unpredictable outside a simulation
   uint64_t store = 0;                // the store's id, which a restore from a backup changes
 };
@@ -60,6 +60,7 @@ struct Settings {
   size_t ended_migrations_kept = 5000;
   size_t deletions_kept = 5000;
   size_t ended_jobs_kept = 200;
+  Duration time_to_read_job = 15min;  // an ended job is kept for this long, however many there are
 
   std::function<void(const Model&)> check;  // runs after every input: for tests and the simulator
 };

@@ -3,10 +3,16 @@
 import collections
 import math
 import operator
+import re
 
 from tests.lab.check.figures import peak, peak_weight
 
 _NOTICE_HARM_S = 5  # an agent takes 3 s to call a guest unresponsive
+# Only a death or a loss can have brought these about. _hosts() checks that one did.
+_LEFT_UNDONE = (
+    "(is dead|is quarantined|keeps the image of a lost guest), and was not patched"
+    "|, and is not known to be empty"
+)
 
 
 def breaches(history, figures):
@@ -27,9 +33,10 @@ def _programs(history):
 
 
 def did_its_work(job):
-    """Faults may lose guests, and their job must then fail. It may fail for nothing else."""
+    """Faults may lose guests, or leave a host that can't be emptied or patched, and the job must
+    then fail. It may fail for nothing else."""
     guests = job.get("vms", {})
-    if not guests.get("lost"):
+    if not guests.get("lost") and not re.search(_LEFT_UNDONE, job.get("reason", "")):
         return job.get("state") == "completed"
     hosts_failed = any(not failure["skipped"] for failure in job.get("failures", []))
     return job["state"] == "failed" and not (guests["waiting"] or guests["sick"] or hosts_failed)

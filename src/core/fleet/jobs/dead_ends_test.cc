@@ -46,7 +46,8 @@ TEST_F(DeadEnds, ASourceThatForgetsThatItMayHandOverIsToldAgain) {
 
 TEST_F(DeadEnds, AMoveEndsWithAGuestThatTheStoreCallsNew) {
   lose_under_a_new_leader(records::Vm::CREATING);
-  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(rig.job().reason(), "vm is lost");
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
 }
 
@@ -63,12 +64,15 @@ TEST_F(DeadEnds, AKeptImageShowsThatAGuestWhichTheStoreCallsNewWasLost) {
   rig.run(10s);
   rig.submit("hosts: 'r0h0'", "drain");
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
-  EXPECT_EQ(rig.finish("drain").state(), api::Job::completed);
+  EXPECT_EQ(rig.finish("drain").state(), api::Job::failed);
+  EXPECT_EQ(rig.job("drain").reason(),
+            "r0h0 keeps the image of a lost guest, and is not known to be empty");
 }
 
 TEST_F(DeadEnds, AMoveEndsWithAGuestThatIsBeingDeleted) {
   lose_under_a_new_leader(records::Vm::DELETING);
-  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(rig.job().reason(), "vm was deleted before it had moved");
   EXPECT_TRUE(rig.cell->vms().empty());
 }
 

@@ -122,7 +122,7 @@ class Survey {
     }
     for (const auto& [id, host] : model.hosts()) add_host(host, proposed);
     for (Index index = 0; index < jobs.size(); ++index) {
-      if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index);
+      if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index, jobs[index] == proposed);
     }
     layout.guests.reserve(scope == Scope::kWaves ? model.vms().size() : 0);
     for (Index index = 0; index < hosts.size(); ++index) {
@@ -263,9 +263,20 @@ class Survey {
     layout.guests.push_back(std::move(guest));
   }
 
-  void add_migrant(Index job) {
+  // Whether the job of the guest's host is to move it, rather than the job for that one guest.
+  bool gives_way(Index job, const Vm& vm) const {
+    const Layout::Host& host = layout.hosts[vm.host().index_in_plan];
+    if (host.stage == HostStage::kSettled || layout.jobs[host.job].paused) return false;
+    if (layout.jobs[job].paused) return true;
+    if (host.stage != HostStage::kEmptying) return false;
+    const Host* chosen = find(model_.hosts(), jobs[job]->request().destination());
+    return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent) ||
+           (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen)));
+  }
+
+  void add_migrant(Index job, bool is_proposed) {
     for (const Vm* vm : waiting_guests(model_, *jobs[job])) {
-      if (!migrants_.insert(vm).second) continue;
+      if ((!is_proposed && gives_way(job, *vm)) || !migrants_.insert(vm).second) continue;
       add_guest(*vm, vm->host().index_in_plan, job);
       if (const Host* chosen = find(model_.hosts(), jobs[job]->request().destination())) {
         layout.guests.back().destination = chosen->index_in_plan;
@@ -369,10 +380,53 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
     const uint64_t word = model.leadership.random();
     intent.ticket.append(reinterpret_cast<const char*>(&word), sizeof word);
   }
+  intent.planned_under = vm.treatment->digest();
   intent.awaits_approval = model.settings.before_move_command;
   if (intent.awaits_approval) model.outbox.approvals.emplace_back(spec.id());
   intent.released = !parked && !intent.awaits_approval;
   intent.source_ordered_at = model.ask(source);
+}
+
+// The rules hold until the handover, and may have changed since the move was planned. Returns why
+// they now stop it; empty if they don't. One that has copied nothing is simply planned again.
+std::string why_against_rules(const Migration& migration) {
+  const Treatment& treatment = *(*migration.vm)->treatment;
+  if (std::string why = treatment.why_forbidden(); !why.empty()) return why;
+  const wire::Report& destination = *migration.destination->report;
+  if (!destination.host().empty() &&
+      !wire::selects(treatment.policy.hosts(), labelled(destination))) {
+    return "the policy " + treatment.policy.name() + " does not let it go to that host";
+  }
+  const MigrationIntent& intent = *migration.intent;
+  const bool is_outdated =
+      intent.ours() && !intent.released && intent.planned_under != treatment.digest();
+  return is_outdated ? "the rules for its guest changed while it waited" : "";
+}
+
+// A move of a job that is held waits for as long as the hold lasts. A prepared one holds room and
+// a place under every ceiling and budget, and a pre-copy holds its guest.
+bool blocks_a_rescue(const Model& model, const Migration& migration, bool any_rescue) {
+  const Job* job = model.job_of(migration);
+  if (!any_rescue || (job && job->may_start_moves())) return false;
+  if (job && is_parked(migration)) return true;
+  const Job* rescue = migration.source->status->job;
+  return rescue && rescue != job && rescue->request().urgent() && rescue->may_start_moves() &&
+         is_suspect(model, *migration.destination);
+}
+
+void withdraw_unwanted_moves(Model& model) {
+  const bool any_rescue = std::ranges::any_of(model.jobs(), [](const auto& entry) {
+    return entry.second.request().urgent() && entry.second.may_start_moves();
+  });
+  for (const Migration* migration : model.totals->in_flight) {
+    if (migration->status->committed || migration->status->one_sided) continue;
+    if (std::string why = why_against_rules(*migration); !why.empty()) {
+      withdraw_migration(model, *migration, std::move(why));
+    } else if (blocks_a_rescue(model, *migration, any_rescue)) {
+      withdraw_migration(model, *migration, "it waited in the way of an urgent job");
+    }
+  }
+  reconcile(model);
 }
 
 void release(Model& model, const Migration& migration) {
@@ -381,11 +435,7 @@ void release(Model& model, const Migration& migration) {
   if (intent.awaits_approval) return;
   // One adopted from another leader goes on only if both of its sides are there.
   if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
-  // The rules may have changed while it waited.
-  if (std::string why = (*migration.vm)->treatment->why_forbidden();
-      !why.empty() && !migration.status->committed) {
-    return withdraw_migration(model, migration, std::move(why));
-  }
+  if (!intent.abort_reason.empty() && !migration.status->committed) return;
   // If that leader never released it, it may have called it aborted, and the store have forgotten.
   if (!intent.ours() && !sides.source->released() && !migration.status->committed &&
       sides.figures.bytes_done() == 0) {
@@ -409,6 +459,7 @@ void dispatch(Model& model, Scope scope) {
   }
   const Places granted = model.budget_claims.take_grants();
   if (!any_job && model.totals->in_flight.empty()) return;
+  withdraw_unwanted_moves(model);
 
   Survey survey(model, scope);
   if (model.settings.budgets_span_cells) survey.limit_budgets(granted);

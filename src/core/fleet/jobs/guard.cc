@@ -26,6 +26,8 @@ uint32_t less(uint32_t a, uint32_t b) { return a - std::min(a, b); }
 
 bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
 
+bool has_had_its_turn(const api::Job& part) { return is_through(part) || part.turn_has_passed(); }
+
 bool has_news(const Model& model, const Job& job) {
   return job.record->view().cells_size() < 2 ||
          (job.watch.news_at && model.now() - *job.watch.news_at < kNewsLasts);
@@ -56,7 +58,7 @@ struct Tally {
   uint32_t emptying = 0;
   uint32_t unproven = 0;
   uint32_t proven = 0;
-  uint32_t spotless = 0;  // of those, the ones on which no guest had a mishap
+  uint32_t spotless = 0;  // of those, the ones that had no mishap
   bool has_carried_guests = false;
   Canary::State state = Canary::patching;  // of those that are unproven
 };
@@ -76,7 +78,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     tally.unproven += is_unproven(*host);
     const bool is_proven = host->phase() == Phase::DONE && host->trial() >= Trial::PROVEN;
     tally.proven += is_proven;
-    tally.spotless += is_proven && !host->intent->record.had_mishap();
+    const records::Host& record = host->intent->record;
+    tally.spotless += is_proven && !record.had_mishap() && !record.fell_silent_alone();
     tally.has_carried_guests |= host->phase() == Phase::DONE && host->trial() == Trial::PROVEN;
     if (host->is_soaking())
       tally.state = host->watch.soaking_since ? Canary::soaking : Canary::loading;
@@ -93,7 +96,7 @@ bool is_tried_in_other_cell(const Model& model, const Job& job, const std::strin
     is_earlier &= cell != model.leadership.cell.value;
     const api::Job* part = find(job.watch.other_parts, cell);
     if (part == nullptr && is_earlier) return true;
-    if (part == nullptr || is_through(*part)) continue;
+    if (part == nullptr || has_had_its_turn(*part)) continue;
     const bool has_turn =
         is_earlier || (part->canary().state() != Canary::waiting && part->after_cell().empty());
     if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;
@@ -172,10 +175,29 @@ void take_turn(Model& model, const Job& job) {
   if (cell.empty()) return;
   for (size_t left = job.watch.other_parts.size(); left > 0 && !cell.empty(); --left) {
     const api::Job* part = find(job.watch.other_parts, cell);
-    if (part == nullptr || !is_through(*part)) return;
+    if (part == nullptr || !has_had_its_turn(*part)) return;
     cell = part->after_cell();
   }
   if (cell.empty()) model.edit(job).mutable_view()->clear_after_cell();
+}
+
+// A cell has work again if a host is retried after its turn. Its share is another's by then, so it
+// waits until no other cell is at work, and they must have heard that it waits. Of two that wait,
+// the earlier goes first.
+void take_another_turn(Model& model, const Job& job) {
+  const api::Job& view = job.record->view();
+  std::optional<Time>& since = job.watch.asks_for_turn_since;
+  if (!view.turn_has_passed() || view.part_is_through()) return since.reset();
+  if (!since) since = model.now();
+  if (!has_news(model, job) || job.watch.news_at < *since + kNewsTakes) return;
+  bool is_later = false;
+  for (const std::string& cell : view.cells()) {
+    is_later |= cell == model.leadership.cell.value;
+    const api::Job* part = find(job.watch.other_parts, cell);
+    if (part && !is_through(*part) && !(is_later && part->turn_has_passed())) return;
+  }
+  model.edit(job).mutable_view()->clear_turn_has_passed();
+  since.reset();
 }
 
 // Waiting for a window, a patch, a soak or another cell counts as progress, since each of those
@@ -215,7 +237,12 @@ bool is_last_resort(const Model& model, const Host& host) {
     return true;
   }
   if (host.trial() == Trial::UNPATCHED) return false;
-  if (host.status->job) return host.trial() == Trial::SOAKING;
+  if (const Job* job = host.status->job) {
+    // One that proves nothing, such as a canary that was replaced, waits for its kind's canary.
+    return host.trial() == Trial::SOAKING ||
+           (host.trial() == Trial::WATCHED &&
+            std::ranges::count(job->record->view().canary().trying(), hardware_of(host)) > 0);
+  }
   const Job* ended = find(model.jobs(), host.intent->record.job());
   return ended && !ended->record->view().held().empty();
 }
@@ -257,7 +284,13 @@ uint64_t abilities_of(const Host& host) {
 
 void guard(Model& model, const Job& job) {
   take_turn(model, job);
+  take_another_turn(model, job);
   job.watch.too_early = model.unix_time() < job.request().not_before();
+  // Whatever halts one part stops all, though it may say nothing against the patch.
+  job.watch.halted_in.clear();
+  for (const auto& [cell, part] : job.watch.other_parts) {
+    if (part.halted()) job.watch.halted_in = cell;
+  }
   if (job.is(api::JobRequest::rolling)) {
     hold(model, job, examine_hosts(model, job));
     allow_hosts(model, job);

@@ -315,6 +315,121 @@ TEST(Jobs, ARollOfAFullFleetSaysThatNothingFits) {
   EXPECT_EQ(rig.job().waiting_size(), 4);
 }
 
+TEST(Jobs, AnEvacuationWaitsForASilentHostThatIsInAnotherJobsMove) {
+  for (const std::string host : {"r0h0", "r1h0"}) {
+    Rig rig(2, 2, 4096);
+    rig.create("vm", "r0h0", 2048);
+    rig.submit("kind: migrate vm: 'vm' destination: 'r1h0'", "move");
+    rig.await("vm", wire::GuestReport::SPLIT);
+    rig.hosts[host].cut = true;
+    rig.submit("hosts: '" + host + "'");
+    rig.run(90s);
+    EXPECT_EQ(rig.job().state(), api::Job::running);
+    EXPECT_THAT(rig.job().reason(), HasSubstr("it waits for " + host));
+    rig.hosts[host].cut = false;
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_NE(rig.vm("vm").host(), host);
+    EXPECT_TRUE(rig.hosts[host].images.empty());
+  }
+}
+
+TEST(Jobs, AnEvacuationOfAHostThatWasNeverHeardDoesNotComplete) {
+  Rig rig(1, 2, 4096);
+  rig.create("vm", "r0h0", 512);
+  rig.hosts["r0h0"].cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.submit("hosts: 'r0h0'");
+  rig.run(310s);
+  EXPECT_EQ(rig.job().state(), api::Job::failed);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("is not known to be empty"));
+}
+
+TEST(Jobs, ARollThatLeavesAHostUnpatchedDoesNotComplete) {
+  Rig rig(1, 3, 4096);
+  rig.hosts["r0h2"].cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h2' }");
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new'");
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("r0h2 is dead, and was not patched"));
+}
+
+TEST(Jobs, AMoveThatIsBookedForLaterGivesWayToAnEvacuationAndSaysSo) {
+  Rig rig(1, 3, 4096);
+  rig.create("vm", "r0h0", 512);
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2' not_before: 1e9", "later");
+  const std::string evacuation = "hosts: 'r0h0' destination_selector: 'name=r0h1' ";
+  EXPECT_EQ(rig.submit(evacuation + "dry_run: true").plan().moves_size(), 1);
+  rig.submit(evacuation);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.finish("later").state(), api::Job::failed);
+  EXPECT_EQ(rig.job("later").reason(), "another job moved vm to r0h1");
+}
+
+TEST(Jobs, AMoveOfAGuestThatWasDeletedMeanwhileDoesNotComplete) {
+  Rig rig(1, 2, 4096);
+  rig.create("vm", "r0h0", 512);
+  rig.submit("kind: migrate vm: 'vm' not_before: 1e9");
+  rig.command("delete_vm: 'vm'");
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+}
+
+TEST(Jobs, OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead) {
+  Rig rig(1, 2, 4096, {.ended_jobs_kept = 1, .time_to_read_job = 60s});
+  const auto is_kept = [&](const char* id) { return rig.cell->job(JobId(id)).has_value(); };
+  const auto hear = [&](const std::string& other) {
+    rig.command("job_news { job: 'wide' parts { key: 'cell' value { ended_at: 1 } } " + other +
+                "}");
+    rig.run(61s);
+  };
+  rig.submit("hosts: 'r0h1' not_before: 1e9 kind: rolling", "unfinished");
+  rig.command("submit_job { id: 'wide' cells: 'cell' cells: 'other' request { hosts: 'r0h0' } }");
+  rig.finish("wide");
+  for (const char* id : {"first", "second"}) rig.submit("hosts: 'r0h0'", id), rig.finish(id);
+  rig.run(50s);
+  EXPECT_TRUE(is_kept("first"));
+  hear("");
+  EXPECT_FALSE(is_kept("first"));
+  hear("parts { key: 'other' value {} }");
+  EXPECT_TRUE(is_kept("wide"));
+  hear("parts { key: 'other' value { ended_at: 1 } }");
+  rig.submit("hosts: 'r0h0'", "last");
+  rig.run(1s);
+  EXPECT_FALSE(is_kept("wide"));
+  EXPECT_TRUE(is_kept("last"));
+}
+
+TEST(Jobs, APreparedMoveIsNotLetGoUnderALowerCeiling) {
+  Rig rig(2, 2, 8192);
+  rig.hosts.pages_per_step = 1024;
+  for (const char* host : {"r0h0", "r0h1"}) {
+    for (const char* letter : {"a", "b"}) rig.create(std::string(host) + letter, host, 1024);
+  }
+  rig.submit("hosts: 'r0'");
+  rig.run(3s);
+  const auto count = [&](const char* state) {
+    return rig.cell->migrations({.states = {state}}).size();
+  };
+  ASSERT_EQ(count("postcopy") + count("preparing"), 4U);
+  rig.command("change_job { job: 'job' change { max_in_flight: 1 } max_in_flight: 1 }");
+  ASSERT_TRUE(rig.run_until([&] { return completed_moves(rig) == 2; }));
+  rig.after_step = [&] { ASSERT_LE(count("postcopy"), 1U); };
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Jobs, AWindowGoesByTheDateAsItIsNow) {
+  Rig rig(1, 2, 4096);
+  rig.create("vm", "r0h0", 512);
+  rig.cell->set_date(100, rig.now);
+  rig.submit("hosts: 'r0h0' not_before: 500");
+  rig.run(30s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+  rig.cell->set_date(500, rig.now);
+  rig.run(30s);
+  EXPECT_EQ(rig.job().state(), api::Job::completed);
+}
+
 TEST(Vms, AreCreatedVerifiedAndDeleted) {
   Rig rig(1, 1, 1024);
   rig.create("vm", "", 1024);

@@ -830,6 +830,65 @@ TEST(Rolls, APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll) {
   EXPECT_EQ(flashed_hosts(rig), 2U);
 }
 
+TEST(Rolls, APatchThatFreezesEachHostOnceHaltsTheRollButASwitchsRebootDoesNot) {
+  for (const bool whole_rack : {false, true}) {
+    Rig rig(2, 4, 2048);
+    populate(rig, 1);
+    rig.submit(kRoll + "canary_hosts: 1 soak_s: 30");
+    std::set<std::string> frozen;
+    rig.run_until(
+        [&] {
+          for (auto& [name, host] : rig.hosts.hosts) {
+            if (!rig.host(name).patched() || !frozen.insert(name).second) continue;
+            const auto cut = [&](bool is_cut) {
+              for (auto& [id, one] : rig.hosts.hosts) {
+                if (&one == &host || (whole_rack && one.self.rack() == host.self.rack()))
+                  one.cut = is_cut;
+              }
+            };
+            cut(true), rig.run(6s), cut(false), rig.run(1s);
+          }
+          return rig.job().state() != api::Job::running;
+        },
+        1000s);
+    EXPECT_EQ(rig.job().halted(), !whole_rack);
+    EXPECT_EQ(patched_hosts(rig), whole_rack ? 8U : 2U);
+  }
+}
+
+TEST(Rolls, AHostThatIsRetriedAfterItsCellsTurnWaitsUntilTheOthersAreThrough) {
+  Rig rig(1, 2, 2048);
+  rig.hosts["r0h1"].cut = true;
+  rig.command("submit_job { id: 'job' cells: 'cell' cells: 'other' takes_turns: true request { " +
+              kRoll + "max_hosts_down: 1 } }");
+  const auto hear_for = [&](Duration duration, const std::string& part) {
+    for (const Time end = rig.now + duration; rig.now < end;) hear(rig, part);
+  };
+  rig.command("skip_host: 'r0h1'");
+  hear_for(30s, "after_cell: 'cell'");
+  ASSERT_TRUE(rig.job().part_is_through());
+  rig.hosts["r0h1"].cut = false;
+  rig.command("retry_host: 'r0h1'");
+  hear_for(30s, "");
+  rig.elect();
+  hear_for(30s, "");
+  EXPECT_EQ(flashed_hosts(rig), 1U);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("waits until the others are through"));
+  hear_for(30s, "part_is_through: true");
+  EXPECT_EQ(patched_hosts(rig), 2U);
+  EXPECT_EQ(rig.job().state(), api::Job::completed);
+}
+
+TEST(Rolls, OneThatHasHaltedInAnotherCellStartsNothing) {
+  Rig rig(1, 3, 2048);
+  populate(rig, 1);
+  rig.command("submit_job { id: 'job' cells: 'cell' cells: 'other' request { " + kRoll + "} }");
+  for (int times = 0; times < 100; ++times) hear(rig, "state: paused halted: true");
+  EXPECT_TRUE(rig.cell->migrations().empty());
+  for (int times = 0; times < 400; ++times) hear(rig, "");
+  EXPECT_EQ(patched_hosts(rig), 3U);
+}
+
 TEST(Rolls, AJobThatGetsNowhereSaysSo) {
   Rig rig(1, 2, 2048, {.stuck_job = 20s});
   rig.create("vm", "r0h0", 512);
@@ -912,6 +971,22 @@ TEST(Rules, ABudgetHoldsAcrossCells) {
   }
   for (const Claimant& cell : cells) EXPECT_EQ(cell.rig.job().state(), api::Job::completed);
   EXPECT_EQ(most, 2U);
+}
+
+TEST(Rules, ACellThatMayNotKnowAllOfItsMovesSaysSo) {
+  Rig rig(2, 2, 4096);
+  rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = true;
+  const auto is_unsure = [&] { return rig.run(5s), rig.cell->held_budgets().incomplete(); };
+  rig.elect();
+  EXPECT_FALSE(is_unsure());
+  for (auto& [key, record] : rig.store) record.mutable_host()->set_heard_in_store(7);
+  rig.elect();
+  EXPECT_TRUE(is_unsure());
+  rig.store.clear();
+  rig.elect();
+  EXPECT_TRUE(is_unsure());
+  rig.hosts["r0h0"].cut = false;
+  EXPECT_FALSE(is_unsure());
 }
 
 TEST(Rules, TheDryRunRespectsPolicies) {

@@ -46,6 +46,7 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
   if (!view.has_first_request()) *view.mutable_first_request() = view.request();
   const api::JobChange& change = command.change();
   api::JobRequest& request = *view.mutable_request();
+  const api::JobRequest before = request;
   if (change.has_max_in_flight()) {
     request.set_max_in_flight(change.max_in_flight());
     record.set_max_in_flight(command.max_in_flight());
@@ -53,6 +54,10 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
   if (change.has_max_hosts_down()) {
     request.set_max_hosts_down(change.max_hosts_down());
     record.set_max_hosts_down(command.max_hosts_down());
+  }
+  if (command.takes_turns()) {
+    record.set_takes_turns(true);
+    view.set_turn_has_passed(true);
   }
   if (change.has_max_per_host()) request.set_max_per_host(change.max_per_host());
   if (change.has_max_per_rack()) request.set_max_per_rack(change.max_per_rack());
@@ -62,7 +67,15 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
   if (change.has_max_failed_hosts()) request.set_max_failed_hosts(change.max_failed_hosts());
   if (change.has_not_before()) request.set_not_before(change.not_before());
   if (change.has_not_after()) request.set_not_after(change.not_after());
+  // A move that was prepared under a higher ceiling must not be let go under this one.
+  const auto is_lower = [](uint32_t now, uint32_t was) { return now > 0 && below(now, was); };
+  const bool is_tighter = is_lower(request.max_in_flight(), before.max_in_flight()) ||
+                          is_lower(request.max_per_host(), before.max_per_host()) ||
+                          is_lower(request.max_per_rack(), before.max_per_rack());
   for (const Migration* migration : model.totals->in_flight) {
+    if (is_tighter && model.job_of(*migration) == &job && is_parked(*migration)) {
+      withdraw_migration(model, *migration, "its job's ceiling was lowered");
+    }
     model.recheck_orders(*migration->destination);
   }
   return show(model, job);
@@ -138,6 +151,20 @@ Reply abort_move(Model& model, const std::string& id) {
 }
 
 Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews& news) {
+  if (!job.active()) {
+    // A cell without a part may yet be sent one, unless the job was cancelled or it has forgotten.
+    std::vector<api::Job> parts;
+    for (const auto& [cell, part] : news.parts()) parts.push_back(part);
+    const bool is_over =
+        std::ranges::all_of(parts, [](const api::Job& part) { return part.ended_at() > 0; }) &&
+        (std::ssize(news.parts()) >= job.record->view().cells_size() ||
+         job.state() == api::Job::cancelled ||
+         std::ranges::any_of(parts, &api::Job::whole_has_ended));
+    if (is_over && !job.record->view().whole_has_ended()) {
+      model.edit(job).mutable_view()->set_whole_has_ended(true);
+    }
+    return {};
+  }
   job.watch.other_parts = {news.parts().begin(), news.parts().end()};
   job.watch.other_parts.erase(model.leadership.cell.value);
   job.watch.other_rolls_doubt = news.other_rolls_doubt();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/check.h"
 
 namespace ferry::fleet {
@@ -42,6 +44,13 @@ Model::Model(Leadership new_leadership, Settings chosen)
 void Model::advance_to(Time now) {
   if (now - now_ > settings.own_stall) frozen_ += now - now_;
   now_ = std::max(now_, now);
+}
+
+// A small difference is only the time between the readings of the two clocks.
+void Model::set_date(double unix_s) {
+  constexpr double kSmallestStepS = 0.1;
+  const double step_s = unix_s - unix_time();
+  if (std::abs(step_s) >= kSmallestStepS) start_unix_s_ += step_s;
 }
 
 // Ids sort by age, and the random part keeps an emptied store from using one again.

@@ -71,6 +71,13 @@ std::string Treatment::why_forbidden() const {
   return closed == groups.end() ? "" : "the budget " + closed->name + " lets no guest move";
 }
 
+std::string Treatment::digest() const {
+  std::string all = policy.SerializeAsString();
+  for (const Group& group : groups)
+    all += " " + group.name + "=" + std::to_string(group.max_moving);
+  return all;
+}
+
 std::optional<wire::Mode> Treatment::mode(const api::JobRequest& request) const {
   if (!policy.has_mode() && !request.has_mode()) return std::nullopt;
   const api::Mode mode = policy.has_mode() ? policy.mode() : request.mode();

@@ -34,6 +34,8 @@ struct Treatment {
 
   // Why the guest may not be moved at all; empty if it may.
   std::string why_forbidden() const;
+  // Differs between two treatments if anything that they say does.
+  std::string digest() const;
   // The mode that the policy or the job names, if either does.
   std::optional<wire::Mode> mode(const api::JobRequest& request) const;
   uint32_t bandwidth_mbit(const api::JobRequest& request) const;

@@ -130,7 +130,7 @@ struct MigrationStatus {
 struct JobStatus {
   std::optional<api::Job::State> state;  // none until its submission is announced
   Members<Host> hosts;                   // these are kept only while it is unfinished
-  Members<Vm> moved;                     // the live guests that it has moved
+  Members<Vm> moved;                     // the guests that it has moved, and not lost
   uint32_t hosts_done = 0;
   uint32_t waiting_guests = 0;
   uint64_t waiting_pages = 0;

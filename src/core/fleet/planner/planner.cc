@@ -36,7 +36,11 @@ class Planner {
         exposed_(layout.racks.size()),
         feeder_(layout.hosts.size(), kNone),
         queues_(layout.hosts.size()),
-        backlog_(layout.hosts.size()) {}
+        backlog_(layout.hosts.size()) {
+    if (std::ranges::any_of(layout.jobs, &Layout::Job::urgent)) {
+      rescue_room_.emplace(layout, /*for_rescue=*/true);
+    }
+  }
 
   Moves plan() && {
     count_flows();
@@ -179,6 +183,7 @@ class Planner {
       links.add(source, destination, guest.job);
       count(source, destination, guest.job);
       room_.place(guest, destination);
+      if (rescue_room_) rescue_room_->place(guest, destination);
       for (const Index budget : guest.budgets) --budgets_[budget];
       backlog_[source] -= guest.pages;
       queue.erase(entry);
@@ -285,7 +290,10 @@ class Planner {
         continue;
       }
       const Room::Harm harm = room_.harm(guest, index);
-      if (harm == Room::Harm::kToLarger && guest.destination == kNone) {
+      // An urgent job takes the room that is kept for other jobs, but only if it finds no other.
+      const bool is_held = (layout_.jobs[guest.job].urgent ? rescue_room_->harm(guest, index)
+                                                           : harm) == Room::Harm::kToLarger;
+      if (is_held && guest.destination == kNone) {
         note(Wait::kRoomHeld);
         continue;
       }
@@ -320,6 +328,7 @@ class Planner {
   const Layout& layout_;
   std::vector<uint32_t> budgets_ = layout_.budgets;
   Room room_;
+  std::optional<Room> rescue_room_;  // if any job is urgent
   Links running_;
   Links parked_;  // one more set of flows may be prepared behind those that run
 

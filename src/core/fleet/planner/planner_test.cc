@@ -94,6 +94,21 @@ TEST_F(Planner, KeepsTheOnlyHoleForTheLargeGuest) {
   EXPECT_NE(starts().at(0).destination, hole);
 }
 
+TEST_F(Planner, KeepsNoHoleForAGuestThatMayNotGoThere) {
+  source(0, {1, 4});
+  host(0, 4);
+  layout.guests[1].unfit_kinds = {0};
+  EXPECT_EQ(starts().at(0).guest, 0u);
+}
+
+TEST_F(Planner, AnUrgentJobTakesTheHoleOfAGuestThatCannotMoveNow) {
+  source(0, {1});
+  layout.hosts[source(0, {4})].steady = false;
+  host(0, 4);
+  layout.jobs[0].urgent = true;
+  EXPECT_EQ(starts().at(0).guest, 0u);
+}
+
 TEST_F(Planner, ReleasesAParkedFlowOnceTheOneAheadEndsOrStalls) {
   const Index from = source(0, {});
   layout.flows = {{from, host(0, 1), 0, FlowStage::kRunning},

@@ -17,7 +17,8 @@ class Room {
     kToLarger,
   };
 
-  explicit Room(const Layout& layout);
+  // With `for_rescue`, room is kept only for the guests of urgent jobs that could start.
+  explicit Room(const Layout& layout, bool for_rescue = false);
 
   uint64_t free_pages(Index host) const { return free_[host]; }
   bool clashes(Label label, Index host) const { return label && contains(labels_[host], label); }

@@ -9,6 +9,8 @@ namespace ferry::fleet {
 std::string sentences(std::vector<std::string> parts);
 // Whether that cell's part of a job has no more to do.
 bool is_through(const api::Job& part);
+// Whether a guest may run on it, or is in a move to or from it, whichever job began that move.
+bool has_guests(const Model& model, const Host& host);
 // Whether the host has failed in its job, and has been neither retried nor skipped.
 bool is_unresolved(const Host& host);
 Duration soak_left(const Model& model, const Job& job, const Host& host);

@@ -16,7 +16,8 @@ namespace {
 double figures_age_s(const Model& model, const Migration& migration) {
   const Host& destination = *migration.destination;
   if (migration.status->ended() || destination.status->reachable) return 0;
-  const double since_start_s = model.unix_time() - migration.progress->figures.started_at();
+  const double since_start_s =
+      std::max(0.0, model.unix_time() - migration.progress->figures.started_at());
   if (destination.status->as_of == 0) return since_start_s;  // the figures are the store's
   // Rounded up, since the last report was already of some age when it was read.
   return std::min(since_start_s, std::ceil(to_seconds(model.silence(destination))));
@@ -58,11 +59,13 @@ void count_flights(const Model& model, const Job& job, api::Job& view) {
 // does not count as moved.
 void count_guests(const Model& model, const Job& job, api::Job::Vms& counts) {
   const auto is_its_flight = [&](const Migration* move) { return model.job_of(*move) == &job; };
-  counts.set_moved(std::ranges::count_if(job.status->moved, [&](const Vm* vm) {
-    const HostStatus& host = *vm->host().status;
-    return vm->status->moving ? std::ranges::none_of(*vm->migrations, is_its_flight)
-                              : host.job != &job || host.waiting_guests == 0;
-  }));
+  counts.set_moved(counts.moved() + std::ranges::count_if(job.status->moved, [&](const Vm* vm) {
+                     const HostStatus& host = *vm->host().status;
+                     return vm->status->moving
+                                ? std::ranges::none_of(*vm->migrations, is_its_flight)
+                                : host.job != &job || host.waiting_guests == 0 ||
+                                      !vm->status->is_alive();
+                   }));
   counts.set_sick(std::ranges::count_if(model.totals->troubled, [&](const Vm* vm) {
     return vm->status->is_sick() &&
            (vm->host().status->job == &job || job.status->moved.find(vm->id));
@@ -112,7 +115,9 @@ std::string why_waiting(const Job& job, const Vm& vm) {
   if (view.state() != api::Job::running) return "its job is " + state_name(view);
   if (!view.after_cell().empty())
     return "its job waits for cell " + view.after_cell() + " to finish";
+  if (view.turn_has_passed()) return "its job waits for its other cells, which have its ceilings";
   if (!job.record->gave_up().empty()) return "its job has given up, as " + job.record->gave_up();
+  if (!job.watch.halted_in.empty()) return "its job has halted in cell " + job.watch.halted_in;
   if (job.watch.too_early) return "its job's window has yet to open";
   if (!view.held().empty()) return "its job is held, as " + view.held();
   return describe(vm.plan.wait, vm.plan.misfit);

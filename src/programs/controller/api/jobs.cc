@@ -126,6 +126,10 @@ void change_job(const CallPtr& call) {
     for (const Answer& answer : found) {
       if (!answer.jobs().empty()) parts[answer.cell()] = answer.jobs(0);
     }
+    // The cells that have yet to be sent their parts would get the limits of the first request.
+    if (job.cells_size() > std::ssize(parts) && job.state() != api::Job::cancelling) {
+      return call->refuse(409, "job " + call->id + " can't be changed, as " + job.reason());
+    }
     const auto changes = split_change(*change, parts);
     if (!changes) return call->refuse(422, changes.error());
     command_parts(call, found, job, [&](const std::string& cell) {

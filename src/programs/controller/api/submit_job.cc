@@ -20,6 +20,17 @@ constexpr size_t kIdDigits = 12;
 constexpr Duration kRetryTime = 8s;
 constexpr Duration kRetryPause = 200ms;
 
+using Error = api::Reply::Error;
+
+bool is_refusal(const Answer& answer) { return answer.has_error() && !is_unavailable(answer); }
+
+Answer refusal(Error::Code code, const std::string& why) {
+  Answer answer;
+  answer.mutable_error()->set_code(code);
+  answer.mutable_error()->set_message(why);
+  return answer;
+}
+
 // Submits a job in three steps: ask every cell which of the job's hosts and guests it has, have
 // each such cell do a dry run of its part, and then submit the parts. So a job that any cell would
 // refuse reaches none.
@@ -53,6 +64,17 @@ class Submission : public std::enable_shared_from_this<Submission> {
     if (!accepted.empty() && accepted[0].cells_size() <= std::ssize(accepted)) {
       return respond(accepted);
     }
+    for (const Answer& answer : answers) {
+      if (!answer.jobs().empty()) had_it_.insert(answer.cell());
+    }
+    // The missing parts were never accepted, or have been forgotten. Neither may start now.
+    if (std::ranges::any_of(accepted, [](const api::Job& part) {
+          return part.whole_has_ended() || part.state() == api::Job::cancelling ||
+                 part.state() == api::Job::cancelled;
+        })) {
+      return withdraw(had_it_, refusal(Error::conflict,
+                                       "the job " + whole_.id() + " has ended; use another key"));
+    }
 
     std::set<std::string> unknown(request.hosts().begin(), request.hosts().end());
     if (!request.vm().empty()) unknown.insert(request.vm());
@@ -61,19 +83,21 @@ class Submission : public std::enable_shared_from_this<Submission> {
       for (const std::string& name : answer.known_names()) unknown.erase(name);
       if (answer.named_hosts() > 0 || (!request.vm().empty() && !answer.known_names().empty()))
         cells.push_back({answer.cell(), answer.named_hosts()});
-      if (!answer.jobs().empty()) had_it_.insert(answer.cell());
     }
     if (!unknown.empty()) {
-      return call_->refuse(
-          422, fmt::format("there is no {} {}", request.vm().empty() ? "host or rack" : "guest",
-                           *unknown.begin()));
+      return withdraw(had_it_, refusal(Error::impossible,
+                                       fmt::format("there is no {} {}",
+                                                   request.vm().empty() ? "host or rack" : "guest",
+                                                   *unknown.begin())));
     }
     if (!request.vm().empty() && cells.size() > 1) {
       return call_->refuse(
           409, "guests in several cells are called " + request.vm() + ", so give a uid");
     }
-    if (cells.empty())
-      return call_->refuse(422, "none of those hosts matches " + request.selector());
+    if (cells.empty()) {
+      return withdraw(
+          had_it_, refusal(Error::impossible, "none of those hosts matches " + request.selector()));
+    }
     for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
       Question& question = parts_.emplace_back();
       question.set_cell(cells[index++].cell);
@@ -93,6 +117,9 @@ class Submission : public std::enable_shared_from_this<Submission> {
   }
 
   void take_plans(const std::vector<Answer>& answers) {
+    if (const auto no = std::ranges::find_if(answers, is_refusal); no != answers.end()) {
+      return withdraw(had_it_, *no);
+    }
     if (call_->failed(answers)) return;
     std::vector<api::Plan> plans;
     for (const Answer& answer : answers) plans.push_back(answer.plan());
@@ -119,8 +146,13 @@ class Submission : public std::enable_shared_from_this<Submission> {
   void submit() { leaders_.ask_each(parts_, then(&Submission::take_results)); }
 
   void take_results(const std::vector<Answer>& answers) {
-    for (const Answer& answer : answers) {
-      if (answer.has_error() && !is_unavailable(answer)) return withdraw(answers, answer);
+    if (const auto no = std::ranges::find_if(answers, is_refusal); no != answers.end()) {
+      // A cell whose answer was lost may have its part too.
+      std::set<std::string> cells = had_it_;
+      for (const Answer& answer : answers) {
+        if (!is_refusal(answer)) cells.insert(answer.cell());
+      }
+      return withdraw(cells, *no);
     }
     if (std::ranges::any_of(answers, is_unavailable) && now() < give_up_at_) {
       return leaders_.later(kRetryPause, [self = shared_from_this()] { self->submit(); });
@@ -128,16 +160,24 @@ class Submission : public std::enable_shared_from_this<Submission> {
     if (!call_->failed(answers)) respond(job_parts_in(answers));
   }
 
-  // A cell refused its part, because another request came after the dry run. Cancel the other
-  // parts.
-  void withdraw(const std::vector<Answer>& answers, const Answer& refusal) {
+  // A refusal must leave nothing running, so it is given only once the parts that `cells` may have,
+  // from this request or an earlier one with its key, are known to be cancelled.
+  void withdraw(const std::set<std::string>& cells, Answer no) {
+    if (cells.empty()) return void(call_->failed(no));
     std::vector<Question> cancels;
-    for (const Answer& answer : answers) {
-      if (answer.jobs().empty()) continue;
-      cancels.emplace_back().set_cell(answer.cell());
+    for (const std::string& cell : cells) {
+      cancels.emplace_back().set_cell(cell);
       cancels.back().mutable_command()->set_cancel_job(whole_.id());
     }
-    leaders_.ask_each(std::move(cancels), [call = call_, refusal](auto) { call->failed(refusal); });
+    leaders_.ask_each(std::move(cancels), [call = call_, id = whole_.id(),
+                                           no](const std::vector<Answer>& answers) mutable {
+      std::string& why = *no.mutable_error()->mutable_message();
+      if (std::ranges::any_of(answers, is_unavailable)) {
+        return call->refuse(503, why + "; job " + id + " may be running in some of its cells");
+      }
+      if (!job_parts_in(answers).empty()) why += "; what had begun of job " + id + " is cancelled";
+      call->failed(no);
+    });
   }
 
   void respond(const std::vector<api::Job>& parts) {

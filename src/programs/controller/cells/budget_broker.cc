@@ -1,6 +1,7 @@
 #include "programs/controller/cells/budget_broker.h"
 
 #include "programs/controller/crypto.h"
+#include "programs/controller/jobs/shares.h"
 
 namespace ferry::controller {
 namespace {
@@ -18,8 +19,11 @@ BudgetBroker::BudgetBroker(const Services& services, Leaders& leaders, net::Even
 }
 
 void BudgetBroker::start_rounds() {
-  if (services_.rules.get()->budgets().empty()) return;
   const auto leadership = services_.election.leadership();
+  if (services_.rules.get()->budgets().empty() &&
+      !is_too_low_to_share(services_.options.max_in_flight, leadership->cells.size())) {
+    return;
+  }
   const uint64_t range = kDelayForEachCell.count() * leadership->cells.size();
   for (const auto& [cell, leader] : leadership->cells) {
     if (leader.term_name.empty() || !busy_cells_.insert(cell.value).second) continue;
@@ -49,6 +53,7 @@ void BudgetBroker::settle_claim(const std::string& cell, uint64_t claim) {
     elsewhere.set_claim(claim);
     elsewhere.set_incomplete(answers.empty() || std::ranges::any_of(answers, &Answer::has_error));
     for (const Answer& answer : answers) {
+      if (answer.budgets().incomplete()) elsewhere.set_incomplete(true);
       if (answer.cell() == cell) continue;
       for (const auto& [group, places] : answer.budgets().places()) {
         (*elsewhere.mutable_places())[group] += places;

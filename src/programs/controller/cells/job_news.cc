@@ -8,12 +8,32 @@ namespace ferry::controller {
 namespace {
 
 constexpr Duration kInterval = 500ms;
+constexpr Duration kSlowInterval = 10s;
 
 }  // namespace
 
 JobNews::JobNews(const Election& election, Leaders& leaders, net::EventLoop& loop)
-    : election_(election), leaders_(leaders), timer_(loop) {
-  loop.post([this] { timer_.every(kInterval, [this] { look_for_jobs(); }); });
+    : election_(election), leaders_(leaders), timer_(loop), slow_timer_(loop) {
+  loop.post([this] {
+    timer_.every(kInterval, [this] { look_for_jobs(); });
+    slow_timer_.every(kSlowInterval, [this] { look_for_ended_parts(); });
+  });
+}
+
+void JobNews::look_for_ended_parts() {
+  Question question;
+  question.mutable_jobs();
+  const auto leadership = election_.leadership();
+  for (const auto& [id, leader] : leadership->cells) {
+    if (leader.term_name.empty()) continue;
+    leaders_.ask(id.value, question, [this, cell = id.value](const Answer& answer) {
+      for (const api::Job& part : answer.jobs()) {
+        if (part.ended_at() > 0 && part.cells_size() > 1 && !part.whole_has_ended()) {
+          pass_on(part, {cell});
+        }
+      }
+    });
+  }
 }
 
 void JobNews::look_for_jobs() {

@@ -25,7 +25,8 @@ std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& wh
                                                const std::vector<CellShare>& cells);
 
 // Joins a job's parts. Gives nothing if a part is missing and the others have ended: such a job was
-// never wholly accepted, or is being forgotten, and must not be shown as completed.
+// never wholly accepted, or is being forgotten, and must not be shown as completed. One that was
+// cancelled is shown.
 std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
 // The same for the parts of many jobs.
 std::vector<api::Job> join_jobs(const std::vector<api::Job>& parts);

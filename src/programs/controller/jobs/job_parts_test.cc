@@ -48,6 +48,15 @@ TEST(JoinJob, EndsWithItsLastPart) {
   EXPECT_EQ(job->vms().moved(), 3);
 }
 
+TEST(JoinJob, ShowsTheLimitsOfThePartThatWorkedLongest) {
+  std::vector parts{part(api::Job::completed, 2), part(api::Job::running, 1)};
+  parts[1].mutable_request()->set_bandwidth_mbit(16);
+  EXPECT_EQ(join_job(parts)->request().bandwidth_mbit(), 16);
+  parts[1].set_state(api::Job::completed);
+  parts[1].set_ended_at(200);
+  EXPECT_EQ(join_job(parts)->request().bandwidth_mbit(), 16);
+}
+
 TEST(JoinJob, NeverCompletesWithAPartMissing) {
   EXPECT_NE(join_job({part(api::Job::running, 1)})->reason(), "");
   EXPECT_FALSE(join_job({part(api::Job::completed, 1)}));

@@ -23,6 +23,9 @@ class HostCommand {
     // For a command about a move: the guest takes the host's place as its argument.
     std::string vm;
     std::vector<std::string> environment;
+    // If there is one, it is asked on this object's thread just before the run would start. If it
+    // says no, the run is dropped, and has no result.
+    std::function<bool()> may_start;
 
     const std::string& subject() const { return vm.empty() ? host.value : vm; }
   };

@@ -25,5 +25,18 @@ TEST(HostCommand, WaitsOutAShortageOfDescriptors) {
   EXPECT_EQ(result.get(), "h1");
 }
 
+TEST(HostCommand, DropsARunThatIsNoLongerWantedWhenItsTurnComes) {
+  std::promise<void> last;
+  bool wanted = true;  // all on the command's thread
+  std::string ran;
+  HostCommand command("sleep 0.1; echo", 1, 60s);
+  command.run({HostId("a")}, [&](auto line) { ran += *line, wanted = false; });
+  command.run({.host = HostId("b"), .may_start = [&] { return wanted; }},
+              [&](auto line) { ran += *line; });
+  command.run({HostId("c")}, [&](auto line) { ran += *line, last.set_value(); });
+  last.get_future().wait();
+  EXPECT_EQ(ran, "ac");
+}
+
 }  // namespace
 }  // namespace ferry::controller
