@@ -6,7 +6,8 @@ info:
     Any controller answers for the whole fleet. A 4xx changes nothing. A 503 means that a cell has
     no leader or that the store is out of reach: the request may or may not have taken effect, and
     is safe to repeat, here or at another controller (give a job an Idempotency-Key). The one
-    exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled.
+    exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled,
+    and so may the part of a job that an earlier 503 had started, if its repeat is refused.
     Times are Unix seconds. A field that does not apply is left out.
 security:
   - token: []
@@ -236,7 +237,7 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The same key and body give the same job again; another body gives 409.
+          description: The same key and body give the same job again; another body gives 409. A job and its key are kept for at least 15 minutes after it has ended.
           schema: {type: string, maxLength: 128}
       requestBody:
         required: true
@@ -640,7 +641,7 @@ components:
             waiting: {type: integer}
             moving: {type: integer}
             paused: {type: integer, description: Of those moving}
-            moved: {type: integer}
+            moved: {type: integer, description: "Even if deleted since; but not one that was then lost, or that the job must move again"}
             lost: {type: integer, description: "While it was unfinished: on its hosts, in its moves, or after them"}
             sick: {type: integer, description: "Of the same guests, those that are stopped, unresponsive or presumed lost"}
         hosts:
