@@ -119,10 +119,17 @@ void Observer::note_last_trace(const Host& host, const Outcome& outcome, bool is
           : outcome.result() == Outcome::DIED && is_sound(guest) && guest.vm() == outcome.vm();
   if (!is_sound_trace || model_.deletions->contains(guest.vm())) return;
   if (const Vm* known = find(model_.vms(), guest.vm())) {
+    // It may have come to this host since the backup. If it lives, this decides nothing.
+    VmObserved& seen = observed(*known);
+    if (is_loss && seen.is_from_backup && !seen.is_tracked &&
+        outcome.generation() >= seen.place.generation) {
+      seen.death = host.name() + " says: " + outcome.reason();
+      model_.touch(*known);
+    }
     // Its orphan is on record, but only the move says which pages were lost.
-    const bool is_its_end =
-        outcome.result() == Outcome::LOST && was_moving && observed(*known).place.host == &host &&
-        observed(*known).copy_on(&host, outcome.generation()) && !observed(*known).is_tracked;
+    const bool is_its_end = outcome.result() == Outcome::LOST && was_moving &&
+                            seen.place.host == &host && seen.copy_on(&host, outcome.generation()) &&
+                            !seen.is_tracked;
     if (const Migration* move = is_its_end ? adopt(host, spec) : nullptr) note_departure(*move);
     return;
   }

@@ -324,6 +324,7 @@ TEST_F(VerdictsWithoutProbe, AGuestThatWasDeletedAsLostInMidMoveIsNotContestedIf
   rig.hosts.pages_per_step = 1024;
   move_until(Guest::SPLIT);
   source.cut = destination.cut = true;
+  for (const char* name : {"r0h0", "r0h1"}) rig.cell->handle_disconnected(HostId(name), rig.now);
   rig.run(5s);
   rig.command("declare_dead { host: 'r0h0' }");
   rig.command("declare_dead { host: 'r0h1' }");
@@ -394,6 +395,17 @@ TEST_F(Restored, ADeletedGuestIsOnlyPresumedLostAndHoldsNothingUp) {
   EXPECT_TRUE(is_told("presumed_lost") && !is_told("lost"));
   rig.command("delete_vm: 'vm'");
   EXPECT_TRUE(rig.run_until([&] { return rig.cell->vms().empty(); }, 5s));
+}
+
+TEST_F(Restored, ADeathOnAHostThatTheBackupDoesNotGiveItIsALoss) {
+  const Store backup = rig.store;
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.run(2s);
+  rig.depose();
+  rig.hosts.kill_guest(destination, "vm");
+  restore(backup);
+  EXPECT_TRUE(becomes(api::Vm::lost));
 }
 
 TEST_F(Restored, AGuestWhoseHostHasRebootedIsLost) {
