@@ -127,7 +127,8 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
   if (pulls_final_pages()) {
     // The link may have come back thin, so this asks for no more than it must.
-    if (auto blocked = puller_.next_urgent(false)) *hello.mutable_blocked() = std::move(*blocked);
+    if (auto blocked = puller_.next_urgent(now, false))
+      *hello.mutable_blocked() = std::move(*blocked);
   }
   channel_ = Dialing{.give_up_at = now + patience().silence_limit(now),
                      .connected = true,
@@ -211,6 +212,7 @@ Time Destination::deadline() const {
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);
   if (std::holds_alternative<Agreed>(channel_)) consider(puller_.window().ready_at());
+  if (puller_.blocked_vcpus() > 0) consider(puller_.window().faults_ready_at());
   return first;
 }
 

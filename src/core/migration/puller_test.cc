@@ -17,11 +17,11 @@ TEST(Puller, TwoVcpusThatFaultOnOnePageShareAFetchAndBothWake) {
   Puller puller(testing::Pair::order_for(kPages).spec(), gate);
 
   puller.on_fault(page, 1);
-  const std::optional<wire::Fetch> fetch = puller.next_urgent();
+  const std::optional<wire::Fetch> fetch = puller.next_urgent(Time());
   ASSERT_TRUE(fetch);
   puller.on_fault(page, 2);
   puller.on_fault(page, 2);  // a signal makes a waiting thread fault again
-  EXPECT_FALSE(puller.next_urgent());
+  EXPECT_FALSE(puller.next_urgent(Time()));
   EXPECT_EQ(puller.blocked_vcpus(), 2U);
 
   wire::Pages answer;
@@ -78,7 +78,7 @@ TEST(Ledger, AgreesAfterAFaultsAnswerMetAProvisionalCopyAtTheGate) {
   const PageIndex page(decode_ranges(hybrid.ranges(), kPages)->front().begin);
   puller.on_fault(page, 1);
   for (int attempt = 0; attempt < 2; ++attempt) {
-    const wire::Fetch urgent = puller.next_urgent().value();
+    const wire::Fetch urgent = puller.next_urgent(Time()).value();
     gate.commit(claim(urgent));
     puller.settle(urgent.id());
   }

@@ -9,6 +9,9 @@ namespace ferry::transport {
 
 // How much bulk the destination keeps asked for: what the source's pacer advises, within the
 // operator's cap. While the source is rationed, each fetch is small.
+//
+// Faults count against the operator's cap too, and go first: they put off bulk, and wait only if
+// they have used up the cap by themselves.
 class Window {
  public:
   // cap_mbit: 0 for none.
@@ -32,6 +35,11 @@ class Window {
 
   void on_asked(uint64_t pages, Time now);
   void on_answered(uint64_t asked_pages, uint64_t data_pages);
+  Time faults_ready_at() const;
+  // Whether the cap has room for pages that no vCPU waits for yet.
+  bool allows_read_ahead(Time now) const;
+  void on_fault_asked(uint64_t pages, Time now);
+  void on_fault_answered(uint64_t asked_pages, uint64_t data_pages);
   // 0 for none.
   void on_ration(uint64_t bytes_per_s) { ration_bytes_per_s_ = bytes_per_s; }
   void on_advice(uint64_t window_pages, uint32_t lanes);
@@ -50,6 +58,7 @@ class Window {
   uint32_t lanes_ = 1;
   uint64_t in_flight_ = 0;
   Time ready_at_;
+  Time faults_paid_at_;
   uint64_t ration_bytes_per_s_ = 0;
 };
 

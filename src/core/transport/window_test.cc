@@ -29,5 +29,37 @@ TEST(Window, StretchesOverZerosAndComesBackOverData) {
   EXPECT_EQ(round_trip(window, false), 16);
 }
 
+TEST(Window, FaultsComeFirstWithinTheCap) {
+  for (const Duration between_faults : {100us, 5000us}) {
+    Window window(20);
+    uint64_t faults = 0;
+    uint64_t bulk = 0;
+    for (Duration passed{}; passed < 10s; passed += 100us) {
+      const Time now = kNow + passed;
+      if (passed % between_faults == 0ns && now >= window.faults_ready_at()) {
+        window.on_fault_asked(1, now);
+        ++faults;
+      }
+      if (const uint64_t pages = window.allowance(now)) {
+        window.on_asked(pages, now);
+        window.on_answered(pages, pages);
+        bulk += pages;
+      }
+    }
+    constexpr double kPagesAtCap = 20e6 / 8 * 10 / kPageBytes;
+    EXPECT_NEAR(faults + bulk, kPagesAtCap, kPagesAtCap / 50);
+    EXPECT_GE(faults, std::min<double>(10s / between_faults, kPagesAtCap));
+  }
+}
+
+TEST(Window, NoDebtOutlastsPromiseFour) {
+  Window window(1000);
+  for (int resume = 0; resume < 10'000; ++resume) window.on_fault_asked(64, kNow);
+  window.set_cap(1, kNow);
+  for (int resume = 0; resume < 100; ++resume) window.on_fault_asked(64, kNow);
+  EXPECT_LE(window.faults_ready_at(), kNow + 3s);
+  EXPECT_LE(window.ready_at(), kNow + 7s);
+}
+
 }  // namespace
 }  // namespace ferry::transport
