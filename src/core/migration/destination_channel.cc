@@ -8,6 +8,10 @@ constexpr Duration kLeastRedialWait = 20ms;
 constexpr Duration kMostRedialWait = 120ms;
 constexpr size_t kRangesInMapPart = 2048;
 
+// We may have been stopped until just now, with the answer waiting unread. So a handshake whose
+// time is up gets this much more, from the moment at which we notice.
+constexpr Duration kTimeToRead = 50ms;
+
 uint64_t wire_bytes(const wire::LaneMessage& message) {
   return wire::kFrameHeaderBytes + message.ByteSizeLong();
 }
@@ -28,8 +32,12 @@ void Destination::on_channel_closed(Time now) {
 }
 
 void Destination::keep_channel(Time now) {
-  if (const auto* dialing = std::get_if<Dialing>(&channel_);
-      dialing && now >= dialing->give_up_at) {
+  auto* dialing = std::get_if<Dialing>(&channel_);
+  if (dialing && dialing->connected && now >= dialing->give_up_at &&
+      !std::exchange(dialing->extended, true)) {
+    dialing->give_up_at = now + kTimeToRead;
+  }
+  if (dialing && now >= dialing->give_up_at) {
     if (dialing->connected) patience().expect_congestion(now);
     close_channel("no answer", now);
     channel_ = Down{now};
