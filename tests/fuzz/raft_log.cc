@@ -17,8 +17,8 @@ void fuzz(Input& input) {
   }
   FERRY_CHECK(write_file(folder / "member/snap/0.snap", snapshot, Readers::kOwner));
   FERRY_CHECK(write_file(folder / "member/wal/0.wal", log, Readers::kOwner));
-  if (const auto read = store_member::read_raft_log(folder); read && *read)
-    FERRY_CHECK(!(*read)->voters().empty());
+  if (const auto read = store_member::read_raft_log(folder); read.log)
+    FERRY_CHECK(!read.log->voters().empty());
 }
 
 }  // namespace ferry::fuzz

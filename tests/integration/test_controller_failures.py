@@ -212,7 +212,7 @@ def test_controllers_show_one_list_of_events_after_a_restore(plane):
     [late] = create_guests(clients[0], ["b0h0"], each=1)
     wait_until(lambda: clients[0].items("/v1/events", f"vm={late}"), "its events are stored")
     store.kill()
-    ferry_store("recover", "--from", backup, *store.flags("s0"))
+    ferry_store("recover", "--from", backup, "--others-are-gone", *store.flags("s0"))
     store.start()
     plane.signal("c2", signal.SIGCONT)
     [fresh] = create_guests(clients[0], ["b0h1"], each=1)

@@ -109,7 +109,8 @@ Exit back_up(Client&, const Json& given) {
 Exit recover(Client&, const Json& given) {
   const StoreSettings settings = settings_from(given);
   fmt::print("{} now has a new store, holding {}. Start it, and the others will join.\n",
-             settings.self.name, recover_store(settings, text(given, "from")));
+             settings.self.name,
+             recover_store(settings, text(given, "from"), flag(given, "others_are_gone")));
   return Exit::kOk;
 }
 
@@ -135,9 +136,12 @@ Exit run_program(int argc, char** argv) {
   add("status", "Show the members; succeeds if all vote, and none has an alarm", show_members);
   add("clear-alarm", "Free space on every member, and lift the NOSPACE alarm", clear_alarm);
   add("backup", "Save a copy of the store", back_up).add("file", "Where to save it")->required();
-  add("recover", "Start a new store on this stopped member, when a majority are gone", recover)
-      .add("--from FILE", "A backup to use instead of this member's disk")
+  Command recovery =
+      add("recover", "Start a new store on this stopped member, when a majority are gone", recover);
+  recovery.add("--from FILE", "A backup to use instead of this member's disk")
       ->check(CLI::ExistingFile);
+  recovery.add_flag("--others-are-gone",
+                    "Every member that is silent is stopped or gone, not cut off");
   return root.run(argc, argv);
 }
 

@@ -72,6 +72,50 @@ TEST(Restart, ADiskOfAnEarlierStoreCountsForNothing) {
               UnorderedElementsAre("s1", "s2"));
 }
 
+TEST(Restart, ALaterStoreThatIsAstrayHasNoClaim) {
+  MemberStatus later = stopped(3, 2, 4, {3});
+  later.set_store(2);
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 9), later}),
+              UnorderedElementsAre("s3"));
+  later.set_is_astray(true);
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 9), later}),
+              UnorderedElementsAre("s1", "s2"));
+}
+
+TEST(Restart, ADamagedDiskIsLeftOutUnlessItAloneHasCommittedWrites) {
+  MemberStatus damaged = stopped(3, 2, 12);
+  damaged.set_trouble("a bit has flipped");
+  damaged.set_commit(9);
+  EXPECT_THAT(*choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 5), damaged}),
+              UnorderedElementsAre("s1", "s2"));
+  damaged.set_commit(10);
+  EXPECT_THAT(choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 5), damaged}).error(),
+              HasSubstr("on s3, a bit has flipped"));
+}
+
+// Member "sN" holds the Nth version of one record. Names those that are found to be damaged.
+std::vector<std::string> damaged_among(const std::vector<std::pair<uint32_t, bool>>& versions) {
+  std::vector<MemberStatus> members;
+  for (const auto& [checksum, is_in_log] : versions) {
+    auto* record = members.emplace_back(stopped(members.size() + 1, 2, 9)).add_records();
+    record->set_checksum(checksum);
+    record->set_is_in_log(is_in_log);
+  }
+  find_damage(members);
+  std::vector<std::string> names;
+  for (const auto& member : members) {
+    if (!member.trouble().empty()) names.push_back(member.name());
+  }
+  return names;
+}
+
+TEST(Restart, ALogOrElseTheOtherMembersSayWhichDatabaseIsRight) {
+  EXPECT_THAT(damaged_among({{7, false}, {7, false}}), IsEmpty());
+  EXPECT_THAT(damaged_among({{7, false}, {8, true}}), UnorderedElementsAre("s1"));
+  EXPECT_THAT(damaged_among({{7, false}, {8, false}, {7, false}}), UnorderedElementsAre("s2"));
+  EXPECT_THAT(damaged_among({{7, false}, {8, false}}), UnorderedElementsAre("s1", "s2"));
+}
+
 TEST(Restart, NamesTheSurvivorWhenAMajorityOfDisksAreGone) {
   EXPECT_THAT(choose_who_restarts({empty("s1"), stopped(2, 2, 9), empty("s3")}).error(),
               HasSubstr("stop s2"));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "programs/cli/exit.h"
@@ -19,6 +20,12 @@ struct StoreSettings {
   std::filesystem::path data_dir;
   std::vector<Server> members;
   Server self;
+
+  std::set<std::string> names() const {
+    std::set<std::string> all;
+    for (const auto& member : members) all.insert(member.name);
+    return all;
+  }
 };
 
 }  // namespace ferry::store_member

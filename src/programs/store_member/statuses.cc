@@ -1,21 +1,23 @@
 #include "programs/store_member/statuses.h"
 
 #include <future>
+#include <set>
 
 #include "programs/cli/client/http.h"
 
 namespace ferry::store_member {
 
-std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail detail) {
+std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail detail,
+                                           const std::string& query) {
   const bool with_log = detail == Detail::kWithLog;
   std::vector<std::future<Result<HttpResponse>>> answers;
   for (const auto& member : settings.members) {
-    answers.push_back(
-        std::async(std::launch::async, fetch,
-                   HttpRequest{.url = member.url(kStatusPortOffset) + (with_log ? "/log" : "/"),
-                               .ca_file = settings.tls_dir / "ca.pem",
-                               .identity = settings.tls_dir,
-                               .silence_limit = with_log ? 10s : 1s}));
+    answers.push_back(std::async(
+        std::launch::async, fetch,
+        HttpRequest{.url = member.url(kStatusPortOffset) + (with_log ? "/log" : "/") + query,
+                    .ca_file = settings.tls_dir / "ca.pem",
+                    .identity = settings.tls_dir,
+                    .silence_limit = with_log ? 10s : 1s}));
   }
   std::vector<MemberStatus> statuses;
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -23,10 +25,45 @@ std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail
     MemberStatus reported;
     if (answer && reported.ParseFromString(answer->body) &&
         reported.name() == settings.members[index].name) {
-      statuses.push_back(reported);
+      const auto& listed = reported.members();  // an older release lists none
+      if (listed.empty() || std::ranges::count(listed, settings.self.name) > 0 ||
+          !reported.running()) {
+        statuses.push_back(std::move(reported));
+      }
     }
   }
   return statuses;
+}
+
+size_t running_voters(const std::vector<MemberStatus>& statuses, uint64_t store) {
+  return std::ranges::count_if(statuses, [&](const MemberStatus& member) {
+    return member.running() && !member.is_joining() && member.store() == store;
+  });
+}
+
+Standing standing_of(uint64_t store, const StoreSettings& settings,
+                     const std::vector<MemberStatus>& statuses) {
+  const size_t running = running_voters(statuses, store);
+  Standing standing{.voters = running > settings.members.size() / 2 ? running : 0, .store = store};
+  for (const auto& reported : statuses) {
+    if (!reported.running() || reported.store() != store) continue;
+    const Server& server = *std::ranges::find(settings.members, reported.name(), &Server::name);
+    const auto members = Etcd(settings, server).current_members();
+    if (!members) continue;
+    const size_t voters = std::ranges::count(*members, false, &EtcdMember::is_learner);
+    return {std::max(standing.voters, voters), store, HealthyPeer{server, *members}};
+  }
+  return standing;
+}
+
+Standing strongest_store(const StoreSettings& settings, const std::vector<MemberStatus>& statuses) {
+  std::set<uint64_t> stores;
+  for (const auto& reported : statuses) stores.insert(reported.store());
+  Standing strongest;
+  for (const uint64_t store : stores) {
+    strongest = std::max(strongest, standing_of(store, settings, statuses));
+  }
+  return strongest;
 }
 
 }  // namespace ferry::store_member

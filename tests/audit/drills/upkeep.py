@@ -35,7 +35,8 @@ class Janitor(Operator):
         began, machines = time.time(), self.fleet.controllers.values()
         for machine in machines:
             machine.stop_store()
-        self._ask_store(self._any_controller(), "recover", "--from", _BACKUP, due=True)
+        restore = ["recover", "--from", _BACKUP, "--others-are-gone"]
+        self._ask_store(self._any_controller(), *restore, due=True)
         for machine in machines:
             machine.boot()
         self.expect("the store", lambda: self._any_controller().store_status() == "whole")
