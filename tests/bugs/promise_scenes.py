@@ -110,8 +110,8 @@ class KeyedFleet(Fleet):
             machine.process.send_signal(signal.SIGHUP)
 
     def rotate(self, step, issuer=True):
-        """As security.md says."""
-        must_ferry(self, f"keys rotate {FOLDER} {step}")
+        """As security.md says, but whether or not every host has taken the step before."""
+        must_ferry(self, f"keys rotate {FOLDER} {step} --force")
         self.api.read_authority()
         for controller in self.controllers.values():
             controller.stop_store()

@@ -7,6 +7,7 @@ unreachable. That is so at once. After `retire` the host's peers refuse it, and 
 Breaks security.md:71 ("`ferry status` lists those that have not yet" taken a step), and with it promise 4.
 Cause: has_old_signature (src/programs/controller/services/host_keys.cc:113) is false whenever there is no issuer. It decides
 both the renewal and the warning. For the warning, compare held.signed_by() with the root of the controller's own certificate.
+The operator goes on regardless, which must not strand the guest either.
 With `control` the copy succeeds.
 """
 
@@ -30,21 +31,25 @@ def check():
     for host in fleet.hosts:
         if host != "r0h0" or CONTROL:
             fleet.install(host)
-    if not within(30, lambda: calm(fleet)):
-        assert "r0h0" in fleet.concerns() and not CONTROL
-        return None
-    status = fleet.ferry("status")
+
+    def lagging():
+        concerns = fleet.get("status").get("concerns", [])
+        return [
+            name for one in concerns if one["kind"] == "old_authority" for name in one["subjects"]
+        ]
+
+    until(lambda: all_hosts_heard(fleet), "every host", 30)
+    time.sleep(3)
+    if not within(30, lambda: lagging() == ([] if CONTROL else ["r0h0"])):
+        return f"before `retire`, `ferry status` lists {lagging()} as lagging, though r0h0 has its old certificate"
+
     began = time.time()
     fleet.rotate("retire", issuer=False)
     fleet.feed.wait("keys_installed", host="r0h1", since=began)
     began = time.time()
     fleet.fault("reset", ("r0h0", "r0h1"))
-    fleet.release()
     if not within(20, lambda: fleet.feed.find("reconciled", since=began)):
-        return (
-            f"before `retire`, `ferry status` exited {status.returncode} with no concern, though r0h0 had its old certificate; "
-            f"20 s after a reset its move has not resumed, and the guest runs: {runs_on(fleet, 'r0h1', 'vm')}"
-        )
+        return f"after `retire`, 20 s after a reset, r0h0's move has not resumed, and the guest runs: {runs_on(fleet, 'r0h1', 'vm')}"
 
 
 main(check)

@@ -39,7 +39,8 @@ def shown_certificates(controller):
 
 def rotate(fleet, step):
     began, controller = time.time(), fleet.controllers["c0"]
-    system.run(system.program("ferry"), "keys", "rotate", credentials.FOLDER, step)
+    # It is refused until every member has been seen to take the step before.
+    until(lambda: fleet.ferry(f"keys rotate {credentials.FOLDER} {step}").returncode == 0, step, 60)
     if step == "switch" and os.environ.get("NEW_KEYS"):
         renewal = ["--renew", f"--controller=c0={controller.place.address}"]
         system.run(system.program("ferry"), "init", credentials.FOLDER, *renewal)

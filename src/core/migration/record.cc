@@ -7,10 +7,15 @@ void Record::begin(const wire::Orders::Migrate& order) {
   ticket.assign(order.ticket());
   receiver = epoch = data_pages = data_pages_arrived = stale_frames = pauses = established = 0;
   peer_trusted_on = {};
+  peer_key.assign("");
   earlier_proofs.assign("");
 }
 
-Result<> Record::check_peer_dates(const Validity& validity, Duration today) const {
+Result<> Record::check_peer(std::string_view key, const Validity& validity, Duration today) const {
+  if (validity.from == Validity().from) {
+    if (!key.empty() && key == peer_key.view()) return {};
+    return fail("no authority that this host trusts has signed the peer's certificate");
+  }
   if (validity.covers(today)) return {};
   if (peer_trusted_on != Duration{} && validity.covers(peer_trusted_on)) return {};
   return fail(today < validity.from
@@ -18,8 +23,10 @@ Result<> Record::check_peer_dates(const Validity& validity, Duration today) cons
                   : "the peer's certificate has expired, unless this host's clock is ahead");
 }
 
-void Record::trust_peer(const Validity& validity, Duration today) {
-  if (validity.covers(today)) peer_trusted_on = today;
+void Record::trust_peer(std::string_view key, const Validity& validity, Duration today) {
+  if (!validity.covers(today)) return;
+  peer_trusted_on = today;
+  if (key != peer_key.view()) peer_key.assign(key);
 }
 
 wire::MigrationSpec Record::spec() const {

@@ -22,7 +22,9 @@ namespace ferry::migration {
 
 constexpr size_t kMinTicketBytes = 16;
 constexpr size_t kMaxTicketBytes = 64;
-constexpr size_t kMaxSpecBytes = 5 * kKiB;
+constexpr size_t kKeyIdBytes = 64;
+// The peer's key took the end of the spec's 5 KiB, so that the block's format did not change.
+constexpr size_t kMaxSpecBytes = 5 * kKiB - sizeof(uint32_t) - kKeyIdBytes;
 constexpr size_t kMaxReasonBytes = kKiB;
 // An image whose proof is dropped past this limit stays until its guest is deleted.
 constexpr size_t kMaxEarlierProofBytes = 16 * wire::kProofBytes;
@@ -43,6 +45,8 @@ struct StoredBytes {
 
 struct Record {
   StoredBytes<kMaxSpecBytes> stored_spec;
+  // The key that the peer last proved with a certificate that was in date; or empty.
+  StoredBytes<kKeyIdBytes> peer_key;
   StoredBytes<kMaxTicketBytes> ticket;
   // A random name for the destination's control block, so that a source can tell a second block
   // from the one that it committed to. Zero on the source until the first hello.
@@ -66,10 +70,12 @@ struct Record {
   // A migration begins only with certificates that are in date. Any certificate that was in date
   // then stays acceptable for this migration, so that neither its expiry nor a step of the clock
   // strands the guest.
-  Result<> check_peer_dates(const Validity& validity, Duration today) const;
+  // That certificate's key stays acceptable too if no trusted authority vouches for it any more, so
+  // that a rotation which one host has missed does not strand the guest either.
+  Result<> check_peer(std::string_view key, const Validity& validity, Duration today) const;
   // Call this only once the peer has passed every other check. Otherwise a third host could move
   // the trusted date.
-  void trust_peer(const Validity& validity, Duration today);
+  void trust_peer(std::string_view key, const Validity& validity, Duration today);
 };
 
 enum class SourcePhase : uint32_t {

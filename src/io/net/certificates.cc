@@ -131,13 +131,23 @@ Certificate Certificate::make(const Subject& subject, const Certificate* issuer,
 }
 
 Certificate Certificate::renew(const Certificate& old) const {
+  return renew(old, old.key_, X509_get0_pubkey(old.get()));
+}
+
+Certificate Certificate::renew_with_new_key(const Certificate& old) const {
+  const std::shared_ptr<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  return renew(old, key, key.get());
+}
+
+Certificate Certificate::renew(const Certificate& old, std::shared_ptr<EVP_PKEY> key,
+                               EVP_PKEY* public_key) const {
   Certificate made;
-  made.key_ = old.key_;
+  made.key_ = std::move(key);
   made.certificate_.reset(X509_new(), X509_free);
   X509* raw = made.certificate_.get();
   const X509* model = old.certificate_.get();
   FERRY_CHECK(X509_set_subject_name(raw, X509_get_subject_name(model)) == 1);
-  made.begin(certificate_.get(), X509_get0_pubkey(model), false, old.lifetime());
+  made.begin(certificate_.get(), public_key, false, old.lifetime());
   if (const int addresses = X509_get_ext_by_NID(model, NID_subject_alt_name, -1); addresses >= 0) {
     FERRY_CHECK(X509_add_ext(raw, X509_get_ext(model, addresses), -1) == 1);
   }
@@ -225,6 +235,12 @@ std::chrono::days Certificate::lifetime() const {
   const auto [from, until] = validity();
   return std::max(std::chrono::round<std::chrono::days>(until - from) - kBackdated,
                   std::chrono::days(1));
+}
+
+bool Certificate::is_ferrys_root() const {
+  std::array<char, 128> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(get()), NID_commonName, name.data(), name.size());
+  return std::string_view(name.data()).starts_with("Ferry root ");
 }
 
 bool Certificate::serves(const std::string& address) const {

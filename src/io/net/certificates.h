@@ -42,6 +42,7 @@ class Certificate {
   // For the key of a request from request_certificate(), which must ask for the subject's name.
   Result<Certificate> issue(const Subject& subject, const std::string& request_pem) const;
   Certificate renew(const Certificate& old) const;
+  Certificate renew_with_new_key(const Certificate& old) const;
 
   X509* get() const { return certificate_.get(); }
   std::string certificate_pem() const;
@@ -50,6 +51,8 @@ class Certificate {
   std::string key_id() const;
   Validity validity() const;
   std::chrono::days lifetime() const;
+  // As against the root of an authority of the fleet's own, which no rotation replaces.
+  bool is_ferrys_root() const;
   bool serves(const std::string& address) const;
 
   // Checks that a chain, leaf first, is valid now. Gives the authority that it leads to.
@@ -61,6 +64,8 @@ class Certificate {
 
   static Certificate make(const Subject& subject, const Certificate* issuer,
                           EVP_PKEY* public_key = nullptr);
+  Certificate renew(const Certificate& old, std::shared_ptr<EVP_PKEY> key,
+                    EVP_PKEY* public_key) const;
   void begin(X509* issuer, EVP_PKEY* key, bool is_authority, std::chrono::days lifetime);
 
   std::shared_ptr<EVP_PKEY> key_;

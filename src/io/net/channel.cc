@@ -135,6 +135,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     if (result != 1) return retry(result, &TlsChannel::shake_hands_later);
     const auto peer = peer_identity(ssl_.get());
     if (!peer) return finish("the peer's certificate names nobody");
+    authority_ = peer_authority(ssl_.get());
     open_ = true;
     silent_beats_ = -beats_to_answer_;
     handlers_.on_open(shared_from_this(), *peer);
@@ -146,7 +147,10 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     if (++silent_beats_ >= (open_ ? kSilentBeatsLimit : kHandshakeBeatsLimit)) {
       return finish(open_ ? kSilence : kSlowHandshake);
     }
-    if (open_ && unsent_.empty()) send("");
+    if (!open_) return;
+    if (!credentials_.trusts(authority_)) return finish("the peer's authority has been retired");
+    if (unsent_.empty()) send("");
+    if (!closed()) handlers_.on_beat(shared_from_this());
   }
 
   void read() {
@@ -245,6 +249,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   bool open_ = false;
   int silent_beats_ = 0;
   int beats_to_answer_ = 0;  // the round trip, for which a new channel is rightly silent
+  std::string authority_;
   std::string received_;
   std::string unsent_;
   size_t sent_ = 0;  // of unsent_

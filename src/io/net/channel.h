@@ -17,6 +17,7 @@ using ChannelPtr = std::shared_ptr<Channel>;
 
 // A control connection: frames over mutual TLS, each a 32-bit big-endian length and that many
 // bytes. Each end sends an empty frame twice a second, and gives up after two seconds of silence.
+// It also closes once the authority that vouched for its peer is no longer trusted.
 // A channel keeps itself alive until it closes, and needs its credentials as long. Its methods are
 // thread-safe.
 class Channel {
@@ -35,6 +36,8 @@ class Channel {
     std::function<void(const ChannelPtr&, const std::string& reason)> on_close;
     // TCP has connected, and no handshake has been paid for yet. Only for dial.
     std::function<void(const ChannelPtr&)> on_connected = [](const ChannelPtr&) {};
+    // Twice a second while it is open, whatever the peer sends.
+    std::function<void(const ChannelPtr&)> on_beat = [](const ChannelPtr&) {};
   };
 
   // Well below TCP's first retry: a fresh attempt finds a healed path sooner.

@@ -106,6 +106,33 @@ Validity peer_validity(const SSL* ssl) {
 
 Certificate peer_certificate(const SSL* ssl) { return Certificate(SSL_get0_peer_certificate(ssl)); }
 
+std::string peer_authority(const SSL* ssl) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl);
+  const int links = sk_X509_num(chain);
+  return links > 0 ? Certificate(sk_X509_value(chain, links - 1)).key_id() : "";
+}
+
+PinnedPeers::PinnedPeers(SSL* ssl, const Credentials& credentials) : credentials_(credentials) {
+  SSL_set_app_data(ssl, this);
+  SSL_set_verify(ssl, SSL_get_verify_mode(ssl), check);
+}
+
+int PinnedPeers::check(int passed, X509_STORE_CTX* chain) {
+  if (pass_date_errors(passed, chain) != 0) return 1;
+  const auto* ssl = static_cast<const SSL*>(
+      X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto& self = *static_cast<PinnedPeers*>(SSL_get_app_data(ssl));
+  X509* shown = X509_STORE_CTX_get0_cert(chain);
+  const auto identity = identity_of(shown);
+  if (!identity || X509_get0_pubkey(shown) == nullptr ||
+      !self.credentials_.is_pinned(Certificate(shown).key_id(), *identity)) {
+    return 0;
+  }
+  self.was_needed_ = true;
+  X509_STORE_CTX_set_error(chain, X509_V_OK);
+  return 1;
+}
+
 void KeyUpdater::before_write(SSL* ssl, size_t bytes) {
   if (records_ >= kRecordsPerKey) {
     // If this fails, the connection is broken, and the write will say so.
@@ -137,9 +164,39 @@ Result<> Credentials::reload() {
     if (!context) return fail(context.error());
     contexts.push_back(std::move(*context));
   }
+  // From the context and not the file, which may have changed again.
+  std::vector<std::string> authorities;
+  STACK_OF(X509)* trusted = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(contexts[0].get()));
+  for (int index = 0; index < sk_X509_num(trusted); ++index) {
+    authorities.push_back(Certificate(sk_X509_value(trusted, index)).key_id());
+  }
+  sk_X509_pop_free(trusted, X509_free);
   const MutexLock lock(mutex_);
   contexts_ = std::move(contexts);
+  authorities_ = std::move(authorities);
   return {};
+}
+
+bool Credentials::trusts(const std::string& authority) const {
+  const MutexLock lock(mutex_);
+  return std::ranges::count(authorities_, authority) > 0;
+}
+
+Credentials::Pin Credentials::pin(const std::string& key, const Identity& identity) const {
+  const Pin made = std::make_shared<const Identity>(identity);
+  const MutexLock lock(mutex_);
+  std::erase_if(pins_, [](const auto& entry) { return entry.second.expired(); });
+  pins_.emplace(key, made);
+  return made;
+}
+
+bool Credentials::is_pinned(const std::string& key, const Identity& identity) const {
+  const MutexLock lock(mutex_);
+  const auto [first, last] = pins_.equal_range(key);
+  return std::any_of(first, last, [&](const auto& entry) {
+    const Pin held = entry.second.lock();
+    return held && *held == identity;
+  });
 }
 
 std::shared_ptr<SSL_CTX> Credentials::context() const {

@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -32,6 +33,27 @@ void defer_date_check(SSL* ssl);
 // Both only after a handshake.
 Validity peer_validity(const SSL* ssl);
 Certificate peer_certificate(const SSL* ssl);
+// The key of the authority that vouched for the peer.
+std::string peer_authority(const SSL* ssl);
+
+class Credentials;
+
+// Does all that defer_date_check() does, and also lets a handshake pass a peer whose key is pinned,
+// whoever signed its certificate. It must outlive the handshake.
+class PinnedPeers {
+ public:
+  PinnedPeers(SSL* ssl, const Credentials& credentials);
+  PinnedPeers(const PinnedPeers&) = delete;
+
+  // Whether the peer passed for that reason alone.
+  bool was_needed() const { return was_needed_; }
+
+ private:
+  static int check(int passed, X509_STORE_CTX* chain);
+
+  const Credentials& credentials_;
+  bool was_needed_ = false;
+};
 
 // Replaces a connection's sending key long before TLS 1.3's limit for AES-GCM, which is 2^24.5
 // records, or about 360 GiB (RFC 8446, section 5.5). The peer follows by itself.
@@ -59,6 +81,13 @@ class Credentials {
   // For either end of a new connection on this thread. It demands the peer's certificate.
   std::shared_ptr<SSL_CTX> context() const;
   Identity identity() const;
+  // Whether ca.pem, as last read, has the authority with this key.
+  bool trusts(const std::string& authority) const;
+
+  // The key is pinned, under that name, for as long as the result is kept. See PinnedPeers.
+  using Pin = std::shared_ptr<const Identity>;
+  Pin pin(const std::string& key, const Identity& identity) const;
+  bool is_pinned(const std::string& key, const Identity& identity) const;
 
   // A signature by our key, with the certificates that a peer needs to check it.
   struct Signed {
@@ -77,6 +106,8 @@ class Credentials {
   std::vector<OSSL_LIB_CTX*> libraries_{nullptr};  // the first is OpenSSL's default
   mutable Mutex mutex_;
   std::vector<std::shared_ptr<SSL_CTX>> contexts_ FERRY_GUARDED_BY(mutex_);  // one in each library
+  std::vector<std::string> authorities_ FERRY_GUARDED_BY(mutex_);
+  mutable std::multimap<std::string, std::weak_ptr<const Identity>> pins_ FERRY_GUARDED_BY(mutex_);
 };
 
 // Empties this thread's queue of OpenSSL errors into a short sentence.

@@ -26,6 +26,7 @@ class Inbound final : public Migration {
 
  private:
   migration::Side& side() override { return destination(); }
+  migration::Record& record() override { return block_->inbound(); }
   migration::Destination& destination() {
     mutex_.assert_held();
     return *std::addressof(

@@ -182,8 +182,15 @@ void rotate_fleet_folder(const fs::path& folder, RotationStep step) {
     std::error_code none;
     for (const auto& member : fs::directory_iterator(folder / kind, none)) {
       const auto held = Certificate::read_all(member.path() / "cert.pem");
-      equip(member, authorities,
-            signs && !held.empty() ? std::optional(issuer.renew(held[0])) : std::nullopt);
+      std::optional<Certificate> made;
+      if (signs && !held.empty() && kind == "hosts") {
+        made = issuer.renew(held[0]);
+      } else if (signs && !held.empty()) {
+        // A server's key can't be revoked, so this is what ends the power of a stolen one.
+        made = issuer.renew_with_new_key(held[0]);
+        must(write_file(member.path() / "key.pem", made->key_pem(), Readers::kOwner));
+      }
+      equip(member, authorities, made);
     }
   }
 }

@@ -28,7 +28,8 @@ size_t fill_fleet_folder(const std::filesystem::path& folder, const FleetMembers
 void sign_hosts(const std::filesystem::path& folder, const std::vector<std::string>& requests,
                 std::chrono::days lifetime);
 
-// Takes one step, and brings every member's folder in line with it. No member's key changes.
+// Takes one step, and brings every member's folder in line with it. At the step `switch`,
+// controllers and store members get new keys.
 void rotate_fleet_folder(const std::filesystem::path& folder, RotationStep step);
 
 // Lists every key that the host has ever been given as revoked. Returns how many that added.

@@ -48,6 +48,8 @@ class HostKeys {
   // `revoked` may be empty, for no list. A failure changes nothing.
   Result<> load(const std::filesystem::path& tls_dir, const std::filesystem::path& revoked);
 
+  // Fails if the key is revoked.
+  Result<> check_key(const std::string& host, const std::string& key);
   Result<> admit(const Session& session, const Validity& chain);
   // Returns new keys to offer the host, if any are due. Fails if its key has been revoked since it
   // connected. It is cheap enough to call for every report.
