@@ -1296,7 +1296,7 @@ class Recorder:
                 controller.stop_store()
             if restored:
                 done = controllers[draw.choice(list(controllers))].ask_store(
-                    "recover", "--from", BACKUP
+                    "recover", "--from", BACKUP, "--others-are-gone"
                 )
                 assert done.returncode == 0, done.stderr
             for controller in controllers.values():
