@@ -88,8 +88,6 @@ class Host:
         flags |= {
             "run-dir": self.folder,
             "data-dir": f"{self.folder}-data",
-            "silence-limit-ms": 4000,
-            "poll-gap-us": 0,
         }
         flags |= {"vm-folders": "/vms", "accelerator": "tcg"} if os.path.exists("/vms") else {}
         command = ["/ferry/ferry-agent", *(f"--{name}={value}" for name, value in flags.items())]

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/check.h"
 
@@ -59,6 +60,20 @@ std::span<uint64_t> SharedFile::words(uint64_t offset_bytes, uint64_t count) con
 
 // Safe: the unique_ptr calls this once, with the address and size that mmap() was given.
 void SharedFile::Unmap::operator()(std::byte* data) const { ::munmap(data, bytes); }
+
+// cachestat(2) counts the file's entries, whatever state their pages are in.
+bool is_proven_hole(int fd, uint64_t begin, uint64_t end) {
+  constexpr long kCachestat = 451;  // on every architecture; Debian 12's headers lack it
+  FERRY_CHECK(begin < end);
+  const struct {
+    uint64_t offset, length;
+  } range{begin, end - begin};
+  struct {
+    uint64_t cached, dirty, being_written, swapped_out, lately_swapped_out;
+  } pages{};
+  return ::syscall(kCachestat, fd, &range, &pages, 0) == 0 && pages.cached == 0 &&
+         pages.swapped_out == 0;
+}
 
 Result<Fd> reopen(int fd, int flags) {
   Fd opened(::open(path_of(fd).c_str(), flags | O_CLOEXEC));

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "io/memory/shared_file.h"
 #include "programs/guest/page.h"
 #include "programs/guest/parallel.h"
 #include "programs/guest/program.h"
@@ -83,18 +84,21 @@ class Replay {
   Versions written_;
 };
 
-// Returns the blocks that should hold data, plus those for which the file has data. Every other
-// block is a hole and is expected to be one, so it needs no check.
+// Returns the blocks that should hold data, plus those for which the file may have data. Every other
+// block is proven to be a hole and is expected to be one, so it needs no check.
 Result<std::vector<uint64_t>> blocks_to_read(std::vector<bool> wanted, int image_fd) {
   std::vector<uint64_t> blocks;
   uint64_t next_held = 0;
+  bool is_proven = false;  // that nothing is held before next_held
   for (uint64_t block = 0; block < wanted.size(); ++block) {
     if (!wanted[block] && next_held <= block) {
       const off_t data = ::lseek(image_fd, static_cast<off_t>(block * kBlockBytes), SEEK_DATA);
       if (data < 0 && errno != ENXIO) return fail_with_errno("seeking in the image");
       next_held = data < 0 ? wanted.size() : data / kBlockBytes;
+      is_proven = next_held > block &&
+                  memory::is_proven_hole(image_fd, block * kBlockBytes, next_held * kBlockBytes);
     }
-    if (wanted[block] || next_held == block) blocks.push_back(block);
+    if (wanted[block] || !is_proven) blocks.push_back(block);
   }
   return blocks;
 }
