@@ -247,6 +247,7 @@ def _pack(scratch, script, real_vms=False):
     """Returns the kernel. The initrd is left in `scratch`."""
     sys.path.insert(0, os.getcwd())
     from tests.lab import system
+    from tests.lab.fleet import credentials
     from tests.lab.linux import image
 
     tree, lab = scratch / "tree", image.build()
@@ -281,11 +282,8 @@ def _pack(scratch, script, real_vms=False):
         shutil.copy(path, tree / path[1:])
     for path in (script, __file__):
         shutil.copy(path, tree / "scripts")
-    subprocess.run(
-        [system.program("ferry"), "init", tree / "keys", "--host", "a,b"],
-        check=True,
-        capture_output=True,
-    )
+    system.run(system.program("ferry"), "init", tree / "keys")
+    credentials.certify_hosts(["a", "b"], tree / "keys")
     scene = " ".join(
         f"{name}={shlex.quote(value)}"
         for name, value in os.environ.items()

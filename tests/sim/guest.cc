@@ -92,6 +92,7 @@ std::string Guest::obey(const wire::GuestCommand& command) {
     return "it would rather not";
   }
   if ((command.has_stop() || command.has_halt()) && running()) run_ = Status::STOPPED;
+  if (command.has_run() && run_ == Status::STOPPED) run_mark_ = true;
   if (command.has_run() && (run_ == Status::STOPPED || run_ == Status::LOADED)) run();
   if (command.has_track()) {
     if (!tracking_) dirty_.set().insert({0, pages.size()});

@@ -74,6 +74,11 @@ class Guest final : public migration::SourceMemory {
     return true;
   }
   std::string_view saved_state() const override { return block.state; }
+  bool has_run() const override { return run_mark_; }
+  bool forget_runs() override {
+    run_mark_ = false;
+    return true;
+  }
   uint64_t data_pages() const override;
   migration::PageRanges busy_pages(size_t most_ranges) const override;
 
@@ -118,6 +123,7 @@ class Guest final : public migration::SourceMemory {
   Stage& stage_;
   Checker& checker_;
   const Duration reaction_time_;
+  bool run_mark_ = false;
   Status::Run run_ = Status::EMPTY;
   uint64_t connections_ = 0;
   uint64_t agent_ = 0;  // the newest connection that has tried to change anything

@@ -30,6 +30,7 @@ std::string describe(const wire::LaneMessage& message) {
   if (message.has_proceed()) return "proceed";
   if (message.has_ready()) return "ready";
   if (message.has_again()) return "again";
+  if (message.has_recall()) return "recall";
   if (message.has_start()) return "start";
   return message.has_source_gone() ? "source_gone" : "";
 }

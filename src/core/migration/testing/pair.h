@@ -23,12 +23,18 @@ class ModelMemory final : public SourceMemory {
     return true;
   }
   std::string_view saved_state() const override { return state; }
+  bool has_run() const override { return ran; }
+  bool forget_runs() override {
+    ran = false;
+    return true;
+  }
   uint64_t data_pages() const override { return pages.size(); }
   PageRanges busy_pages(size_t /*most_ranges*/) const override { return {}; }
 
   std::vector<uint8_t> pages;
   PageSet dirty;
   std::string state;
+  bool ran = false;
 };
 
 // A frame on its way.
@@ -67,6 +73,7 @@ class Pair {
   // The guest reads a page wherever it runs, and then writes it if a value is given.
   void touch(uint64_t page, std::optional<uint8_t> value = {});
   bool is_connected(LaneId lane) const { return greeted_.contains(lane); }
+  void set_run_mark() { memory_.ran = true; }
   bool destination_has_it_all() const { return image_ == truth_; }
 
   // What has arrived and happened since the last call, a line each, bulk and heartbeats aside.

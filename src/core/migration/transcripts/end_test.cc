@@ -29,6 +29,24 @@ destination: completed
 )");
 }
 
+TEST_F(TheEnd, AGuestThatRunsOnItsSourceAfterItsStartIsLost) {
+  skip_to_the_middle();
+  pair.set_run_mark();
+  pair.restart(SOURCE);
+  rest();
+  EXPECT_EQ(pair.source_record.phase, SourcePhase::kKept);
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kLost);
+}
+
+TEST_F(TheEnd, AGuestThatRunsOnItsSourceBeforeItsStartIsGivenBack) {
+  skip_to(is(Message::kStart));
+  lose_the_channel();
+  pair.set_run_mark();
+  rest();
+  EXPECT_EQ(pair.source_record.phase, SourcePhase::kAborted);
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kAborted);
+}
+
 TEST_F(TheEnd, OfTheStreamIsOnlyAPause) {
   skip_to(says_finished);
   lose_the_channel();
