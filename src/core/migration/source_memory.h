@@ -25,8 +25,8 @@ class SourceMemory {
   [[nodiscard]] virtual bool save_state(std::string_view state) = 0;
   virtual std::string_view saved_state() const = 0;
 
-  // Whether the guest has run since forget_runs(). If this is false after some pages were read, they
-  // were as the guest had left them when it stopped. It outlives the agent and the guest.
+  // Whether the guest has run since forget_runs(). If this is false after some pages were read,
+  // they were as the guest had left them when it stopped. It outlives the agent and the guest.
   virtual bool has_run() const = 0;
   [[nodiscard]] virtual bool forget_runs() = 0;
 

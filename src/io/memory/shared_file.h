@@ -41,8 +41,8 @@ class SharedFile {
 };
 
 // True only if the file certainly has no page among these bytes. SEEK_DATA and mincore(2) are mere
-// hints: they take a page for a hole while the kernel moves it to another frame. Always false before
-// Linux 6.5, so the caller must then read the bytes.
+// hints: they take a page for a hole while the kernel moves it to another frame. Always false
+// before Linux 6.5, so the caller must then read the bytes.
 bool is_proven_hole(int fd, uint64_t begin, uint64_t end);
 // The same file, opened afresh with other flags.
 Result<Fd> reopen(int fd, int flags);

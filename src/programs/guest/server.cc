@@ -95,7 +95,8 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       halted_ = machine_.is_loaded() && !awaits_run_;
       return {};
     case Command::kRun:
-      if (stopped_ && !memory::set_run_mark(kImageFd)) return fail_with_errno("can't mark the image");
+      if (stopped_ && !memory::set_run_mark(kImageFd))
+        return fail_with_errno("can't mark the image");
       stopped_ = halted_ = awaits_run_ = false;
       return {};
     case Command::kLoad:

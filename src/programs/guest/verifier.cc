@@ -84,8 +84,8 @@ class Replay {
   Versions written_;
 };
 
-// Returns the blocks that should hold data, plus those for which the file may have data. Every other
-// block is proven to be a hole and is expected to be one, so it needs no check.
+// Returns the blocks that should hold data, plus those for which the file may have data. Every
+// other block is proven to be a hole and is expected to be one, so it needs no check.
 Result<std::vector<uint64_t>> blocks_to_read(std::vector<bool> wanted, int image_fd) {
   std::vector<uint64_t> blocks;
   uint64_t next_held = 0;

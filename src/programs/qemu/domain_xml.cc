@@ -25,7 +25,8 @@ Result<Description> Description::parse(const std::string& text) {
   const pugi::xml_document document = parse_xml(text);
   const pugi::xml_node live = document.child("domain");
   if (!live) return fail("the domain's XML is malformed");
-  return Description{to_text(live), to_text(live.next_sibling("domain"))};
+  return Description{to_text(live), to_text(live.next_sibling("domain")),
+                     to_text(live.next_sibling("block-devices"))};
 }
 
 uint64_t Description::digest() const {
