@@ -76,6 +76,7 @@ class Host:
     def __init__(self, name, port, memory_mib=1024):
         self.name, self.address, self.folder = name, f"127.0.0.1:{port}", Path("/run", name)
         self.memory_mib = memory_mib
+        Path("/huge", name).mkdir()
         self.start()
 
     def start(self):
@@ -83,7 +84,7 @@ class Host:
             "tls-dir": f"/keys/hosts/{self.name}",
             "listen": self.address,
             "memory-mib": self.memory_mib,
-            "huge-dir": "/huge",
+            "huge-dir": f"/huge/{self.name}",
         }
         flags |= {
             "run-dir": self.folder,
@@ -94,7 +95,8 @@ class Host:
         self.process = subprocess.Popen(
             command, stdout=(log := open(f"{self.folder}.log", "a")), stderr=log
         )
-        until(self.ask)
+        until(lambda: self.process.poll() is not None or self.ask())
+        assert self.process.poll() is None, f"agent {self.name} did not start"
 
     def ask(self, **orders):
         try:

@@ -5,7 +5,11 @@ Something other than Ferry tells the handed-over guest to run during a cut, as `
 protocol.md's table says that a committed guest is kept stopped, runbook.md:120 that "the agent stops it again", and
 journal/obeying-guests.md:62 that it does so "within a second and raises the alarm". It does neither.
 Today only the host's root can give that command. Under libvirt, anyone who may resume a domain can.
-`control` does not resume it.
+The guest must be stopped again, the alarm raised, and the move not completed, with no changed page served.
+
+    control  does not resume it
+    unseen   resumes it while its agent is down, and kills it before the next agent starts
+    early    resumes it before the destination has started it, so it can be given back
 
 Breaks promises 1 and 2.
 Cause: the handover's Stop sets `stop_wanted_`, and only an abort clears it (supervisor.cc:64). Both the correction
@@ -13,10 +17,10 @@ Cause: the handover's Stop sets `stop_wanted_`, and only an abort clears it (sup
 guest that was stopped again would be served from changed pages.
 """
 
+import signal
 import socket
 
 from admitted_rig import *
-from tests.integration.test_disobedient_guests import break_sockets
 from tests.lab.fleet.messages import message
 
 
@@ -27,33 +31,52 @@ def resume(fleet, host):
         link.connect(str(path))
         link.send(command)
         link.recv(1 << 16)
-        # A model guest obeys only its newest connection, so make the agent's the newest again.
-        break_sockets(pid_of(fleet, host, "vm"))
 
 
 def check():
-    fleet = HeldFleet(["postcopy"])
+    early, unseen = "early" in sys.argv, "unseen" in sys.argv
+    fleet = HeldFleet(["handover" if early else "postcopy"])
     fleet.start()
     fleet.boot("vm", "r0h0", 64, pattern="uniform", accesses_per_s=500, write_percent=50)
     job = fleet.move("vm", "r1h0")
+    if not early:
+        fleet.feed.wait("started", host="r1h0")
     cut = fleet.fault("cut", ("r0h0", "r1h0"))
-    before = steps_of(fleet, "r0h0", "vm")
-    if not CONTROL:
+    before, pid = steps_of(fleet, "r0h0", "vm"), pid_of(fleet, "r0h0", "vm")
+
+    def run_it():
         resume(fleet, "r0h0")
-    time.sleep(6)
-    still_runs, more_steps = runs_on(fleet, "r0h0", "vm"), steps_of(fleet, "r0h0", "vm") - before
-    alarm = "handed over" in fleet.concerns() or bool(fleet.feed.find("guest_trouble"))
+        until(lambda: steps_of(fleet, "r0h0", "vm") > before + 20, "the guest to run", 30)
+        if unseen:
+            os.kill(pid, signal.SIGKILL)
+
+    if not CONTROL:
+        crash_agent(fleet, "r0h0", run_it) if unseen else run_it()
+    still_runs = not within(6, lambda: not runs_on(fleet, "r0h0", "vm"))
+    more_steps = steps_of(fleet, "r0h0", "vm") - before
+    alarm = bool(within(0 if CONTROL else 10, lambda: "handed over" in fleet.concerns()))
     cut.end()
     fleet.release()
+    first_move = lambda: min(fleet.get("migrations?vm=vm")["items"], key=lambda m: m["started_at"])
+    until(lambda: first_move()["state"] in ("completed", "aborted", "lost"), "the move's end", 60)
     until(lambda: fleet.get(f"jobs/{job}")["state"] in ENDED, "the job's end", 60)
-    time.sleep(2)
-    move, guest = fleet.get("migrations?vm=vm")["items"][0]["state"], state_of(fleet, "vm")
-    bad_pages = fleet.hosts["r1h0"].verify("vm", 2, fleet.workloads["vm"]).get("bad_pages")
+    until(lambda: state_of(fleet, "vm") in ("running", "lost"), "the guest's fate", 60)
+    move, guest = first_move()["state"], fleet.get("vms/vm")
+    bad_pages = 0
+    if guest["state"] == "running":
+        verdict = fleet.hosts[guest["host"]].verify("vm", guest["generation"], fleet.workloads["vm"])
+        bad_pages = verdict["bad_pages"] + len(verdict["bad_digests"])
     story = (
         f"the source made {more_steps} steps after its commit; still running after 6 s: {still_runs}; alarm: {alarm}; "
-        f"the move is {move}, the guest {guest}, and {bad_pages} pages are wrong"
+        f"the move is {move}, the guest {guest['state']} ({guest.get('reason')}), and {bad_pages} pages are wrong"
     )
-    return story if still_runs or (move == "completed" and bad_pages and not alarm) else say(story)
+    if CONTROL:
+        right = move == "completed" and not alarm
+    elif early:
+        right = alarm and move == "aborted" and guest["state"] == "running"
+    else:
+        right = alarm and move == guest["state"] == "lost" and "handed over" in guest["reason"]
+    return say(story) if right and not still_runs and not bad_pages else story
 
 
 main(check)

@@ -89,9 +89,15 @@ void Guest::tick() {
 }
 
 wire::GuestCondition Guest::condition() const {
-  if (!has_process()) return {};
-  if (stage_ >= Stage::kAttached) return supervised_condition();
   wire::GuestCondition condition;
+  // The phase is read twice, since a guest that has just been given back is marked as it runs.
+  if (stage_ >= Stage::kAttached && is_handed_over() && has_run_mark() && is_handed_over()) {
+    condition.set_trouble(wire::GuestCondition::NOT_STOPPED);
+    condition.set_reason("the guest has run here since it was handed over");
+    return condition;
+  }
+  if (!has_process()) return condition;
+  if (stage_ >= Stage::kAttached) return supervised_condition();
   if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {
     condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);
     condition.set_reason("the guest has not answered since its agent started");

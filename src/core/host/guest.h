@@ -102,6 +102,8 @@ class Guest {
   virtual void clear_copied() = 0;
   // False if the guest has destroyed its own memory.
   virtual bool image_is_intact() const { return true; }
+  // See SourceMemory::has_run().
+  virtual bool has_run_mark() const { return false; }
 
   // In kFound, once the process has ended: opens the image and the control block without it, so
   // that the records can be read. False if they are gone. The dirty bits always are.

@@ -129,6 +129,21 @@ TEST_F(SupervisorTest, DoesNotCommitOnTheAnswerToAnEarlierStop) {
   EXPECT_EQ(answers.at(0).text, "state");
 }
 
+TEST_F(SupervisorTest, StopsAGuestThatRunsAfterItsHandover) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kStop);
+  EXPECT_EQ(next(), Command::kStop);
+  says(Status::STOPPED);
+  outbound.phase = SourcePhase::kCommitted;
+  wait(Supervisor::kQueryTicks);
+  EXPECT_EQ(next(), Command::kQuery);
+  says(Status::RUNNING);
+  EXPECT_EQ(next(), Command::kStop);
+  wait(Supervisor::kOverdueTicks);
+  EXPECT_TRUE(supervisor->wants_freeze());
+}
+
 TEST_F(SupervisorTest, AnswersAHaltOnlyOnceTheGuestHasHalted) {
   inbound.phase = DestinationPhase::kStarted;
   attach(Status::LOADED);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/fd.h"
@@ -24,8 +25,10 @@ class Userfault {
     PageIndex page;
     uint32_t thread;
   };
-  // Some of the faults that wait to be read.
-  std::vector<Fault> read_faults() const;
+  // Some of the faults that wait to be read. The guest shares our descriptor's flags. If it has
+  // cleared O_NONBLOCK, this sets it again and gives nothing, after a fraction of a millisecond at
+  // most. The descriptor may then poll as ready for ever, so leave it alone for a while.
+  std::optional<std::vector<Fault>> read_faults() const;
   // Maps pages that the install gate holds, and wakes the vCPUs that wait for them.
   void map(migration::PageRange range) const;
   // Wakes every blocked vCPU so that it faults again. A restarted agent needs this, because the

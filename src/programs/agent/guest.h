@@ -50,6 +50,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool image_is_intact() const override {
     return !memory_->image().truncated() && !block_->damaged();
   }
+  bool has_run_mark() const override { return memory_->has_run(); }
   bool open_image() override;
   void attach() override;
   void supervise() override;

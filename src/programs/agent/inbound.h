@@ -39,6 +39,7 @@ class Inbound final : public Migration {
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
   void reserve_memory();
+  void watch_faults();
   void read_faults();
   void inherit_stop(const wire::LaneMessage::Start& start);
   void dial(migration::LaneId id, const transport::Endpoint& to);
@@ -48,6 +49,7 @@ class Inbound final : public Migration {
   const std::shared_ptr<const memory::ControlBlock> block_;
   const std::shared_ptr<memory::GuestMemory> memory_;
   std::optional<memory::Userfault> faults_;
+  bool retired_ = false;          // on the urgent thread
   std::atomic<Time> invited_at_;  // when the latest Ready, or hello on the urgent lane, was sent
   migration::Destination destination_ FERRY_GUARDED_BY(mutex_);
 };

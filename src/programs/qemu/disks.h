@@ -47,7 +47,8 @@ class Disks {
   Result<> mark(const VmId& vm, Generation generation, pid_t qemu) const;
   // A reason for each disk that is not the one that the source has in that place.
   std::vector<std::string> find_strangers(const Description& offered, const VmId& vm,
-                                          Generation generation) const;
+                                          Generation generation,
+                                          const std::string& sysfs = "/sys") const;
 
   // The path of a writable disk file that some QEMU, on any host, has open for writing; or of one
   // that none has. Empty if there is no such disk.
