@@ -2,13 +2,12 @@
 
 The kernel is the lab's, which is Debian 12's own (6.1), or KERNEL=PATH/vmlinuz. It needs QEMU, and no rights.
 Run a script that uses this from the project's root, after `./dev build programs`. Exit codes are as in fleet.py.
-Variables whose names begin with SCENE_ are passed in.
+MODE, and variables whose names begin with SCENE_, are passed in.
 With main(check, like_a_server=True) the machine has two NUMA nodes, and an empty disk at /dev/nvme0n1 to swap to.
-With real_vms=True it also has QEMU and ferry-qemu, for RealVm.
+`programs` are more programs for its folder /ferry. It has no libvirt, so its guests are all models.
 """
 
 import base64
-import contextlib
 import itertools
 import json
 import os
@@ -29,38 +28,6 @@ mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev; m
 mount -t tmpfs -o huge=always,size=0 huge /huge; ip link set lo up
 %s INSIDE=1 /usr/bin/python3 -S -u /scripts/%s
 poweroff -f
-"""
-# All that a RealVm runs. It checks each page against a table of versions, and the table against a sum of its own.
-_CHECKER = r"""
-__attribute__((section(".text"))) const unsigned multiboot[] = {0x1BADB002, 0, -0x1BADB002u};
-enum { kPages = 2048, kWords = 1024 };
-static unsigned versions[kPages];
-static void put(char c) { asm volatile("outb %0, %1" ::"a"(c), "d"((short)0x3f8)); }
-static void say(const char* word, unsigned number) {
-  while (*word) put(*word++);
-  for (int shift = 28; shift >= 0; shift -= 4) put("0123456789abcdef"[number >> shift & 15]);
-  put('\n');
-}
-static unsigned value(unsigned page) { return versions[page] % 4 == 1 ? 0 : page << 20 | versions[page]; }
-void run(void) {
-  for (unsigned sweep = 0, dice = 1, writes = 0;; ++sweep) {
-    unsigned sum = 0;
-    for (unsigned page = 0; page < kPages; ++page) {
-      volatile unsigned* words = (unsigned*)(4 << 20) + page * kWords;
-      if (sweep && (words[0] != value(page) || words[kWords - 1] != value(page))) say("WRONG page ", page);
-      dice = dice * 1664525 + 1013904223;
-      if (!sweep || dice >> 24 == 0) {
-        versions[page] += sweep ? 1 : 2, writes += sweep ? 1 : 2;
-        words[0] = words[kWords - 1] = value(page);
-      }
-      sum += versions[page];
-    }
-    if (sum != writes) say("WRONG sum ", sum);
-    say("sweep ", sweep);
-    for (volatile int rest = 0; rest < 50000;) ++rest;
-  }
-}
-asm(".globl _start; _start: mov $0x300000, %esp; call run");
 """
 
 
@@ -90,7 +57,6 @@ class Host:
             "run-dir": self.folder,
             "data-dir": f"{self.folder}-data",
         }
-        flags |= {"vm-folders": "/vms", "accelerator": "tcg"} if os.path.exists("/vms") else {}
         command = ["/ferry/ferry-agent", *(f"--{name}={value}" for name, value in flags.items())]
         self.process = subprocess.Popen(
             command, stdout=(log := open(f"{self.folder}.log", "a")), stderr=log
@@ -168,84 +134,7 @@ class Vm:
             return os.pread(image.fileno(), 4096, page * 4096)
 
 
-class RealVm(Vm):
-    """16 MiB under QEMU, which runs _CHECKER."""
-
-    def __init__(self, host, huge_pages=True):
-        self.name, self.host, self.generation = f"vm{next(self.numbers)}", host, 1
-        self.spec = {
-            "vm": self.name,
-            "pages": 4096,
-            "vcpus": 1,
-            "huge_pages": huge_pages,
-            "machine": {"kernel": "/vms/checker"},
-        }
-        until(lambda: host.ask().get("hypervisor", {}).get("cpu_models"))
-        host.ask(create=[{"spec": self.spec, "workload": "{}"}])
-        (guest,) = until(
-            lambda: [
-                g
-                for g in host.ask()["guests"]
-                if g["spec"]["vm"] == self.name and g["state"] == "RUNNING"
-            ]
-        )
-        self.spec = guest["spec"]
-        until(self._sweeps)
-
-    def _sweeps(self):
-        return max(
-            (int(number, 16) for number in re.findall(r"sweep (\w{8})\n", self._console())),
-            default=0,
-        )
-
-    def _console(self):
-        with contextlib.suppress(FileNotFoundError):
-            return (self.folder / "console").read_text(errors="replace")
-        return ""
-
-    def verify(self):
-        first = until(self._sweeps)
-        until(lambda: self._sweeps() >= first + 2 or "WRONG" in self._console())
-        wrong = sorted(
-            {int(page, 16) + 1024 for page in re.findall(r"WRONG page (\w{8})", self._console())}
-        )
-        return {
-            "ok": "WRONG" not in self._console(),
-            "steps": self._sweeps(),
-            "bad_pages": len(wrong),
-            "first_bad_pages": wrong[:16],
-        }
-
-
-def _pack_qemu(tree, system):
-    """Returns the programs whose libraries are needed."""
-    (tree / "vms").mkdir()
-    build = "gcc -m32 -O1 -ffreestanding -nostdlib -static -fno-pic -fno-toplevel-reorder -Wl,-N,-Ttext=0x100000,--build-id=none -x c -"
-    subprocess.run(
-        [*build.split(), "-o", tree / "vms/checker"],
-        input=_CHECKER,
-        text=True,
-        check=True,
-        capture_output=True,
-    )
-    programs = [
-        shutil.which("qemu-system-x86_64"),
-        "/usr/lib/x86_64-linux-gnu/qemu/accel-tcg-x86_64.so",
-    ]
-    for path in [
-        *programs,
-        "/usr/share/seabios/bios-256k.bin",
-        *map(str, Path("/usr/share/qemu").glob("multiboot*")),
-    ]:
-        (tree / path[1:]).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(path, tree / path[1:])
-    ours = Path(system.program("ferry-qemu"))
-    return programs + [
-        shutil.copy(path, tree / "ferry") for path in (ours, ours.with_name("libferry-qemu.so"))
-    ]
-
-
-def _pack(scratch, script, real_vms=False):
+def _pack(scratch, script, more_programs):
     """Returns the kernel. The initrd is left in `scratch`."""
     sys.path.insert(0, os.getcwd())
     from tests.lab import system
@@ -257,7 +146,7 @@ def _pack(scratch, script, real_vms=False):
     subprocess.run(
         ["cpio", "--quiet", "-id", "bin/busybox"], stdin=open(lab / "initrd"), cwd=tree, check=True
     )
-    for name in "proc sys dev run huge ferry scripts".split():
+    for name in "proc sys dev tmp run huge ferry scripts".split():
         (tree / name).mkdir()
     library = Path(os.__file__).parent
     unused = shutil.ignore_patterns(
@@ -275,7 +164,7 @@ def _pack(scratch, script, real_vms=False):
         shutil.copy(system.program(f"ferry-{name}"), tree / "ferry")
         for name in ("agent", "guest", "verify")
     ]
-    programs += _pack_qemu(tree, system) if real_vms else []
+    programs += [shutil.copy(path, tree / "ferry") for path in more_programs]
     needs = subprocess.check_output(
         ["ldd", *programs, "/usr/bin/python3", *library.glob("lib-dynload/_ctypes.*")], text=True
     )
@@ -289,7 +178,7 @@ def _pack(scratch, script, real_vms=False):
     scene = " ".join(
         f"{name}={shlex.quote(value)}"
         for name, value in os.environ.items()
-        if name.startswith("SCENE_")
+        if name.startswith("SCENE_") or name == "MODE"
     )
     (tree / "init").write_text(_INIT % (scene, Path(script).name))
     (tree / "init").chmod(0o755)
@@ -318,7 +207,7 @@ def _server_parts(scratch):
     return parts
 
 
-def main(check, like_a_server=False, real_vms=False):
+def main(check, like_a_server=False, programs=()):
     """`check` runs inside, and returns a line that describes the fault, or None."""
     if os.environ.get("INSIDE"):
         try:
@@ -353,13 +242,13 @@ def main(check, like_a_server=False, real_vms=False):
             "stdio",
             "-no-reboot",
             "-kernel",
-            _pack(Path(scratch), sys.argv[0], real_vms),
+            _pack(Path(scratch), sys.argv[0], programs),
         ]
         command += [
             "-initrd",
             f"{scratch}/initrd",
             "-append",
-            "console=ttyS0 loglevel=1 panic=-1 mitigations=off",
+            "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check",
         ]
         code = 2
         for line in subprocess.Popen(

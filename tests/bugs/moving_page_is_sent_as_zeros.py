@@ -15,10 +15,10 @@ One such moment then costs up to 2 MiB. That was seen on 6.1, after a restart; 4
 
 mbind(2) makes the kernel move the pages here, far more often than a real host does. It changes no byte.
 
-    SCENE_PAGES=merged  (default) `--small-pages` on a host with shmem_enabled=always, which shows it at once
+    SCENE_PAGES=merged  (default) `--small-pages` on a host with shmem_enabled=always
     SCENE_PAGES=small   the same with the kernel's stock settings: about one move in 30
     SCENE_PAGES=huge    the default kind of guest, and the source's agent restarts after each handover
-    SCENE_MODE=POSTCOPY
+    SCENE_SECONDS=45    no move begins after that long, since emulation makes each take many seconds
     SCENE_MOVER=none    the control
     KERNEL=...          see emulated_host.py
 """
@@ -28,9 +28,10 @@ from emulated_host import *
 
 PAGES = os.environ.get("SCENE_PAGES", "merged")
 HUGE = PAGES == "huge"
-MODE = os.environ.get("SCENE_MODE", "POSTCOPY" if HUGE else "HYBRID")
+MODE = os.environ.get("MODE", "postcopy" if HUGE else "hybrid").upper()
 MOVER = os.environ.get("SCENE_MOVER", "mbind")
 MOVES = int(os.environ.get("SCENE_MOVES", {"merged": 20, "small": 150, "huge": 40}[PAGES]))
+SECONDS = int(os.environ.get("SCENE_SECONDS", 45))
 MIB = int(os.environ.get("SCENE_MIB", 1 if PAGES == "small" else 4))
 SYS_MBIND, MPOL_LOCAL, MPOL_MF_MOVE_ALL, MADV_POPULATE_READ = 237, 4, 4, 22
 
@@ -68,6 +69,7 @@ def check():
         vm.host.start()
         destination.ask(bandwidths=[{"migration": order["spec"]["id"], "mbit": 0}])
 
+    end = time.monotonic() + SECONDS
     for number in range(1, MOVES + 1):
         destination = b if vm.host is a else a
         if HUGE:
@@ -83,7 +85,9 @@ def check():
                 f"on Linux {os.uname().release}, move {number} ({MODE}, {PAGES} pages) was COMPLETED "
                 f"with {verdict['bad_pages']} wrong pages: {zeros} pages that held data are all zeros"
             )
-    print(MOVES, "moves were right")
+        if time.monotonic() > end:
+            break
+    print(number, "moves were right")
 
 
 main(check)

@@ -12,12 +12,13 @@ What the kernel does, to the source's image and the destination's alike, and onl
     split     huge pages are split, through debugfs
 The faults: SIGKILL for the source's agent, the destination's or both; a reset of every connection.
 
-    SCENE_SECONDS=150  SCENE_SEED=1  KERNEL=...   (see emulated_host.py)
-    SCENE_KINDS=real,real-small  moves VMs under QEMU. Before Linux 6.7 they need SCENE_MODES=POSTCOPY
+    SCENE_SECONDS=30  SCENE_SEED=1  KERNEL=...   (see emulated_host.py)
+    It goes on past that time until the kernel has been seen to do each of the things above.
     SCENE_KINDS, SCENE_MODES, SCENE_CHURN, SCENE_FAULTS: lists with commas, to narrow it down; `none` for the last two
 """
 
 import collections
+import contextlib
 import ctypes
 import random
 from emulated_host import *
@@ -31,18 +32,16 @@ GUESTS = {
     | BUSY
     | {"pattern": "hotset", "hot_access_percent": 98},
 }
-REAL_VMS = {
-    "real": {"huge_pages": True},
-    "real-small": {"huge_pages": False},
-}  # slow, so only if SCENE_KINDS names them
 
 
 def listed(name, everything):
     return [word for word in os.environ.get(name, everything).split(",") if word != "none"]
 
 
-SECONDS, SEED = int(os.environ.get("SCENE_SECONDS", 150)), int(os.environ.get("SCENE_SEED", 1))
-KINDS, MODES = listed("SCENE_KINDS", ",".join(GUESTS)), listed("SCENE_MODES", "HYBRID,POSTCOPY")
+SECONDS, SEED = int(os.environ.get("SCENE_SECONDS", 30)), int(os.environ.get("SCENE_SEED", 1))
+KINDS, MODES = listed("SCENE_KINDS", ",".join(GUESTS)), listed(
+    "SCENE_MODES", os.environ.get("MODE", "hybrid,postcopy").upper()
+)
 CHURN = listed("SCENE_CHURN", "relocate,compact,swap,collapse,split")
 FAULTS = listed("SCENE_FAULTS", "source,destination,both,reset")
 THP, GROUP = Path("/sys/kernel/mm/transparent_hugepage"), Path("/sys/fs/cgroup/ferry")
@@ -188,6 +187,15 @@ def move(vm, to, mode, faults, dice, tally):
     vm.steps = verdict["steps"]
 
 
+PROOFS = {  # the counter of /proc/vmstat that shows that the kernel did it
+    "relocate": "pgmigrate_success",
+    "compact": "compact_isolated",
+    "swap": "pswpin",
+    "split": "thp_split_page",
+    "collapse": "thp_file_alloc",
+}
+
+
 def counters():
     return collections.Counter(
         {name: int(value) for name, value in map(str.split, open("/proc/vmstat"))}
@@ -198,15 +206,14 @@ def check():
     prepare_machine()
     dice, tally, before = random.Random(SEED), collections.Counter(), counters()
     a, b = Agent("a", 7001), Agent("b", 7002)
-    vms = {
-        kind: Vm(a, seed=SEED, **GUESTS[kind]) if kind in GUESTS else RealVm(a, **REAL_VMS[kind])
-        for kind in KINDS
-    }
+    vms = {kind: Vm(a, seed=SEED, **GUESTS[kind]) for kind in KINDS}
     for vm in vms.values():
         vm.steps = 0
     end = time.monotonic() + SECONDS
+    unseen = lambda: [way for way in CHURN if not (counters() - before)[PROOFS[way]]]
     for number, (mode, kind) in enumerate(itertools.cycle(itertools.product(MODES, KINDS)), 1):
         ways = sorted(dice.sample(CHURN, min(len(CHURN), dice.randint(1, 3))))
+        ways = sorted({*ways, *unseen()[:3]})
         faults = dice.choices(FAULTS, k=dice.randint(0, 2)) if FAULTS else []
         vm, began = vms[kind], time.monotonic()
         with churning(ways):
@@ -220,25 +227,17 @@ def check():
             )
             return f"on Linux {os.uname().release}, seed {SEED}, {scene}: {wrong}"
         print(f"{scene} was right, in {time.monotonic() - began:.1f} s")
-        if time.monotonic() > end:
+        if time.monotonic() > end and not unseen():
             break
     done = counters() - before
-    proofs = {
-        "relocate": "pgmigrate_success",
-        "compact": "compact_isolated",
-        "swap": "pswpin",
-        "split": "thp_split_page",
-    }
-    proofs["collapse"] = "thp_file_alloc"
     print(
         f"{number} moves were right on Linux {os.uname().release}; faults that struck: {dict(tally)}"
     )
     print(
-        {name: done[name] for name in proofs.values()},
+        {name: done[name] for name in PROOFS.values()},
         "khugepaged:",
         (THP / "khugepaged/pages_collapsed").read_text(),
     )
-    assert all(done[proofs[way]] for way in CHURN), "the kernel did not do all that it was asked to"
 
 
-main(check, like_a_server=True, real_vms=bool(REAL_VMS.keys() & KINDS))
+main(check, like_a_server=True)

@@ -64,7 +64,9 @@ def check():
     move, guest = first_move()["state"], fleet.get("vms/vm")
     bad_pages = 0
     if guest["state"] == "running":
-        verdict = fleet.hosts[guest["host"]].verify("vm", guest["generation"], fleet.workloads["vm"])
+        verdict = fleet.hosts[guest["host"]].verify(
+            "vm", guest["generation"], fleet.workloads["vm"]
+        )
         bad_pages = verdict["bad_pages"] + len(verdict["bad_digests"])
     story = (
         f"the source made {more_steps} steps after its commit; still running after 6 s: {still_runs}; alarm: {alarm}; "

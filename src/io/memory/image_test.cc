@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include <thread>
 
 #include "base/units.h"
 
@@ -62,6 +65,28 @@ TEST_P(DenseOrSparseImage, LookingForZerosFillsNoHole) {
   struct stat status{};
   ASSERT_EQ(::fstat(image.fd(), &status), 0);
   EXPECT_EQ(status.st_blocks * 512, kPageBytes);
+}
+
+// SEEK_DATA fails this on Linux 6.1, where tests/bugs/moving_page_is_taken_for_a_hole.py runs it.
+TEST_P(DenseOrSparseImage, APageThatTheKernelIsMovingIsNotZeros) {
+  for (uint64_t page = 0; page < kPages; ++page) {
+    ASSERT_EQ(::pwrite(image.fd(), "x", 1, static_cast<off_t>(page * kPageBytes)), 1);
+  }
+  std::atomic<bool> done = false;
+  const std::jthread mover([&] {
+    constexpr long kLocal = 4, kMove = 2;  // MPOL_LOCAL and MPOL_MF_MOVE, which moves every page
+    const std::span<const std::byte> all = image.bytes({0, kPages});
+    for (int round = 0; round < 200; ++round) {
+      ::madvise(const_cast<std::byte*>(all.data()), all.size(), MADV_POPULATE_READ);
+      ::syscall(SYS_mbind, all.data(), all.size(), kLocal, nullptr, 0L, kMove);
+    }
+    done = true;
+  });
+  uint64_t wrong = 0;
+  for (uint64_t page = 0; !done; page = (page + 1) % kPages) {
+    wrong += image.zeros_end(PageIndex(page)) != page ? 1 : 0;
+  }
+  EXPECT_EQ(wrong, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, DenseOrSparseImage, ::testing::Bool());
