@@ -8,6 +8,7 @@ With main(check, like_a_server=True) the machine has two NUMA nodes, and an empt
 """
 
 import base64
+import contextlib
 import itertools
 import json
 import os
@@ -35,7 +36,7 @@ def until(condition, seconds=120):
     deadline = time.monotonic() + seconds
     while not (value := condition()):
         assert time.monotonic() < deadline, "waited in vain"
-        time.sleep(0.05)
+        time.sleep(0.2)
     return value
 
 
@@ -219,6 +220,9 @@ def main(check, like_a_server=False, programs=()):
         return
     sys.dont_write_bytecode = True
     with tempfile.TemporaryDirectory() as scratch:
+        # An emulated processor that waits for a real one holds up the other too.
+        with contextlib.suppress(PermissionError):
+            os.nice(-15)
         command = [
             "timeout",
             "--foreground",

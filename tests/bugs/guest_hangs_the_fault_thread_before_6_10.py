@@ -38,7 +38,7 @@ def keep_clearing_the_flag(pid):
 
 def check():
     a, b = Host("a", 7001), Host("b", 7002)
-    bystander, culprit = (Vm(a, 16, pattern="uniform", accesses_per_s=rate) for rate in (5, 20))
+    bystander, culprit = (Vm(a, 8, pattern="uniform", accesses_per_s=rate) for rate in (5, 20))
     for vm in (bystander, culprit):
         spec = {
             "id": f"m-{vm.name}",
@@ -69,17 +69,19 @@ def check():
             os.kill(culprit.pid, signal.SIGCONT)
         time.sleep(0.01)
     os.kill(spinner, signal.SIGKILL)
+    assert not b.ask()["outcomes"], "a move ended too soon"
     b.ask(bandwidths=[{"migration": f"m-{bystander.name}", "mbit": 0}])
-    give_up = time.monotonic() + 45
+    give_up = time.monotonic() + 10
     while not any(
         outcome["id"] == f"m-{bystander.name}" for outcome in b.ask().get("outcomes", [])
     ):
+        if not is_stuck():
+            give_up = time.monotonic() + 10
         if time.monotonic() > give_up:
-            assert is_stuck()
             (move,) = [
                 move for move in b.ask()["migrations"] if move["spec"]["vm"]["vm"] == bystander.name
             ]
-            return f"on Linux {os.uname().release}, the urgent thread has slept in read() for 45 s, and another guest's move is {move['state']}"
+            return f"on Linux {os.uname().release}, the urgent thread has slept in read() for 10 s, and another guest's move is {move['state']}"
         time.sleep(0.2)
     assert bystander.verify()["ok"]
 

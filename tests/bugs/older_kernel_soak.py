@@ -13,7 +13,7 @@ What the kernel does, to the source's image and the destination's alike, and onl
 The faults: SIGKILL for the source's agent, the destination's or both; a reset of every connection.
 
     SCENE_SECONDS=30  SCENE_SEED=1  KERNEL=...   (see emulated_host.py)
-    It goes on past that time until the kernel has been seen to do each of the things above.
+    It goes on past that time until each kind of guest has moved, and the kernel has been seen to do each of the things above.
     SCENE_KINDS, SCENE_MODES, SCENE_CHURN, SCENE_FAULTS: lists with commas, to narrow it down; `none` for the last two
 """
 
@@ -23,12 +23,12 @@ import ctypes
 import random
 from emulated_host import *
 
-BUSY = {"pattern": "uniform", "accesses_per_s": 300, "write_percent": 50, "zeroing_percent": 20}
+BUSY = {"pattern": "uniform", "accesses_per_s": 50, "write_percent": 50, "zeroing_percent": 20}
 GUESTS = {
-    "huge": {"mib": 6, "huge_pages": True, "vcpus": 2} | BUSY,
-    "small": {"mib": 4, "huge_pages": False, "vcpus": 2} | BUSY,
-    "huge-odd": {"mib": 8.25, "huge_pages": True, "zero_percent": 50} | BUSY,
-    "sparse": {"mib": 16, "huge_pages": False, "zero_percent": 80}
+    "huge": {"mib": 4, "huge_pages": True, "vcpus": 2} | BUSY,
+    "small": {"mib": 2, "huge_pages": False, "vcpus": 2} | BUSY,
+    "huge-odd": {"mib": 4.25, "huge_pages": True, "zero_percent": 50} | BUSY,
+    "sparse": {"mib": 8, "huge_pages": False, "zero_percent": 80}
     | BUSY
     | {"pattern": "hotset", "hot_access_percent": 98},
 }
@@ -113,8 +113,9 @@ def churning(ways):
         if children[-1] == 0:
             try:
                 for turn in range(200_000):
-                    stir(turn)
-                    time.sleep(rest)
+                    began = time.monotonic()
+                    stir(turn)  # it must leave most of a slow machine to the agents
+                    time.sleep(max(rest, 3 * (time.monotonic() - began)))
             finally:
                 os._exit(0)
     try:
@@ -171,7 +172,7 @@ def move(vm, to, mode, faults, dice, tally):
                     host.process.wait()
                 for host in victims:
                     host.start()
-        time.sleep(0.1)
+        time.sleep(0.4)
     for host in outcomes:
         host.ask(acknowledged_outcomes=[name])
     if any(outcome["result"] != "COMPLETED" for outcome in outcomes.values()):
@@ -227,7 +228,7 @@ def check():
             )
             return f"on Linux {os.uname().release}, seed {SEED}, {scene}: {wrong}"
         print(f"{scene} was right, in {time.monotonic() - began:.1f} s")
-        if time.monotonic() > end and not unseen():
+        if time.monotonic() > end and number >= len(KINDS) and not unseen():
             break
     done = counters() - before
     print(
