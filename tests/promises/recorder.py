@@ -69,6 +69,11 @@ MOVE_KEYS = "id job vm vm_uid source destination state started_at ended_at pages
 JOB_KEYS = "id kind state reason request first_request halted held failures created_at ended_at cells vms".split()
 
 
+def is_dead(vm):
+    """Or the operator is told that it may have been deleted after the backup."""
+    return vm["state"] in ("lost", "failed") or "restored backup" in vm.get("reason", "")
+
+
 def is_parked(item):
     return item["id"] in PARKING or any(
         name.startswith("parked") for name in (item["id"], item.get("request", {}).get("vm", ""))
@@ -427,9 +432,9 @@ class Recorder:
                 since = lost_since.setdefault(
                     (vm["uid"], vm["state"]), time.time() + draw.choice([0, 15, 35])
                 )
-                if vm["state"] in ("lost", "failed") and time.time() > since:
+                if is_dead(vm) and time.time() > since:
                     self.delete(draw, vm)
-            if sum(vm["state"] not in ("lost", "failed") for vm in vms) < POPULATION:
+            if sum(not is_dead(vm) for vm in vms) < POPULATION:
                 self.create(draw)
             elif "machine" in (vm := draw.choice(vms)):
                 continue
@@ -456,11 +461,11 @@ class Recorder:
                 "domain": tenants.domain_of(guest),
             }
             self.insist(draw, "create", "vms", guest.name, request)
-            is_dead = lambda: (view := self.show(draw, "vm", guest.name)).get("gone") or view.get(
+            has_ended = lambda: (view := self.show(draw, "vm", guest.name)).get("gone") or view.get(
                 "state"
             ) in ("lost", "failed", "deleting")
-            tenants.serve(guest, lambda: self.over.is_set() or is_dead())
-            while not is_dead():
+            tenants.serve(guest, lambda: self.over.is_set() or has_ended())
+            while not has_ended():
                 if self.over.wait(5):
                     return
                 self.add(
@@ -1407,6 +1412,9 @@ class Recorder:
         def settled():
             time.sleep(0.4)
             hosts, jobs, vms = (self.listing(draw, noun) for noun in ("host", "job", "vm"))
+            for vm in vms or []:
+                if vm["state"] == "presumed_lost" and is_dead(vm):
+                    self.delete(draw, vm)
             for host in hosts or []:
                 if host["state"] == "quarantined":
                     self.order(draw, "host", host["id"], "uncordon")

@@ -906,6 +906,12 @@ def a_loss_is_presumed_only_in_silence(h):
     for uid, view in each(
         h, 31, (pair for pair in every_view(h, "vm") if pair[1].item["state"] == "presumed_lost")
     ):
+        runs = any(life["last_access"] > view.answered for life in h.lives[h.name_of[uid]])
+        restored = any(
+            loss["restored"] and loss["began"] < view.asked for loss in h.entries["loss"]
+        )
+        if restored and not runs and "restored backup" in view.item.get("reason", ""):
+            continue
         if any(
             calm["began"] + 6 < view.asked
             and view.answered < calm["ended"]
@@ -1663,7 +1669,12 @@ def a_patched_host_is_checked(h):
 @rule(69)
 def a_roll_halts_at_the_first_harm(h):
     for job, _, runs in h.rolls():
-        harms = [(run["ended"], run["host"], "a patch had failed") for run in runs if run["exit"]]
+        # A new leader can't learn how an earlier run exited, so it goes by a run of its own.
+        repeated = lambda run: h.control_troubled(run["began"], run["ended"]) and any(
+            other["host"] == run["host"] and other["began"] > run["began"] for other in runs
+        )
+        failures = [run for run in runs if run["exit"] and not repeated(run)]
+        harms = [(run["ended"], run["host"], "a patch had failed") for run in failures]
         for uid, view in every_view(h, "vm"):
             state, host = view.item["state"], view.item.get("host")
             if state in ("lost", "unresponsive") and any(
