@@ -1166,7 +1166,7 @@ def safe_stays_safe(h):
 
 def standing(h, op, undone_by, subject, start, end):
     """The last write of that kind that was acknowledged by `start`, unless another may have undone it by `end`."""
-    call = last_done(h.calls[op, subject], start)
+    call = last_done(h.calls[op, subject], start) if end < h.end else None
     return (
         call
         if call
