@@ -17,7 +17,7 @@ def check():
     fleet.start()
     fleet.boot("vm", "r0h0")
     away = fleet.fault("crash", "r0h0")
-    command = fleet.ferry("vm delete vm", wait=False)
+    command = fleet.ferry("vm delete vm --yes", wait=False)
     until(lambda: fleet.get("vms/vm")["state"] == "deleting", "the deletion to be accepted")
     if "calm" not in sys.argv:
         fleet.controllers["c0"].restart()

@@ -18,7 +18,7 @@ def check():
     fleet.boot("db", "r0h0")
     until(lambda: pager.has(vm="db"), "the first events")
     time.sleep(6)  # cells have settled
-    leader = leader_of(fleet).name
+    leader = fleet.get("status")["controllers"][0]  # which is the one that posts
     with system.inside(next(name for name in fleet.controllers if (name == leader) != CONTROL)):
         system.run(
             "ip", "rule", "add", "to", pager.address, "ipproto", "tcp", "dport", 8080, "unreachable"

@@ -16,6 +16,7 @@ ferry_library(ferry_fleet
   status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_views.cc status/views.cc status/cell_status.cc
   jobs/jobs.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
+  jobs/fence.cc jobs/pending.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_wire)
 
@@ -27,6 +28,7 @@ ferry_test(fleet_test
   observe/door_test.cc observe/resync_test.cc observe/lies_test.cc
   status/verdicts_test.cc status/routes_test.cc status/outages_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
+  jobs/confirmed_test.cc
   planner/planner_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)

@@ -47,6 +47,9 @@ struct Effects {
   // Apply in order, guarded by the term, in as many transactions as it takes, and then call
   // handle_written(). No more come until then. If they can't be applied, drop the Cell.
   std::vector<Write> writes;
+  // The events that wait for those writes, to be stored with them. They come again in `events`,
+  // with the same nonces, once the writes are confirmed.
+  std::vector<api::Event> events_to_store;
 
   std::vector<std::pair<HostId, wire::Orders>> orders;  // may be dropped; they are repeated
   std::vector<std::pair<CommandId, api::Reply>> replies;

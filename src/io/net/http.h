@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/units.h"
 
 namespace ferry::net {
 
@@ -23,6 +24,9 @@ struct HttpRequest {
   HttpTarget target;
   HttpFields headers;  // with names in lower case
   std::string body;
+  // When its connection was accepted, or the last response on it began. A client needs the TLS
+  // handshake or that response before it can send, so this holds however long the request took.
+  Time sent_after;
 };
 
 struct HttpResponse {

@@ -1,7 +1,9 @@
 #include "io/store/cell_records.h"
 
 #include <set>
+#include <sstream>
 #include <thread>
+#include <utility>
 
 #include "io/store/keys.h"
 
@@ -11,6 +13,10 @@ namespace {
 constexpr Duration kRetryPause = 50ms;
 constexpr size_t kMaxChanges = Transaction::kMaxSteps - 1;  // one step moves the fence
 constexpr size_t kFullTransactionBytes = 512 * kKiB;        // etcd takes 1.5 MiB
+constexpr size_t kPieceBytes = 512 * kKiB;
+const std::string kPieces = "pieces/";
+// Begins a list of pieces' keys. No protobuf message begins with a zero byte.
+const std::string kListOfPieces("\0pieces", 7);
 
 std::string fence_value(const std::string& term_name, uint64_t transactions) {
   return term_name + "/" + std::to_string(transactions);
@@ -28,7 +34,9 @@ std::string CellRecords::opening_fence(const std::string& term_name) {
 template <typename Attempt>
 auto CellRecords::persist(Attempt attempt) -> decltype(attempt()) {
   while (!abandoned_) {
-    if (auto result = attempt()) return result;
+    if (auto result = attempt(); result || result.error().starts_with(Client::kRefused)) {
+      return result;
+    }
     std::this_thread::sleep_for(kRetryPause);
   }
   return fail("the term was abandoned");
@@ -38,10 +46,58 @@ Result<std::vector<Entry>> CellRecords::load() {
   auto entries = persist([&] { return client_.list(Keys::under(keys::records(cell_))); });
   // This empty transaction fails unless the records came from the same store that elected us.
   if (auto fenced = commit({}); !fenced) return fail(fenced.error());
+  return entries ? join_pieces(std::move(*entries)) : entries;
+}
+
+Result<std::vector<Entry>> CellRecords::join_pieces(std::vector<Entry> entries) {
+  const std::string prefix = keys::records(cell_);
+  pieces_.clear();
+  stray_pieces_.clear();
+  std::map<std::string, std::string> pieces;
+  std::erase_if(entries, [&](Entry& entry) {
+    if (!entry.key.starts_with(prefix + kPieces)) return false;
+    pieces[entry.key.substr(prefix.size())] = std::move(entry.value);
+    return true;
+  });
+  for (Entry& entry : entries) {
+    if (!entry.value.starts_with(kListOfPieces)) continue;
+    std::istringstream list(std::exchange(entry.value, "").substr(kListOfPieces.size()));
+    for (std::string key; std::getline(list, key);) {
+      const auto piece = pieces.extract(key);
+      if (!piece) return fail(entry.key + " lacks its piece " + key);
+      entry.value += piece.mapped();
+      pieces_[entry.key.substr(prefix.size())].push_back(key);
+    }
+  }
+  for (const auto& [key, value] : pieces) stray_pieces_.push_back(key);
   return entries;
 }
 
-Result<> CellRecords::apply(const std::vector<Change>& changes) {
+std::vector<CellRecords::Change> CellRecords::in_pieces(const std::vector<Change>& changes) {
+  std::vector<Change> steps;
+  for (std::string& key : std::exchange(stray_pieces_, {})) steps.push_back({std::move(key)});
+  for (const Change& change : changes) {
+    const auto old = pieces_.extract(change.key);
+    if (change.value && change.value->size() > kPieceBytes) {
+      const std::string stem = kPieces + term_name_ + "/" + std::to_string(++values_cut_) + "/";
+      std::string list = kListOfPieces;
+      for (size_t offset = 0; offset < change.value->size(); offset += kPieceBytes) {
+        const std::string& key = pieces_[change.key].emplace_back(stem + std::to_string(offset));
+        steps.push_back({key, change.value->substr(offset, kPieceBytes)});
+        list += key + "\n";
+      }
+      steps.push_back({change.key, std::move(list)});
+    } else {
+      steps.push_back(change);
+    }
+    if (!old) continue;
+    for (const std::string& key : old.mapped()) steps.push_back({key});
+  }
+  return steps;
+}
+
+Result<> CellRecords::apply(const std::vector<Change>& whole_changes) {
+  const std::vector<Change> changes = in_pieces(whole_changes);
   const std::string prefix = keys::records(cell_);
   for (auto next = changes.begin(); next != changes.end();) {
     Transaction transaction;

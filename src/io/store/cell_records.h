@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@ namespace ferry::store {
 // The cell's fence key names the leader's term and counts its transactions. Each transaction
 // compares that count and raises it. So no transaction can land after an election, twice, out of
 // order, or on a store that has lost an earlier one.
+//
+// A value may have any size. One that is too large for etcd is written in pieces, under keys of
+// their own, and replaces the old value only when its own key is made to name those pieces.
 class CellRecords {
  public:
   struct Change {
@@ -29,7 +33,7 @@ class CellRecords {
   static std::string opening_fence(const std::string& term_name);
 
   // Call one at a time. Both keep trying while the store is out of reach, and fail only if the term
-  // has ended or been abandoned.
+  // has ended or been abandoned, or the store refuses a write for good.
   Result<std::vector<Entry>> load();
   Result<> apply(const std::vector<Change>& changes);
 
@@ -37,6 +41,8 @@ class CellRecords {
   void abandon() { abandoned_ = true; }
 
  private:
+  std::vector<Change> in_pieces(const std::vector<Change>& changes);
+  Result<std::vector<Entry>> join_pieces(std::vector<Entry> entries);
   Result<> commit(Transaction transaction);
   template <typename Attempt>
   auto persist(Attempt attempt) -> decltype(attempt());
@@ -45,6 +51,9 @@ class CellRecords {
   const CellId cell_;
   const std::string term_name_;
   uint64_t transactions_ = 0;
+  uint64_t values_cut_ = 0;
+  std::map<std::string, std::vector<std::string>> pieces_;  // their keys, by that of their value
+  std::vector<std::string> stray_pieces_;                   // of a write that was cut short
   std::atomic<bool> abandoned_ = false;
 };
 

@@ -2,6 +2,7 @@ import { token } from "./token";
 import type { Page } from "./types";
 
 const PATIENCE_MS = 8000;
+const MOST_CONNECTIONS = 6; // that a browser keeps to one server
 
 export class ApiError extends Error {
   /** `status` is 0 if nothing answered. */
@@ -37,12 +38,24 @@ async function request<Answer>(path: string, init: RequestInit): Promise<Answer>
 
 export const get = <Answer>(path: string) => request<Answer>(path, {});
 
-export const post = <Answer>(path: string, body = {}, headers = {}) =>
-  request<Answer>(path, {
-    method: "POST",
-    body: JSON.stringify(body),
-    headers: { "Content-Type": "application/json", ...headers },
-  });
+/**
+ * A request on a connection that was idle while its subject changed looks like a late one, and is
+ * refused. We are still waiting for it, so it is sent again.
+ */
+export async function post<Answer>(path: string, body = {}, headers = {}) {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await request<Answer>(path, {
+        method: "POST",
+        body: JSON.stringify(body),
+        headers: { "Content-Type": "application/json", ...headers },
+      });
+    } catch (error) {
+      const overtaken = error instanceof ApiError && error.message.includes("overtaken this one");
+      if (!overtaken || tries > MOST_CONNECTIONS) throw error;
+    }
+  }
+}
 
 export const getItems = async <Item>(path: string) => (await get<Page<Item>>(path)).items;
 

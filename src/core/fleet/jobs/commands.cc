@@ -7,6 +7,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/pending.h"
 #include "core/fleet/jobs/replies.h"
 #include "core/fleet/jobs/steering.h"
 #include "core/fleet/observe/observer.h"
@@ -283,6 +284,7 @@ Reply destroy(Model& model, const Vm& vm) {
   reply.mutable_vm()->set_state(api::Vm::deleting);
   reply.mutable_vm()->clear_reason();
   model.edit(vm).wish = Wish::kDelete;
+  model.save(vm);
   return reply;
 }
 
@@ -321,6 +323,7 @@ Reply uncordon(Model& model, const Host& host) {
   Observer(model).lift_quarantine(host);
   reconcile(model);
   if (!held) return_to_service(model, host);
+  if (record.has_reopening()) model.edit(host).record.mutable_reopening()->set_by_operator(true);
   return show(model, host);
 }
 
@@ -341,6 +344,7 @@ Reply patched(Model& model, const Host& host) {
   } else if (!view_of(model, host).patched() && host.phase() != Phase::CHECKING) {
     return refuse(Error::conflict, "no job is waiting for {} to be patched", host.id);
   }
+  if (host.status->job && is_down(host)) record_vouching(model, host);
   return show(model, host);
 }
 

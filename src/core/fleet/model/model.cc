@@ -126,6 +126,7 @@ Stamp Model::ask(const Host& host) {
 api::Event& Model::announce(std::string_view kind, std::string_view state, std::string message) {
   api::Event& event = outbox.events.emplace_back();
   event.set_time(unix_time());
+  event.set_nonce(++events_announced);
   event.set_kind(std::string(kind));
   event.set_state(std::string(state));
   event.set_message(std::move(message));

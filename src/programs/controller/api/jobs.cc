@@ -41,9 +41,7 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
   for (const Answer& answer : found) {
     // A part that has ended would refuse the command, so skip it unless the whole job has ended.
     if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
-    Question& question = commands.emplace_back();
-    question.set_cell(answer.cell());
-    *question.mutable_command() = command_for(answer.cell());
+    commands.emplace_back(call->question_for(command_for(answer.cell()))).set_cell(answer.cell());
   }
   call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
     const auto unsure = std::ranges::find_if(answers, is_unavailable);

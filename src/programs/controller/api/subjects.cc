@@ -78,9 +78,7 @@ void give_order(const CallPtr& call, const Answer& found, api::Command::CommandC
   }
   const Result<api::Command> command = parse_command(kind, subject, call->request.body);
   if (!command) return call->refuse(400, command.error());
-  Question question;
-  *question.mutable_command() = *command;
-  call->parts.leaders.ask(found.cell(), question, [=](const Answer& answer) {
+  call->parts.leaders.ask(found.cell(), call->question_for(*command), [=](const Answer& answer) {
     if (!call->failed(answer)) call->respond(status, subject_in(answer));
   });
 }
@@ -91,6 +89,9 @@ void show_subject(const CallPtr& call) {
   find_subject(call, [call](const Answer& found) {
     json::object body = subject_in(found);
     if (!found.migrations().empty()) {
+      if (!call->parts.services.events.is_loaded()) {
+        return call->refuse(503, call->parts.services.name + " has yet to read the events");
+      }
       const auto is_about_it = [&](const api::Event& event) {
         return event.migration() == call->id;
       };

@@ -99,7 +99,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
           had_it_, refusal(Error::impossible, "none of those hosts matches " + request.selector()));
     }
     for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
-      Question& question = parts_.emplace_back();
+      Question& question = parts_.emplace_back(call_->question_for({}));
       question.set_cell(cells[index++].cell);
       *question.mutable_command()->mutable_submit_job() = std::move(part);
     }
@@ -154,7 +154,13 @@ class Submission : public std::enable_shared_from_this<Submission> {
       }
       return withdraw(cells, *no);
     }
-    if (std::ranges::any_of(answers, is_unavailable) && now() < give_up_at_) {
+    // A job that some cell has accepted needs all its parts, whatever has been asked since.
+    const bool has_begun = !job_parts_in(answers).empty();
+    if (has_begun) {
+      for (Question& part : parts_) part.mutable_command()->clear_fence();
+    }
+    if (std::ranges::any_of(answers, is_unavailable) && now() < give_up_at_ &&
+        (has_begun || std::ranges::none_of(answers, is_overtaken))) {
       return leaders_.later(kRetryPause, [self = shared_from_this()] { self->submit(); });
     }
     if (!call_->failed(answers)) respond(job_parts_in(answers));

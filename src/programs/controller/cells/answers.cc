@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/fleet/jobs/fence.h"
 #include "programs/controller/jobs/job_parts.h"
 #include "wire/labels.h"
 
@@ -159,6 +160,8 @@ Answer unavailable(const std::string& why) {
 bool is_unavailable(const Answer& answer) {
   return answer.has_error() && answer.error().code() == api::Reply::Error::unavailable;
 }
+
+bool is_overtaken(const Answer& answer) { return answer.error().message() == fleet::kOvertaken; }
 
 bool has_subject(const Answer& answer) {
   return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0;

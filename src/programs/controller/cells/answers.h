@@ -20,6 +20,7 @@ Answer unavailable(const std::string& why);
 
 // Whether the cell was unable to answer, so that asking again may help.
 bool is_unavailable(const Answer& answer);
+bool is_overtaken(const Answer& answer);  // see fleet/jobs/fence.h
 
 // Whether it has a host, a guest or a migration.
 bool has_subject(const Answer& answer);

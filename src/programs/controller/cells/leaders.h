@@ -20,6 +20,7 @@ class Leaders {
 
   Leaders(const Services& services, Workers& workers, net::EventLoop& loop);
 
+  // The time in a command's fence is by our own clock.
   void ask(const std::string& cell, Question question, OnAnswer on_answer);
   // Each question names its cell. The answers come in the same order.
   void ask_each(std::vector<Question> questions, OnAnswers on_answers);
@@ -43,6 +44,7 @@ class Leaders {
     std::unique_ptr<net::Timer> deadline;
   };
 
+  void ask_by_its_clock(const std::string& cell, Question question, OnAnswer on_answer);
   std::vector<Question> for_each_cell(const Question& question) const;
   Result<net::ChannelPtr> channel_to(const std::string& address);
   void on_close(const std::string& address, const std::string& reason);

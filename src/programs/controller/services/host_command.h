@@ -40,6 +40,7 @@ class HostCommand {
       : command_(std::move(command)), queue_(other.queue_) {}
 
   bool exists() const { return !command_.empty(); }
+  size_t room() const;  // how many more runs could start at once
 
   // Each call gets a run that starts after the call, since an earlier run might describe an earlier
   // boot of the host. Runs for one host or guest never overlap.

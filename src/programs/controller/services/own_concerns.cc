@@ -22,6 +22,18 @@ void OwnConcerns::note_file(const std::string& flag, const std::filesystem::path
   digests_[flag] = digest;
 }
 
+void OwnConcerns::note_refused_write(const std::string& cell, const std::string& why) {
+  const Time until = now() + 60s;
+  note(api::Concern::store_alarm, cell, "a write of cell " + cell + " failed: " + why, until);
+  const MutexLock lock(mutex_);
+  refused_until_ = until;
+}
+
+bool OwnConcerns::has_refused_write() const {
+  const MutexLock lock(mutex_);
+  return now() < refused_until_;
+}
+
 void OwnConcerns::check_store(store::Client& store) {
   const auto members = store.alarms();
   // If none answers, the whole store is out of reach, which is another concern.

@@ -19,6 +19,9 @@ class OwnConcerns {
             Time until = Time::max());
   // Call it when a file that every controller should share has been loaded.
   void note_file(const std::string& flag, const std::filesystem::path& file);
+  // The store will never take one of that cell's writes. It shows for a minute.
+  void note_refused_write(const std::string& cell, const std::string& why);
+  bool has_refused_write() const;
   // Blocks while it asks each member.
   void check_store(store::Client& store);
 
@@ -31,6 +34,7 @@ class OwnConcerns {
   };
 
   mutable Mutex mutex_;
+  Time refused_until_ FERRY_GUARDED_BY(mutex_) = Time::min();
   std::map<std::pair<api::Concern::Kind, std::string>, Note> notes_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, std::string> digests_ FERRY_GUARDED_BY(mutex_);
 };

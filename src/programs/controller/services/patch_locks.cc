@@ -17,8 +17,9 @@ constexpr Duration kStartAllowance = 10s;
 
 }  // namespace
 
-PatchLocks::PatchLocks(store::Client& store, std::string owner, Duration time_limit)
-    : store_(store), owner_(std::move(owner)), time_limit_(time_limit) {
+PatchLocks::PatchLocks(store::Client& store, std::string owner, Duration time_limit,
+                       std::string keys)
+    : store_(store), owner_(std::move(owner)), time_limit_(time_limit), prefix_(std::move(keys)) {
   // A store that is out of reach is reported elsewhere, and the next turn tries again.
   loop_.post([this] { timer_.every(kInterval, [this] { std::ignore = take_turn(); }); });
 }
@@ -26,7 +27,8 @@ PatchLocks::PatchLocks(store::Client& store, std::string owner, Duration time_li
 void PatchLocks::lock(HostId host, OnLocked on_locked) {
   loop_.post([this, host = std::move(host), on_locked = std::move(on_locked)] {
     waiting_[host] = on_locked;
-    if (keys_.contains(host)) log_info("patch_waits_for_earlier_run", {{"host", host}});
+    if (keys_.contains(host) && prefix_ == store::keys::kPatches)
+      log_info("patch_waits_for_earlier_run", {{"host", host}});
     soon_.after(0s, [this] { std::ignore = take_turn(); });
   });
 }
@@ -40,7 +42,8 @@ bool PatchLocks::is_held(const HostId& host) const {
 // as long as some process has it open.
 PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string name = "ferry-patch-" + sha256(owner_ + " " + host.value);
+  const std::string kind = prefix_ == store::keys::kPatches ? "ferry-patch-" : prefix_;
+  const std::string name = kind + sha256(owner_ + " " + host.value);
   name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!socket || ::bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
@@ -50,13 +53,13 @@ PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
 }
 
 Result<> PatchLocks::take_turn() {
-  const auto entries = store_.list(store::Keys::under(store::keys::kPatches));
+  const auto entries = store_.list(store::Keys::under(prefix_));
   if (!entries) return fail(entries.error());
 
   std::map<HostId, Sighting> keys;
   std::vector<Claim> claims;
   for (const store::Entry& entry : *entries) {
-    const HostId host(entry.key.substr(store::keys::kPatches.size()));
+    const HostId host(entry.key.substr(prefix_.size()));
     Sighting& sighting = keys[host] = keys_[host];
     if (sighting.written_at != entry.written_at)
       sighting = {entry.written_at, now(), entry.value == owner_};
@@ -67,7 +70,7 @@ Result<> PatchLocks::take_turn() {
   // A store that was emptied or restored has forgotten the runs that still go on here.
   for (const auto& [host, sighting] : keys_) {
     if (!sighting.is_ours || keys.contains(host) || lock_here(host)) continue;
-    const std::string key = store::keys::kPatches + host.value;
+    const std::string key = prefix_ + host.value;
     const auto put = store_.commit(store::Transaction().if_written_at(key, 0).put(key, owner_));
     if (!put) return fail(put.error());
     keys[host] = sighting;
@@ -97,7 +100,7 @@ Result<> PatchLocks::take_turn() {
 Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   store::Transaction transaction;
   for (const Claim& claim : claims) {
-    const std::string key = store::keys::kPatches + claim.host.value;
+    const std::string key = prefix_ + claim.host.value;
     transaction.if_written_at(key, claim.replaces);
     waiting_.contains(claim.host) ? transaction.put(key, owner_) : transaction.erase({key});
   }

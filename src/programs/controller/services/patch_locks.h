@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "io/net/event_loop.h"
 #include "io/store/client.h"
+#include "io/store/keys.h"
 
 namespace ferry::controller {
 
@@ -26,7 +27,9 @@ class PatchLocks {
   using OnLocked = std::function<void(Lock)>;  // runs on this object's thread
 
   // `owner` names this controller, and stays the same when it restarts.
-  PatchLocks(store::Client& store, std::string owner, Duration time_limit);
+  // With other `keys` than the patches', it serves another command, and another kind of subject.
+  PatchLocks(store::Client& store, std::string owner, Duration time_limit,
+             std::string keys = store::keys::kPatches);
 
   // Takes the place of an earlier call for that host which is still waiting.
   void lock(HostId host, OnLocked on_locked);
@@ -52,6 +55,7 @@ class PatchLocks {
   store::Client& store_;
   const std::string owner_;
   const Duration time_limit_;
+  const std::string prefix_;
   net::EventLoop loop_;
   net::Timer timer_{loop_};
   net::Timer soon_{loop_};

@@ -36,6 +36,7 @@ struct Services {
   HostCommand& health_command;
   HostCommand& before_move_command;
   HostCommand& after_move_command;
+  PatchLocks& move_locks;  // by the guest's name
 };
 
 }  // namespace ferry::controller

@@ -1,0 +1,17 @@
+// A network or a frozen controller can hold a request until its client has given up, and has asked
+// for something else. So each command says how early its request may have been sent, and is refused
+// if another request about the same host, guest or job has been handled since. A new leader doesn't
+// know what the last one handled, so it refuses all that may have been sent before its term.
+#pragma once
+
+#include "core/fleet/model/model.h"
+
+namespace ferry::fleet {
+
+constexpr std::string_view kOvertaken =
+    "a later request may have overtaken this one; send it again if it is still wanted";
+
+// A command that has no fence is simply carried out.
+api::Reply carry_out_unless_overtaken(Model& model, const api::Command& command);
+
+}  // namespace ferry::fleet
