@@ -124,7 +124,7 @@ paths:
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Vm"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Create a guest. Poll it until it is running. The same request again is harmless.
+      summary: Create a guest. Poll it until it is running. The same request again is harmless; any other for that name gets 409.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/VmRequest"}}}
@@ -134,7 +134,7 @@ paths:
   /v1/vms/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
-      summary: One guest. Wherever a guest is named, its uid will do, and a name that several guests have gets 409.
+      summary: One guest. Wherever a guest is named, its uid will do, and a name that several guests have gets 409. A change by name gets 503 while any cell is silent.
       responses:
         "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -419,7 +419,7 @@ components:
         over_fallback: {type: boolean, description: It reaches the controllers only that way}
         memory_mib: {type: integer}
         used_mib: {type: integer}
-        vms: {type: integer}
+        vms: {type: integer, description: "Its images, or the guests on record if this leader has no report of it"}
         migrations_in: {type: integer}
         migrations_out: {type: integer}
         reason: {type: string, description: Why it is in this state}
@@ -461,7 +461,8 @@ components:
             `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
             `shut_down` powered itself off; its memory is freed, and it can only be deleted.
             `conflict`: hosts contradict each other about it, and it is left alone until it is settled.
-            `presumed_lost` is a suspicion. `lost` is final, unless a host that was declared dead, or
+            `presumed_lost` is a suspicion: its host is silent, or only a restored backup names it.
+            `lost` is final, unless a host that was declared dead, or
             that the power probe called off, proves to be alive: if the guest can then still run, the
             loss is retracted with an event, and its migration is reopened.
         claims:

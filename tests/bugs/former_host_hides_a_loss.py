@@ -1,6 +1,7 @@
 """A guest's former host, whose key is stolen, has the guest shown as running after its true host has lost power.
 
 The liar only has to claim the guest in its first report to a new leader. `control` makes no claim.
+With `unheard` the true host loses power before the new leader has heard it, so that nobody contradicts the liar.
 
 Admitted in fleet.md ("What a liar can still do"). Breaks promise 5's report of a loss, and security.md
 ("protects guests ... against any one host"), whose table of what a host's key can do leaves this out.
@@ -31,6 +32,14 @@ def check():
 
     start = fleet.controllers["c0"].crash()
     in_background(lie)
+    if "unheard" in sys.argv:
+        fleet.hosts["r1h0"].power_off()
+        start()
+        until(lambda: liar.reports_heeded > 3, "the leader to hear the liar", 60)
+        until(lambda: fleet.get("hosts/r1h0")["state"] == "dead", "the probe", 60)
+        if not within(5, lambda: state_of(fleet, "vm") != "running"):
+            return f"nobody contradicts the liar, and the dead guest is running on {fleet.get('vms/vm')['host']}"
+        return None
     start()
     until(lambda: all_hosts_heard(fleet), "a new leader", 60)
     until(lambda: liar.reports_heeded > 3, "the leader to hear the liar", 60)

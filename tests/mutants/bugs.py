@@ -364,7 +364,13 @@ BUGS = [
     Bug(
         "resync-from-memory",
         "a resync of the hosts that happen to be remembered proves a loss",
-        [fleet("observe/observer.cc", "seen.listed || seen.in_store", "seen.in_store")],
+        [
+            fleet(
+                "observe/observer.cc",
+                "seen.listed || (seen.in_store &&",
+                "seen.in_store || (false &&",
+            )
+        ],
     ),
     Bug(
         "dead-for-ever",
