@@ -236,7 +236,7 @@ def test_a_clone_that_takes_its_hosts_address_costs_no_guest(cloned):
 
 @sandboxed
 def test_a_host_that_reboots_at_another_address_is_admitted_once_it_is_declared_dead():
-    fleet = Fleet()
+    fleet = Fleet(power_probe=False)  # or that may admit the new boot first
     fleet.create("vm", fleet.a)
     fleet.a.power_off()
     power_on = fleet.b.power_off()
