@@ -126,7 +126,10 @@ def test_an_agent_hands_no_guest_to_a_revoked_key():
     assert "revoked" in fleet.feed.wait("ended", role="source", result="aborted")["reason"]
     assert not fleet.feed.find("committed")
     frozen.end()
+    # The job may try again until its leader has dropped the revoked host's link.
+    fleet.until("/v1/hosts/r0h1", "unreachable")
     fleet.verify("db")
+    assert not fleet.feed.find("committed")
 
 
 @in_sandbox

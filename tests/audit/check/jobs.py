@@ -127,6 +127,15 @@ def _was_empty(record, host, moment):
     return not last.hosts[host] and not record.born_on(host, last.began, moment)
 
 
+def _emptied_between_samples(record, host, moment):
+    """If no sample was taken in the half second after that moment, the next one is believed,
+    unless a guest's own record shows that it was still running there."""
+    later = next((sample for sample in record.samples if sample.began >= moment), None)
+    if not later or later.began < moment + 0.5 or later.hosts[host]:
+        return False
+    return not any(p.host == host and p.created < moment < p.last for p in record.processes)
+
+
 def completed_means_done(record):
     """A completed job has emptied its hosts. A roll may find hosts patched already, so it is judged
     by their patch levels.
@@ -143,6 +152,7 @@ def completed_means_done(record):
             during = [s for s in record.samples if s.time > began and s.began < call.got + 0.5]
             emptied = host in item.get("reason", "") or any(not s.hosts[host] for s in during)
             emptied = emptied or _was_empty(record, host, began)
+            emptied = emptied or _emptied_between_samples(record, host, call.got)
             yield emptied, f"{told(call)} that {job} completed, but {host} was never empty"
 
 
