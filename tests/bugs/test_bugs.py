@@ -48,6 +48,8 @@ def test_bug(line, mode, case):
         pytest.skip("too long for a small machine; ./dev test all runs it")
     if case.get("linux") and (reason := image.missing_rights()):
         pytest.skip(reason)
+    if case.get("root") and os.geteuid() != 0:
+        pytest.skip("only root can set this scene")
     done = run(line, mode)
     print(done.stderr, done.stdout, sep="\n")
     # Python also exits with 1 if an import fails, but then prints nothing to standard output.
