@@ -60,5 +60,5 @@ each phase to end. Instead an uncommitted move is aborted, a committed one finis
 has acknowledged how that move ended. Copying the pages of a machine that is off is a waste, but a rare one.
 
 ## What is still believed
-A guest that says that it is stopped. And if something other than Ferry resumes a source after its commit, the agent stops it again within a
-second and raises the alarm, but pages may have changed under the destination meanwhile.
+A guest that says that it is stopped. And if something other than Ferry resumes a source after its commit, the guest is believed to mark its image
+first ([B2](bugs/B02-resumed-source.md)).

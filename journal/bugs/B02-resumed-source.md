@@ -1,0 +1,17 @@
+# B2: a guest that was resumed on its source ran on both hosts, and its move completed with wrong pages
+
+**Fixed.**
+
+**How it showed.** Something other than Ferry resumed a guest after its handover. It ran on, nothing was logged, and the move completed with 3,574 wrong pages. Under libvirt, a `virsh resume` and any SIGCONT to QEMU did the same.
+
+**Cause.** The supervisor made no correction while the handover's own `Stop` was still in force. And nothing recorded that the image had changed.
+
+**Fix.** A guest that runs after a `Stop` first sets a mark on its image's file, which outlives the agent and the guest alike. The source looks at the mark after it has read pages and before it sends them, so no changed page leaves. It then recalls the guest. A destination that has not started it refuses, and the guest runs on at its source. Otherwise the guest is reported lost, with this reason, and the source keeps its image. The supervisor stops the guest at its next query, within about a second, and freezes it if it won't stop. `ferry status` lists the guest for as long as the marked image exists.
+
+Under libvirt the accident is also prevented. From the handover on, Ferry's library keeps QEMU from reading any monitor, so a thawed QEMU obeys no `resume` or `reset`, even if `ferry-qemu` hangs. `ferry-qemu` also freezes it again.
+
+One case still completes: a destination that had received every page before the source was resumed. Its memory is right, it may have finished without asking anybody, and to call it lost would destroy a sound guest. The source logs `ran_after_commit`, and its outcome says so. Nothing can take back what the second copy sent or wrote meanwhile.
+
+**Test.** `resumed_source_corrupts_silently` (also `unseen`, with the agent down and the guest then killed, and `early`) and `resumed_real_vm_corrupts_silently` (also `forced`), each in both modes. Before the fix the first and both of the last ended as above; the other two variants were not run then. There are unit tests in `end_test.cc` and `supervisor_test.cc`.
+
+**Cost.** A split guest whose source is resumed is now lost, where it used to run on with wrong memory. A source makes an `fstat` for each step and each frame after the commit. The lanes have a new message, `Recall`, and a hypervisor must set the mark (`guest.proto`).

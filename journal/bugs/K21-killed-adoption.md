@@ -1,0 +1,13 @@
+# K21: a killed `ferry-qemu` left an adopted VM's original paused
+
+**Fixed.**
+
+**How it showed.** It was admitted in the documents of 0.2, and never reproduced.
+
+**Cause.** `ferry vm adopt` had `ferry-qemu` stop the original VM, and only that process would have resumed it.
+
+**Fix.** It no longer applies, because `ferry vm adopt` is gone. With `ferry vm enrol`, Ferry never stops the original. libvirt's own migration does, and resumes it if the destination's QEMU ends first.
+
+**Test.** `enrolment_by_postcopy_destroys_the_vm` has a migration fail at Ferry's end, and sees the original run on. No test kills `ferry-qemu` at that point.
+
+**Cost.** None.
