@@ -171,7 +171,8 @@ void Agent::on_first_frame(Socket& socket, const wire::Frame& frame) {
     return socket.send(Parcel{{frame.epoch, transport::pong_for(frame.message.ping())}});
   }
   socket.on_packet = [](Packet&) {};
-  const auto [source, source_gone] = host_.switchboard().route(frame.message.hello());
+  const auto [source, source_gone, for_another_boot] =
+      host_.switchboard().route(frame.message.hello());
   if (source) return static_cast<Outbound&>(*source).greet(socket, frame);
   if (!source_gone) {
     world_.reach("source_gone withheld");

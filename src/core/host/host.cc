@@ -15,7 +15,10 @@ constexpr Duration kCongestedReportDelay = kIdleReportInterval - kTickInterval;
 }  // namespace
 
 Host::Host(Machine& machine, State state, const std::vector<wire::Outcome>& saved_outcomes)
-    : machine_(machine), state_(std::move(state)), outcomes_(machine, saved_outcomes) {}
+    : machine_(machine),
+      state_(std::move(state)),
+      outcomes_(machine, saved_outcomes),
+      switchboard_(state_.report().incarnation()) {}
 
 void Host::on_leaders_orders(const wire::Orders& orders) {
   if (const Result<> admitted = state_.admit(orders); admitted) {

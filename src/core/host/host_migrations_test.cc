@@ -86,6 +86,16 @@ TEST_F(HostMigrations, SourceGoneIsWithheldUntilAnAdoptedGuestAnswers) {
   EXPECT_EQ(answer_to_a_lane(), "source");
 }
 
+TEST_F(HostMigrations, NoOtherBootSaysThatAnImageIsGoneWhileItIsNeeded) {
+  wire::Hello hello;
+  hello.set_source_incarnation(host->report().incarnation());
+  EXPECT_TRUE(host->switchboard().route(hello).source_gone);
+  hello.set_source_incarnation(host->report().incarnation() + 1);
+  EXPECT_FALSE(host->switchboard().route(hello).source_gone);
+  hello.mutable_status()->set_phase(wire::PHASE_FINISHED);
+  EXPECT_TRUE(host->switchboard().route(hello).source_gone);
+}
+
 TEST_F(HostMigrations, AKeptImageIsServedAgainIfItsDestinationDials) {
   const auto guest = commit();
   guest->outbound_block.phase = SourcePhase::kKept;

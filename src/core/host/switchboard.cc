@@ -8,6 +8,12 @@ Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
   if (kept != kept_for_.end()) kept->second();
   const auto found = sources_.find(MigrationId(hello.migration()));
   if (found != sources_.end()) return {.source = found->second};
+  // Only the boot that held the image can say that it is gone. We may be a clone of that host, and
+  // can't tell. A destination that has finished destroys nothing on hearing it.
+  if (hello.source_incarnation() != 0 && hello.source_incarnation() != incarnation_ &&
+      hello.status().phase() != wire::PHASE_FINISHED) {
+    return {.for_another_boot = true};
+  }
   return {.source_gone = !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end()};
 }
 

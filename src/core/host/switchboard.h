@@ -14,11 +14,15 @@ namespace ferry::host {
 // thread-safe, so that a lane never waits while the Host's thread is blocked on a slow disk.
 class Switchboard {
  public:
-  // If neither field is set, the lane is closed without an answer, and the destination retries.
+  // If neither of the first two fields is set, the lane is closed without an answer, and the
+  // destination retries.
   struct Route {
     MigrationPtr source;
     bool source_gone = false;
+    bool for_another_boot = false;
   };
+
+  explicit Switchboard(uint64_t incarnation) : incarnation_(incarnation) {}
 
   Route route(const wire::Hello& hello) const;
 
@@ -34,6 +38,7 @@ class Switchboard {
   void drop_image_for(uint64_t receiver);
 
  private:
+  const uint64_t incarnation_;
   mutable Mutex mutex_;
   std::map<MigrationId, MigrationPtr> sources_ FERRY_GUARDED_BY(mutex_);
   std::multiset<VmId> withheld_ FERRY_GUARDED_BY(mutex_);

@@ -121,6 +121,7 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_receiver(record_.receiver);
   hello.set_lock(wire::lock_for(record_.secret.view()));
   hello.set_source_mac_address(spec().source_mac_address());
+  hello.set_source_incarnation(spec().source_incarnation());
   hello.set_pages(image_pages());
   hello.set_lane(lane);
   hello.set_lanes(lanes_);

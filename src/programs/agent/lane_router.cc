@@ -36,8 +36,10 @@ void LaneRouter::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane
   if (!frame.message.has_hello()) return refuse("the first frame is not a hello");
   const wire::Hello& hello = frame.message.hello();
 
-  const auto [source, source_gone] = switchboard_.route(hello);
+  const auto [source, source_gone, for_another_boot] = switchboard_.route(hello);
   if (source) return static_cast<Outbound&>(*source).take_lane(lane, frame.epoch, hello);
+  // This is not logged, because an orphan dials several times a second until it is deleted.
+  if (for_another_boot) runtime_.counters.add(Counter::kRefusedConnections);
   if (!source_gone) return lane->close();
   // We may be a clone of the source, which then still has the image.
   if (hello.source_mac_address() != 0 && hello.source_mac_address() != mac_address_) {
