@@ -326,7 +326,7 @@ BUGS = [
     Bug(
         "image-dies-with-both",
         "a new agent frees a handed-over image whose process is dead",
-        [host("host_guests.cc", "(!found || guest->open_image())", "!found")],
+        [host("host_guests.cc", "!found || guest->open_image();", "!found;")],
     ),
     Bug(
         "copies-without-dirty-bits",
