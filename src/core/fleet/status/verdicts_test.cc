@@ -440,6 +440,16 @@ TEST_F(VerdictsWithoutProbe, AnEmptyHostThatIsNoLongerListedIsNeitherAwaitedNorS
   EXPECT_EQ(rig.job().hosts().total(), 2u);
 }
 
+TEST_F(VerdictsWithoutProbe, TakingAnUnheardHostOutOfTheFileDoesNotShowThatItIsEmpty) {
+  source.cut = true;
+  rig.store.clear();
+  rig.elect();
+  rig.submit("hosts: 'r0h0'");
+  rig.hosts_file.erase(rig.hosts_file.begin());
+  rig.cell->set_hosts(rig.hosts_file);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+}
+
 TEST_F(Verdicts, ACancelDoesNotReopenAHostThatThisLeaderHasNotHeard) {
   rig.submit("hosts: 'r0h0'", "first");
   rig.finish("first");

@@ -52,7 +52,9 @@ class Submission : public std::enable_shared_from_this<Submission> {
   }
 
   void take_survey(const std::vector<Answer>& answers) {
-    if (call_->failed(answers)) return;
+    if (const auto away = std::ranges::find_if(answers, is_unavailable); away != answers.end()) {
+      return void(call_->failed(*away));
+    }
     const api::JobRequest& request = whole_.request();
     const std::vector<api::Job> accepted = job_parts_in(answers);
     for (const api::Job& part : accepted) {
@@ -66,6 +68,9 @@ class Submission : public std::enable_shared_from_this<Submission> {
     }
     for (const Answer& answer : answers) {
       if (!answer.jobs().empty()) had_it_.insert(answer.cell());
+    }
+    if (const auto no = std::ranges::find_if(answers, is_refusal); no != answers.end()) {
+      return withdraw(had_it_, *no);
     }
     // The missing parts were never accepted, or have been forgotten. Neither may start now.
     if (std::ranges::any_of(accepted, [](const api::Job& part) {
