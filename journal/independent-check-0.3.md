@@ -67,8 +67,8 @@ Somebody else who wrote none of Ferry added 16 mishaps, each in both modes and u
 | A roll is cancelled for a lost guest, and the vendor's fix is rolled | emptied the new canary onto the bad firmware | fixed: so is that firmware |
 | Firmware hides half of the memory | patched every host, and said that nothing needed attention | fixed: the canary fails |
 | A guest hangs twice on the canary, with a new leader between | forgot the first hang | fixed |
-| Firmware freezes each whole host once, for 6 s | patched every host, and `completed` | **not fixed**; [a stated limit](../docs/guides/rolls.md#when-it-is-held) |
-| A card falls to a fiftieth of its speed after one fast move | in some runs never held the roll, and 8 MiB took 77 s | **not fixed**; a stated limit |
+| Firmware freezes each whole host once, for 6 s | patched every host, and `completed` | [fixed later](bugs/jobs-frozen-hosts.md) |
+| A card falls to a fiftieth of its speed after one fast move | in some runs never held the roll, and 8 MiB took 77 s | [fixed later](bugs/jobs-slow-card.md) |
 
 These held at once: a rollback; firmware that kills guests as they arrive; a roll cancelled in its soak and submitted again; a pilot that kills a guest before the main roll
 starts; a host declared dead in mid-flash; a rack and its controller losing power; and a hang after the window has closed. A card that corrupts packets halted the roll,

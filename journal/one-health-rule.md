@@ -52,7 +52,7 @@ stop a roll for any guest that hangs by itself. Two in a row, with no host prove
 each roll. Sending guests back to a pilot host would prove more, but moves guests only to endanger them, so the job says what it has not proved.
 
 **Slow.** A rate says something of a host only if the move had the links to itself, so moves under `fill` or near a cap are left out. We compare the best rate after the
-patch with the best before it, or with the declared speed. One fast moment clears a host for good.
+patch with the best before it, or with the declared speed. One fast moment clears a host, until it has been [slow with two other hosts](bugs/jobs-slow-card.md).
 
 ## What went wrong on the way
 - The first version ordered a host that had passed its health command to open, and cordoned it again in the moment before its record said `DONE`. The forecast's arithmetic test found it.

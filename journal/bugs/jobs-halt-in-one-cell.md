@@ -1,14 +1,14 @@
 # jobs-halt-in-one-cell: a halted roll went on patching in its other cells
 
-**Open.** If a roll halts because a host that it has not yet patched has failed, its other cells go on moving guests and patching hosts while the job is shown as halted.
+**Fixed.**
 
 **How it showed.** [The check of the promises](../../tests/promises/README.md) saw it with seed 36007 (P85). A guest died on a host of one cell, and the job was shown as `halted`.
 The other cell began a patch 2.3 s later, and then a move to that host.
 
-**Cause.** Only a cell that has a failed host halts. The others heed only its `held`, which is set only if the failed host had the patch.
+**Cause.** Only a cell that has a failed host halts. The others heeded only its `held`, which is set only if the failed host had the patch.
 
-**What was tried.** Nothing yet.
+**Fix.** A part starts no move and no patch while any other part has halted, and aborts the moves that it has prepared. The patch is not put in doubt by that.
 
-**Test.** `halted_roll_goes_on_in_other_cells`, which fails in both modes.
+**Test.** `halted_roll_goes_on_in_other_cells` failed in both modes before the fix. RUNS_PASSED `Rolls.OneThatHasHaltedInAnotherCellStartsNothing` is the unit test.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 An evacuation has moved one guest of two, and is slowly moving the other. The first is deleted. The job then says that it has moved none.
 
 Breaks P18 of tests/promises/README.md. Cause: `count_guests` counts the guests that still exist.
+With `lost` as an argument the guest dies instead, and the job then counts it as lost only.
 """
 
 from fleet import *
@@ -17,6 +18,10 @@ def check():
     job = "jobs/" + fleet.post("jobs", kind="evacuate", hosts=["r0h0"], **limits)["id"]
     moved = lambda: fleet.get(job)["vms"].get("moved", 0)
     until(moved, "the first move", 60)
+    if "lost" in sys.argv:
+        assert fleet.hosts[fleet.get("vms/small")["host"]].kill_guest("small")
+        until(lambda: fleet.get(job)["vms"].get("lost"), "the loss", 60)
+        return None if moved() else "the job had moved 1 guest, and says 0 once that guest is lost"
     uid = fleet.get("vms/small")["uid"]
     fleet.must("DELETE", f"/v1/vms/{uid}")
     until(lambda: fleet.call("GET", f"/v1/vms/{uid}")[0] == 404, "the deletion", 60)

@@ -1,0 +1,13 @@
+# B33: a job was refused with 409, and ran in one cell
+
+**Fixed.**
+
+**How it showed.** A controller died when only one cell had stored its part of a roll. Another job took a host in the second cell, so the client's repeat was refused. The first part went on patching, and cancelling it answered 404.
+
+**Cause.** Only a refusal at the last step withdrew other parts, and it skipped cells whose answer was lost and ignored its own failure. A job that lacked a part was hidden once it had ended.
+
+**Fix.** Every refusal first cancels the parts that any cell may have, from this request or an earlier one with its key, and names the job. If a cell doesn't confirm that, the answer is 503. A cancelled job is shown even if it lacks parts, and a repeat never gives it the missing ones.
+
+**Test.** `refused_job_runs_in_one_cell` left the roll running before the fix. RUNS_PASSED
+
+**Cost.** What the first part did between the lost answer and the refusal stays done. A host that it was patching is marked as failed, as after any cancellation.

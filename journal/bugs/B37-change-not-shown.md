@@ -1,0 +1,13 @@
+# B37: a job's change was obeyed, and not shown
+
+**Fixed.**
+
+**How it showed.** After a job's first cell had finished, its bandwidth was doubled and it was given a window. Moves obeyed, and every answer showed the old limits.
+
+**Cause.** A part that has ended takes no changes, and the joined job showed the first part's request.
+
+**Fix.** The job shows the request of a part that is still at work, or else of the one that ended last. A job that has yet to reach all of its cells can't be changed, since the rest would get the first request.
+
+**Test.** `job_change_is_not_shown` failed before the fix. RUNS_PASSED `JoinJob.ShowsTheLimitsOfThePartThatWorkedLongest` is the unit test.
+
+**Cost.** None.

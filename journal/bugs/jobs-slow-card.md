@@ -1,0 +1,13 @@
+# jobs-slow-card: a card that slowed after one fast move went unnoticed
+
+**Fixed.**
+
+**How it showed.** [An operator's check](../independent-check-0.3.md#a-second-operator) slowed a patched host's card to a fiftieth after its first move. The roll was never held.
+
+**Cause.** Only the best rate since the patch counted, so one fast moment cleared a host for good.
+
+**Fix.** A host is also slow if, since it was last fast, it has been below a tenth of its earlier speed for 3 s with each of two other hosts. One is not enough, since the fault could be that host's.
+
+**Test.** `card_slows_after_a_fast_move` was not held before the fix. RUNS_PASSED
+
+**Cost.** A rack's uplink that falls to a tenth for a long time can now hold the roll, and then fail a patched host.
