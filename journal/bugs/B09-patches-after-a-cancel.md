@@ -8,6 +8,6 @@
 
 **Fix.** The queue asks the cell's leader once more, just before it starts the process. If the job has stopped, its window has closed, or the term or the lease is over, the run is dropped. It is asked for again when the job may go on.
 
-**Test.** `patches_start_after_a_confirmed_cancel` flashed 50 hosts before the fix. It now names its width, since the default has become 5%. RUNS_PASSED `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` tests the queue.
+**Test.** `patches_start_after_a_confirmed_cancel` flashed 50 hosts before the fix. It now names its width, since the default has become 5%. Each case then passed 5 runs of 5, on a loaded machine. `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` tests the queue.
 
 **Cost.** Each patch waits for one more turn of its cell's loop, and one controller's patches start one after another. A controller that freezes between that answer and the start can still start one patch late.

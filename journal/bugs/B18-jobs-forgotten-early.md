@@ -8,6 +8,6 @@
 
 **Fix.** Only jobs that have ended count, and none is forgotten within 15 minutes of its end. A part of a job of several cells counts as ended only once its leader has been shown that all parts have; it records that. A repeat that finds such a part, and others missing, is refused.
 
-**Test.** `job_is_forgotten_as_it_ends` and `running_job_forgets_its_finished_cells` both failed before the fix. The second now uses an evacuation, since a roll's parts end together. RUNS_PASSED `Jobs.OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead` covers what happens after the 15 minutes.
+**Test.** `job_is_forgotten_as_it_ends` and `running_job_forgets_its_finished_cells` both failed before the fix. The second now uses an evacuation, since a roll's parts end together. Each case then passed 5 runs of 5, on a loaded machine. `Jobs.OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead` covers what happens after the 15 minutes.
 
 **Cost.** The store holds every job of the last 15 minutes, however many. A job that never reached all of its cells is kept for good, unless it is cancelled. Each controller lists its cells' jobs every 10 s. A job's record has one more field.

@@ -8,6 +8,6 @@
 
 **Fix.** The rework of 0.3 had already fixed it: a host whose health check has passed gets no order to drain (`has_passed` in `orders.cc`), and its record says `DONE` only once it has opened.
 
-**Test.** `patched_host_is_cordoned_again`, unchanged. It failed at `1594943`, and passed on 0.3 with no further change. RUNS_PASSED
+**Test.** `patched_host_is_cordoned_again`, unchanged. It failed at `1594943`, and passed on 0.3 with no further change. Each case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** None.

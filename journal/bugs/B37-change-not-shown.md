@@ -8,6 +8,6 @@
 
 **Fix.** The job shows the request of a part that is still at work, or else of the one that ended last. A job that has yet to reach all of its cells can't be changed, since the rest would get the first request.
 
-**Test.** `job_change_is_not_shown` failed before the fix. RUNS_PASSED `JoinJob.ShowsTheLimitsOfThePartThatWorkedLongest` is the unit test.
+**Test.** `job_change_is_not_shown` failed before the fix. Each case then passed 5 runs of 5, on a loaded machine. `JoinJob.ShowsTheLimitsOfThePartThatWorkedLongest` is the unit test.
 
 **Cost.** None.

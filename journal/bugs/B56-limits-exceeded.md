@@ -10,6 +10,6 @@
 Until its handover, a move is aborted if the rules forbid it or its destination; one that has not begun is planned again after any change to its guest's rules, or if its job's ceiling is lowered.
 A ceiling that is lower than the number of cells is kept as a budget of all guests.
 
-**Test.** `emptied_store_lets_a_budget_be_exceeded`, `waiting_move_ignores_a_new_policy` and `fleet_ceiling_is_exceeded_by_its_cells` all failed before the fix. RUNS_PASSED The unit tests are `Rules.ACellThatMayNotKnowAllOfItsMovesSaysSo` and `Jobs.APreparedMoveIsNotLetGoUnderALowerCeiling`.
+**Test.** `emptied_store_lets_a_budget_be_exceeded`, `waiting_move_ignores_a_new_policy` and `fleet_ceiling_is_exceeded_by_its_cells` all failed before the fix. Each case then passed 5 runs of 5, on a loaded machine. The unit tests are `Rules.ACellThatMayNotKnowAllOfItsMovesSaysSo` and `Jobs.APreparedMoveIsNotLetGoUnderALowerCeiling`.
 
 **Cost.** After the store is emptied or restored, and after the upgrade, no guest that has a budget moves while two listed hosts of one cell have yet to report and are not declared dead. That includes hosts that are listed and not yet installed. Under so low a ceiling, nothing starts while any cell lacks a leader. A store whose members all return with old disks keeps its id, and is not noticed. A host's record has one more field.

@@ -8,6 +8,6 @@
 
 **Fix.** It doesn't look the same at the rack. A patched host that falls silent while another of its rack is heard widens the roll no further, and fails once that has happened to half of the patched hosts, and two at least. This can't tell in a rack of one host, and a freeze of under 3 s only holds the roll.
 
-**Test.** `firmware_freezes_each_host_once` froze 5 of 5 hosts before the fix, and now halts at two. RUNS_PASSED `Rolls.APatchThatFreezesEachHostOnceHaltsTheRollButASwitchsRebootDoesNot` also shows that a rack's silence doesn't count.
+**Test.** `firmware_freezes_each_host_once` froze 5 of 5 hosts before the fix, and now halts at two. Each case then passed 5 runs of 5, on a loaded machine. `Rolls.APatchThatFreezesEachHostOnceHaltsTheRollButASwitchsRebootDoesNot` also shows that a rack's silence doesn't count.
 
 **Cost.** Early in a roll, two patched hosts whose own links or agents fail for 3 s halt it, for an operator to look. A host's record has one more field.

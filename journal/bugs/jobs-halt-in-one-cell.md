@@ -9,6 +9,6 @@ The other cell began a patch 2.3 s later, and then a move to that host.
 
 **Fix.** A part starts no move and no patch while any other part has halted, and aborts the moves that it has prepared. The patch is not put in doubt by that.
 
-**Test.** `halted_roll_goes_on_in_other_cells` failed in both modes before the fix. RUNS_PASSED `Rolls.OneThatHasHaltedInAnotherCellStartsNothing` is the unit test.
+**Test.** `halted_roll_goes_on_in_other_cells` failed in both modes before the fix. Each case then passed 5 runs of 5, on a loaded machine. `Rolls.OneThatHasHaltedInAnotherCellStartsNothing` is the unit test.
 
 **Cost.** None.

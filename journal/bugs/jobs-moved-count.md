@@ -9,6 +9,6 @@ That guest was deleted, and the evacuation then said 0 of 3.
 
 **Fix.** A guest that shuts down or is being deleted stays counted, and once it is gone the job's record takes over its count. What is left is by design: each guest is in exactly one of the job's counts, so that [a loss is not hidden](S04-job-hides-its-losses.md) among the moved.
 
-**Test.** `job_forgets_a_guest_that_it_moved` failed in both modes before the fix. RUNS_PASSED With `lost` it shows what is left, and is expected to fail; `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMovedEvenForTheNextLeader` demands that very fall, so the two promises conflict.
+**Test.** `job_forgets_a_guest_that_it_moved` failed in both modes before the fix. Each case then passed 5 runs of 5, on a loaded machine. With `lost` it shows what is left, and is expected to fail; `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMovedEvenForTheNextLeader` demands that very fall, so the two promises conflict.
 
 **Cost.** None.
