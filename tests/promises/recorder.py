@@ -756,9 +756,11 @@ class Recorder:
 
             def do_POST(request):
                 body = request.rfile.read(int(request.headers["Content-Length"] or 0))
-                held.append(
-                    (request.command, request.path[4:], body or None, dict(request.headers))
-                )
+                # As on a network, the handshake is done now, and only the request is late.
+                via = draw.choice(list(self.fleet.controllers))
+                if self.exchange(via, "GET", "status", None, {}, 2)[0] and via in vars(self.links):
+                    first = request.command, request.path[4:], body or None, dict(request.headers)
+                    held.append((via, vars(self.links).pop(via), first))
                 request.rfile.read(1)  # until the CLI gives up
 
             do_DELETE = do_POST
@@ -841,10 +843,9 @@ class Recorder:
                 continue
             self.over.wait(draw.random() * 3)
             while held:
-                method, path, body, headers = held.pop(0)
-                status, _ = self.exchange(
-                    draw.choice(list(self.fleet.controllers)), method, path, body, headers, 4
-                )
+                via, link, (method, path, body, headers) = held.pop(0)
+                vars(self.links)[via] = link
+                status, _ = self.exchange(via, method, path, body, headers, 4)
                 self.add("late", path=path, time=time.time(), status=status)
             for _ in range(3):
                 time.sleep(0.3)
