@@ -672,7 +672,7 @@ components:
         id: {type: string}
         time: {type: number}
         kind: {type: string, enum: [concern, leader, host, vm, migration, job, audit]}
-        state: {type: string, description: "The state that its subject entered. For a concern, its severity, or `cleared`"}
+        state: {type: string, description: "The state that its subject entered. For a concern, its severity, or `cleared`. For a guest, also `ran_twice`: it was resumed on the source of a move that completed"}
         concern: {$ref: "#/components/schemas/Concern"}
         message: {type: string}
         cell: {type: string}

@@ -10,8 +10,10 @@
 
 Under libvirt the accident is also prevented. From the handover on, Ferry's library keeps QEMU from reading any monitor, so a thawed QEMU obeys no `resume` or `reset`, even if `ferry-qemu` hangs. `ferry-qemu` also freezes it again.
 
-One case still completes: a destination that had received every page before the source was resumed. Its memory is right, it may have finished without asking anybody, and to call it lost would destroy a sound guest. The source logs `ran_after_commit`, and its outcome says so. Nothing can take back what the second copy sent or wrote meanwhile.
+One case still completes: a destination that had received every page before the source was resumed. Its memory is right, it may have finished without asking anybody, and to call it lost would destroy a sound guest. The source logs `ran_after_commit`, and the leader announces the event `ran_twice`. Nothing can take back what the second copy sent or wrote meanwhile.
 
 **Test.** `resumed_source_corrupts_silently` (also `unseen`, with the agent down and the guest then killed, and `early`) and `resumed_real_vm_corrupts_silently` (also `forced`), each in both modes. Before the fix the first and both of the last ended as above; the other two variants were not run then. There are unit tests in `end_test.cc` and `supervisor_test.cc`.
 
 **Cost.** A split guest whose source is resumed is now lost, where it used to run on with wrong memory. A source makes an `fstat` for each step and each frame after the commit. The lanes have a new message, `Recall`, and a hypervisor must set the mark (`guest.proto`).
+
+**Review.** A second reader ran the case that still completes, and found that the operator was not told of it. The event and the variant `late` came of that. They also noted that only the guest sets the mark, so a hypervisor that breaks that rule is stopped again but not found out; both of Ferry's refuse to run if they can't set it.

@@ -10,6 +10,7 @@ The guest must be stopped again, the alarm raised, and the move not completed, w
     control  does not resume it
     unseen   resumes it while its agent is down, and kills it before the next agent starts
     early    resumes it before the destination has started it, so it can be given back
+    late     resumes it once the destination has every page. That guest is sound and stays, but the operator must be told
 
 Breaks promises 1 and 2.
 Cause: the handover's Stop sets `stop_wanted_`, and only an abort clears it (supervisor.cc:64). Both the correction
@@ -31,6 +32,26 @@ def resume(fleet, host):
         link.connect(str(path))
         link.send(command)
         link.recv(1 << 16)
+
+
+def check_late():
+    fleet = HeldFleet(["finish"])
+    fleet.start()
+    fleet.boot("vm", "r0h0", 16, pattern="uniform", accesses_per_s=500, write_percent=50)
+    job = fleet.move("vm", "r1h0")
+    before = steps_of(fleet, "r0h0", "vm")
+
+    def run_it():
+        resume(fleet, "r0h0")
+        until(lambda: steps_of(fleet, "r0h0", "vm") > before + 20, "the guest to run", 30)
+        fleet.release()
+
+    crash_agent(fleet, "r0h0", run_it)
+    until(lambda: fleet.get(f"jobs/{job}")["state"] in ENDED, "the job's end", 60)
+    until(lambda: not fleet.processes_on("r0h0"), "the source's copy to end", 60)
+    assert fleet.hosts["r1h0"].verify("vm", 2, fleet.workloads["vm"])["ok"]
+    if not within(20, lambda: events(fleet, "kind=vm&state=ran_twice")):
+        return "the guest ran on both hosts, and no event says so"
 
 
 def check():
@@ -81,4 +102,4 @@ def check():
     return say(story) if right and not still_runs and not bad_pages else story
 
 
-main(check)
+main(check_late if "late" in sys.argv else check)

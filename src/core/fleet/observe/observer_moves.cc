@@ -7,6 +7,7 @@ namespace {
 using wire::Outcome;
 
 constexpr Duration kSampleTime = 200ms;
+constexpr size_t kSecondRunsAnnounced = 100;  // for each host, in one term
 
 bool is_sound_side(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
   return is_valid_name(spec.id()) && is_sound(spec.vm()) && is_valid_name(spec.source()) &&
@@ -157,7 +158,29 @@ void Observer::revive(const Host& host, const wire::MigrationReport& side) {
   model_.touch(*vm);
 }
 
+// A source gives a reason for a completed move only if somebody resumed the guest there. The move
+// may have ended long ago, on its destination's word, and nothing else would tell the operator.
+void Observer::note_second_run(const Host& host, const Outcome& outcome) {
+  const wire::MigrationSpec& spec = outcome.migration();
+  std::set<std::string>& announced = observed(host).ran_twice;
+  if (outcome.result() != Outcome::COMPLETED || outcome.reason().empty() ||
+      outcome.role() != wire::SOURCE || !is_sound_side(spec, wire::SOURCE, host) ||
+      announced.size() >= kSecondRunsAnnounced || !announced.insert(spec.id()).second) {
+    return;
+  }
+  const std::string name = wire::name_of(spec.vm());
+  api::Event& event = model_.announce(
+      "vm", "ran_twice",
+      name + " ran on " + host.name() + " after it had been handed over to " + spec.destination() +
+          ". Its memory had all arrived by then, but check its disks");
+  event.set_host(host.name());
+  event.set_vm(name);
+  event.set_vm_uid(spec.vm().vm());
+  event.set_migration(spec.id());
+}
+
 void Observer::absorb_end(const Host& host, const Outcome& outcome) {
+  note_second_run(host, outcome);
   const wire::MigrationSpec& spec = outcome.migration();
   const Outcome::Result result = outcome.result();
   const bool has_started = result == Outcome::COMPLETED || result == Outcome::LOST;
