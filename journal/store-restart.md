@@ -32,3 +32,6 @@ that all have old disks start without noticing. The controllers then relearn the
 early, or lengthen it, and the wrong disk would then win. It now follows etcd's chain of CRCs and its rule for torn
 writes, and fails on anything else. A damaged log could have been treated as an empty disk, which needs no operator. But
 it may be the only one with the last write, and three of them would look like a new store, so the members wait.
+
+**Since then** a damaged disk does count as an empty one, unless it shows committed writes that the others lack, and three of them don't look like a
+new store ([B13](bugs/B13-damaged-disk-passes-for-sound.md)).

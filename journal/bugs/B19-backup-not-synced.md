@@ -1,0 +1,13 @@
+# B19: a backup was called saved before its folder was synced
+
+**Fixed.**
+
+**How it showed.** `strace` showed no sync after the backup's file got its name.
+
+**Cause.** etcdctl syncs a draft and renames it, and nobody synced the folder.
+
+**Fix.** `ferry-store backup` syncs the file and its folder before it says so. A recovery syncs all of the new disk before it takes the old one's place.
+
+**Test.** `backup_is_not_durable` failed before, and passed 5 runs of 5 after. It reads the system calls, and cuts no power.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# B21: a stolen controller key still deleted guests after a whole rotation
+
+**Fixed.**
+
+**How it showed.** After `trust`, `switch` and `retire`, a thief deleted one guest with the new certificate, which the API shows to anybody, and another over a connection from before the rotation.
+
+**Cause.** `switch` signed the same keys again, and a connection was checked only at its handshake.
+
+**Fix.** `switch` gives controllers and store members new keys. Twice a second, each end of a control connection checks that the authority which vouched for its peer is still trusted, and closes it if not.
+That also frees an agent from a false controller. etcd's connections end with the restart that each step already asks for.
+
+A controller's key still can't be put on the list of revoked keys (K23). That list could not keep it out of etcd, where it can write any record, so it would only seem to work. The rotation is the remedy, and now works.
+
+**Test.** `stolen_controller_key_outlives_rotation` deleted two guests before, and passed 5 runs of 5 after.
+
+**Cost.** At `retire`, every control connection that is older than `switch` is made again, as after an election. `key.pem` must be installed together with `cert.pem` after `switch`.
