@@ -175,3 +175,8 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | Small scenarios ran beside those of over 4.5 GiB | [two failed during measured bursts](test-time.md#scenarios-that-starve-their-neighbours) in which their neighbours took every core | the same scenarios, limits and seeds, after the large ones have ended, and started 2 s apart for each GiB | as strict in what is judged, but **lighter**: the small ones lose a load that none of them declared. Both pauses of `busy-network`, and 7 of the 10 s that `storm-thinnest` had after its heal, fell in bursts with about 90% of all cores in the kernel. Which neighbours caused them is inferred from when they started, and nothing shows that Ferry keeps promise 4 on so starved a host. The large ones still starve each other. With no limit on time no scenario is dropped; with one, on 16 cores or more, the scheduler as reviewed (`a0de527e`) could wait for ever after skipping a large one; it now keeps them apart only when there is no limit |
 | A job that lost no guest must be `completed` (the lab's `did_its_work`, `Cell.NeverLosesFalselyCopiesOrStrandsAGuest`, the simulator's last job) | it demanded `completed` of a job that left a host unpatched, or holding a lost guest's image ([B30](bugs/B30-evacuation-leaves-a-guest.md)) | such a job must be `failed`, and any other `completed`. The simulator and the unit test look for the image on the host; the lab goes by the job's reason, and checks the hosts as before | not yet reviewed |
 | Three tests of `DeadEnds` expected `completed` | one job's guest was lost, one's was deleted, and one's host kept a lost guest's image | the same scenes must end as `failed`, with the exact reason | not yet reviewed |
+| The lab's freezes and power cuts | [they returned before every thread had stopped](bugs/suite-frozen-host-runs-on.md), or [had ended](bugs/suite-libvirtd-stays-down.md) | each thread is signalled, and a power cut waits for all of them. `test_frozen_host` also demands that the move did not finish | stricter: the same faults land sooner and whole, and no limit or time changed |
+| The audit's `a_loss_is_presumed_only_after_silence` | [it forgot that a cut of the leader begins a host's silence](bugs/suite-audit-forgets-the-leaders-cut.md) | the silence is dated from that cut, if that controller led the cell throughout, the host's own fault came within 2 s of the heal, and nobody saw the host reachable in between | as strict as the promise: the audit's cuts isolate a whole controller, so the host was truly unheard |
+| The audit's moves in flight | a pre-copy did not count | it counts from its start | stricter: the spans are longer, and every check that uses them is an upper bound |
+| [Races in five tests](bugs/suite-races-in-tests.md): the hung stream, a resume's cost, a policy's mode, and two of disobedient guests | each could look too early or too late | the counter must rise after the hang ends; the pause is awaited from before the cut; the logs are awaited; the pre-copy is held until the fault has landed | as strict or stricter: each fault now surely lands where it was meant to, and no assertion or limit was eased |
+| `keys: an_agent_hands_no_guest_to_a_revoked_key` | it verified the guest while the job could still be trying again | it first waits for the revoked host to be unreachable, and then demands again that nothing committed | stricter |
