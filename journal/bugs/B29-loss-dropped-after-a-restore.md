@@ -1,0 +1,15 @@
+# B29: after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost
+
+**Fixed.**
+
+**How it showed.** A guest that was newer than the backup died while the store was down. Its host told the next leader, which acknowledged that and showed nothing: no guest, no event, no concern. And a guest that had been deleted after the backup came back as `lost`, with an event that pages.
+
+**Cause.** The leader took an outcome for an unknown guest to be an old disk's, if the store knew its host. The outcome of a death at rest did not even describe the guest. And a guest that was merely missing got the same verdict as one that was seen to die.
+
+**Fix.** An outcome that tells of a death or a loss puts its guest on record, and its move with the missing pages, unless the leader remembers deleting that guest. The acknowledgement waits for that record, as every order does. A death at rest now carries the guest's description.
+
+Each guest's record names the store whose leader last had word of it. If only a restored backup names a guest, no host tells of its death, and none of its hosts has rebooted or died, it is shown as `presumed_lost` with that reason. It stays so until it is deleted, and holds up no job.
+
+**Test.** `loss_is_dropped_after_a_restore`, its form `at_rest`, and `deleted_guest_returns_from_a_backup` each failed before the fix, and passed 6 runs of 6. `Restored.*` are the unit tests. The simulator has a new check, *no hidden loss*; with the old rule put back it failed 5 of the first 107 seeds. The audit no longer excuses a deleted guest that is called lost for being missing, and it caught just that in a run of the old programs. It excuses a forgotten dead guest only if the word of its death may have been taken by the lost store's leader, or lost with its host's power.
+
+**Cost.** After a restore, a guest that died and left no trace is only presumed lost. A deleted guest whose host has rebooted since the backup is still called lost, since nothing tells it from one that the reboot killed. An old disk can bring back, as lost, a guest that really died and whose deletion the store has forgotten. After a restore or the upgrade, every guest's record is written once more. `Outcome` has a new field, and the record of a guest has two.

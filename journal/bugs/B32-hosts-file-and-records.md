@@ -1,0 +1,13 @@
+# B32: records that the hosts file contradicted took commands, judged guests and were awaited
+
+**Fixed.**
+
+**How it showed.** A host that was given to another cell stayed in its old one. That ghost took its cordon, and had its running guest called lost. If its old cell had a higher term, the new one refused it. And a host that was taken out of the file was awaited by every later leader, so a dead guest was never called lost.
+
+**Cause.** A leader never dropped a host that had a record. An agent kept one highest term, though each cell counts its own.
+
+**Fix.** A new leader first [erases the records](../../src/programs/controller/cells/stored_records.h) of hosts that the file gives to another cell, with those of their guests, and fails any job that had yet to finish with such a host. A leader that reads such a file ends its term, and a connection is checked against the file at each report. An agent forgets its term when its cell changes. A host that is in no cell, is silent and has no guest on record is neither shown nor awaited, and takes no command. Its record is kept, so a slip in the file loses no cordon.
+
+**Test.** `host_moved_to_another_cell_has_a_ghost`, `host_in_a_new_cell_loses_a_running_guest`, `moved_host_is_refused_by_its_new_cell` and `retired_host_is_awaited_for_ever` each failed before the fix, and passed 6 runs of 6. `AnEmptyHostThatIsNoLongerListed…`, `TakingAnUnheardHostOutOfTheFile…` and `AnotherCellsTermIsForgotten` are unit tests.
+
+**Cost.** Moving a host costs its old cell an election. An operator's cordon does not follow the host past its next reboot. Until the host has reported to its new cell, its guests are listed nowhere.
