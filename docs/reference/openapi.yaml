@@ -8,6 +8,7 @@ info:
     is safe to repeat, here or at another controller (give a job an Idempotency-Key). The one
     exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled,
     and so may the part of a job that an earlier 503 had started, if its repeat is refused.
+    A request that may have been overtaken by a later one also gets a 503 (controller.md, Late requests).
     Times are Unix seconds. A field that does not apply is left out.
 security:
   - token: []

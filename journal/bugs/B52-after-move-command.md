@@ -1,0 +1,13 @@
+# B52: a controller's restart dropped after-move commands, or let one overtake its before-move command
+
+**Fixed.**
+
+**How it showed.** Guests that a before-move command had taken out of service stayed out.
+
+**Cause.** The commands that were owed, and their order, were only in one controller's memory, though a run outlives its controller.
+
+**Fix.** That a command is owed is stored with the end of its move, and erased when the run has ended, before the guest's next command may start. Each run holds its guest's lock, of the kind that patch commands have (`cells/move_commands.cc`).
+
+**Test.** Before the fix `after_move_command_is_never_run` lost 12 of 44 commands, and `after_move_command_overtakes_the_before_move_command` ended with the guest out of service.
+
+**Cost.** An after-move command that was running when its leader went is run again, so it must be safe to repeat. Each run takes a few more writes. If a controller stays down, the guests whose commands it was running wait 70 s for their next. Each controller reads the locks twice a second.
