@@ -183,3 +183,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The audit's checks of a guest that only a backup names ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | they excused it as `lost`, and would have refused `presumed_lost` | `presumed_lost` is accepted only with that reason, after a restore, for a guest that no longer runs. Calling it lost for being missing now fails, and fewer forgotten deaths are excused | not yet reviewed |
 | `former_host_hides_a_loss` demanded `lost` within 20 s ([B28](bugs/B28-former-host-hides-a-loss.md)) | 0.3 leaves a dispute to an operator | it demands `conflict` and a concern, and `lost` with its event within 20 s of the settlement | not yet reviewed |
 | `images: a_host_that_reboots_at_another_address…` had a power probe | on a slow machine the probe admitted the new boot before the test had seen the old one missed | no probe, so only the declaration can admit it | not yet reviewed |
+| `precopy: a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits` | it demanded [B48](bugs/B48-precopy-needs-a-controller.md): no handover after a restart until a controller repeats the order | the same scene and assertions after an order to wait, and a second test in which the move finishes with no order | as strict: the held case keeps every assertion |

@@ -1,0 +1,15 @@
+# B8: a second machine with a host's key said that an image was gone, and a split guest was destroyed
+
+**Fixed.**
+
+**How it showed.** A clone called while its host's switch rebooted. The destination was sent to it, believed its `SourceGone`, and destroyed its half of the guest. The true source came back with its image a few seconds later.
+
+**Cause.** Any agent with the source's key answered `SourceGone` for a move that it did not know. Work earlier in this release had mended the first scene: the leader routes a move to no other boot, and a machine with another MAC address does not answer. But a clone with both of its host's addresses still destroyed the guest, and a bond's MAC address is often derived from a file on the disk.
+
+**Fix.** The hello names the source's boot, and no other boot answers `SourceGone` unless the destination already has every page. After a real reboot the leader says that the source is dead. The destination then halts the guest and reports it lost, but keeps its half, so a true source that comes back takes the loss back.
+
+**Test.** `second_machine_destroys_a_split_guest` already passed before this fix. `twin_machine_destroys_a_split_guest` is new, and lost the guest before it. Each passed 3 runs in each mode. There is a unit test in `host_migrations_test.cc`.
+
+**Cost.** When a source reboots in mid-move, the destination reports the loss only on a controller's word. It keeps its half, and is not safe to reboot, until an operator deletes the lost guest; the source's next boot used to free it. Meanwhile it goes on dialling, which raises the source's `refused_connections`. The leader still takes a clone with both addresses for a reboot, and shows that host's guests as lost while it is there. `Hello` has one more field.
+
+**Review.** A second reader pointed to the clone with the same MAC address, from the code as it was before this fix.
