@@ -104,7 +104,7 @@ void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
   if (lane.index == kUrgentLane) {
     finder_.on_dial_done();
     pinger_.set_padding(padding);
-  } else if (early_lanes_) {
+  } else if (early_lanes_ && std::holds_alternative<Dialing>(channel_)) {
     return early_lanes_->push_back(lane.index);
   }
   say_hello(lane.index, {}, now);
@@ -160,6 +160,10 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
     // The first answer must wait its turn, and the outage says nothing against this channel.
     finder_.on_progress(now);
   }
+  // A page map may take longer than the source waits for a lane's hello.
+  if (early_lanes_) {
+    for (const uint32_t lane : std::exchange(*early_lanes_, {})) say_hello(lane, {}, now);
+  }
   puller_.on_ledger_heard(message.welcome().agreed());
   if (message.welcome().agreed()) {
     agree(bytes, false);
@@ -200,9 +204,7 @@ void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
   const bool crowded = window.is_starved() || (window.is_rationed() && !installed_at_);
   if (crowded && puller_.awaits_answers()) return;
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
-  const auto early = std::exchange(early_lanes_, std::nullopt);
-  if (!early) return dial_bulk_lanes();
-  for (const uint32_t lane : *early) say_hello(lane, {}, now);
+  if (!early_lanes_) dial_bulk_lanes();
 }
 
 void Destination::dial_bulk_lanes() {

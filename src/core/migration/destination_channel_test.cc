@@ -31,6 +31,33 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
   EXPECT_NE(destination.deadline(), Time::max());
 }
 
+TEST(DestinationChannel, OnALongPathBulkLanesSayHelloOnTheWelcomeAndNotAfterThePageMap) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
+  const Time now{1000s};
+  Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, now);
+  const LaneId urgent{Epoch(1)};
+  const LaneId bulk{Epoch(1), 1};
+  const auto greets_on_bulk = [&] {
+    return std::ranges::any_of(destination.poll(now), [&](const Effect& effect) {
+      const auto* sent = std::get_if<Send>(&effect);
+      return sent != nullptr && sent->lane == bulk && sent->message.has_hello();
+    });
+  };
+  destination.on_prepared();
+  destination.poll(now);
+  destination.on_lane_connected(urgent, now, 1s);
+  destination.on_lane_up(urgent, now);
+  destination.on_lane_up(bulk, now);
+  EXPECT_FALSE(greets_on_bulk());
+  wire::Frame welcome{urgent.epoch};
+  welcome.message.mutable_welcome()->set_agreed(false);
+  ASSERT_FALSE(destination.on_frame(urgent, welcome, now));
+  EXPECT_TRUE(greets_on_bulk());
+}
+
 TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
   constexpr uint64_t kPages = 8;
   DestinationRecord record{};
