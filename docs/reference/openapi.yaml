@@ -549,7 +549,7 @@ components:
         max_per_rack: {type: integer, minimum: 1, description: "Over a rack's uplink, each way"}
         patch_level: {type: string, description: "For rolling: a host counts as patched once it reports this"}
         max_hosts_down: {type: integer, minimum: 1, description: "If absent, what the window needs, up to 5% of the hosts"}
-        bandwidth_mbit: {type: integer, minimum: 1, description: A cap for each migration}
+        bandwidth_mbit: {type: integer, minimum: 1, description: "A cap for each migration. Page faults count too, so a low one slows a busy guest while it is split"}
         over_fallback: {type: boolean, description: Its moves may start over the fallback network}
         fill: {type: boolean, description: Start as many moves as the ceilings allow}
         dry_run: {type: boolean}

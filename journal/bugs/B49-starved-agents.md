@@ -1,0 +1,17 @@
+# B49: with both agents running 8% of the time, out of phase, a resume took over 10 s
+
+**Fixed.**
+
+**How it showed.** It was seen once, at 18.5 s, and had no script. The new one stops and continues the two agents in turn. With a period of 3 s, a resume took 10.5 s. We did not reproduce the 18.5 s, whose period is unknown.
+
+**Cause.** An established lane doesn't count its own agent's stop as silence, but a handshake did. The destination woke after its time limit, and gave up a connection whose answer lay unread in its socket.
+
+**Fix.** A handshake whose time is up gets 50 ms more, from the moment at which the destination notices (`destination_channel.cc`).
+
+Each message still waits for its reader to run. So a resume takes up to three periods with a blocked vCPU, and six without. Agents that run less often than every 3.3 s, or 1.6 s, can't keep promise 4.
+
+**Test.** `starved_agents_resume_late` took 10.5 s in post-copy before the fix, and takes 7.5 s. Its hybrid case has a period of 1 s, takes 5.5 s, and passed before too. Each passed at least 3 runs of 3 on the final code.
+
+**Cost.** A hung handshake is given up 50 ms later.
+
+**Review.** A second reader read the change and found nothing.
