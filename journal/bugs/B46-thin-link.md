@@ -20,7 +20,7 @@ We first sent nothing at all for 10 s after a move's first answer. That gave 6.8
 **What is left.**
 - A pre-copy needs a second handshake and a padded pong before its first page. It took 18 and 23 s with the first design, and still fails with this one.
 - After the link is mended, all the moves of one host sometimes stay near 1 Mbit/s for 8 s or more. The lab calls that a crawl. It happened before this fix too, and after it in 2 runs of 8, and in 1 of 4 of `storm-thinnest.json` in hybrid mode.
-  One trace runs at exactly the pacer's least rate. So the likely cause is that TCP's average round trip, seconds long after the thin spell, passes for a queue until it has decayed. That is not proved.
+  One trace runs at exactly the pacer's least rate. So the pacer may take TCP's average round trip, still long after the thin spell, for a queue; or a host that recovers last may yield too much to the others' queue. Neither is proved.
 
 **Test.** `storm-too-thin.json` runs in both modes, and is expected to fail, but only by promise 4. `AnswerQueue.OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle` shows the new rule.
 
