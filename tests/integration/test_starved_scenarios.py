@@ -16,6 +16,7 @@ from tests.lab import system
 from tests.lab.plan import placement
 
 FILLED_MIB = 16 * 1024
+BURST_S = 10  # at least; scenarios once failed in bursts of 8 and 10 s
 FILL = "import mmap; mmap.mmap(-1, {} << 20, mmap.MAP_SHARED | mmap.MAP_POPULATE)"
 
 
@@ -23,7 +24,9 @@ def fill_fresh_memory():
     cores = len(os.sched_getaffinity(0))
     command = [sys.executable, "-c", FILL.format(FILLED_MIB // cores)]
     began = time.monotonic()
-    assert not any([filler.wait() for filler in [subprocess.Popen(command) for _ in range(cores)]])
+    while time.monotonic() < began + BURST_S:
+        fillers = [subprocess.Popen(command) for _ in range(cores)]
+        assert not any([filler.wait() for filler in fillers])
     print(f"the neighbour took {time.monotonic() - began:.1f} s")
 
 
@@ -45,6 +48,7 @@ def test_beside_a_neighbour_that_fills_memory(name, mode, cue, after_s, tmp_path
     with subprocess.Popen(command, cwd=system.REPOSITORY, **streams) as lab:
         assert any(cue in line for line in lab.stdout), f"the lab never said '{cue}'"
         time.sleep(after_s)
+        assert lab.poll() is None, "the run ended before its neighbour came"
         fill_fresh_memory()
         print(lab.stdout.read())
     assert json.loads(report.read_text())["violations"] == [] and lab.returncode == 0
