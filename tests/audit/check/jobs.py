@@ -129,10 +129,14 @@ def _was_empty(record, host, moment):
 
 def _emptied_between_samples(record, host, moment):
     """If no sample was taken in the half second after that moment, the next one is believed,
-    unless a guest's own record shows that it was still running there."""
+    unless a guest still ran there by its own record, or still needed pages from there."""
     later = next((sample for sample in record.samples if sample.began >= moment), None)
     if not later or later.began < moment + 0.5 or later.hosts[host]:
         return False
+    for lines in record.moves.values():
+        if lines[0]["source"] == host and lines[0]["time"] < moment:
+            if any(line["event"] == "finished" and line["time"] > moment + 0.5 for line in lines):
+                return False
     return not any(p.host == host and p.created < moment < p.last for p in record.processes)
 
 
