@@ -216,7 +216,10 @@ class Recorder:
         try:
             link.sock.settimeout(timeout_s)
             link.request(
-                method, "/v1/" + path, json.dumps(body) if isinstance(body, dict) else body, headers
+                method,
+                path if path.startswith("/") else "/v1/" + path,
+                json.dumps(body) if isinstance(body, dict) else body,
+                headers,
             )
             response = link.getresponse()
             status, text = response.status, response.read()
@@ -735,7 +738,7 @@ class Recorder:
                 status, answer = self.exchange(
                     draw.choice(list(self.fleet.controllers)),
                     "GET",
-                    request.path[4:],
+                    request.path,
                     None,
                     dict(request.headers),
                     2,
@@ -759,7 +762,7 @@ class Recorder:
                 # As on a network, the handshake is done now, and only the request is late.
                 via = draw.choice(list(self.fleet.controllers))
                 if self.exchange(via, "GET", "status", None, {}, 2)[0] and via in vars(self.links):
-                    first = request.command, request.path[4:], body or None, dict(request.headers)
+                    first = request.command, request.path, body or None, dict(request.headers)
                     held.append((via, vars(self.links).pop(via), first))
                 request.rfile.read(1)  # until the CLI gives up
 
@@ -845,6 +848,8 @@ class Recorder:
             while held:
                 via, link, (method, path, body, headers) = held.pop(0)
                 vars(self.links)[via] = link
+                if "Ferry-Sent-After" in headers and draw.random() < 0.5:
+                    vars(self.links).pop(via).close()  # a proxy would forward it on a new one
                 status, _ = self.exchange(via, method, path, body, headers, 4)
                 self.add("late", path=path, time=time.time(), status=status)
             for _ in range(3):
