@@ -1,29 +1,24 @@
 # B46: with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal
 
-**Partly fixed.** With less than about 35 kbit/s for each move, a pre-copy can take over 20 s to resume, and once a link that thin is mended, a host's moves can stay slow for over 10 s.
+**Open.** With less than about 35 kbit/s for each move, moves can take over 25 s to resume after a heal, and can stay slow for 10 s once the link is mended.
 
 **How it showed.** In `storm-too-thin.json`, 80 moves resume on 1.5 Mbit/s. In four runs the slowest took 17, 20, 27 and 27 s, and 27 s in hybrid mode.
 
 **Cause.** However low the ration, every move had a turn each 4 s. That and the hosts' reports filled the link, so first pages waited out TCP's timeouts, and the probes that followed added handshakes.
 
-**What was tried.** A link is now *starved* when the ration is under two pages a second for each move (`patience.h`). Then:
-- a move that has had its first answer waits three times as long for its next;
-- bulk lanes are not dialled while a fault waits;
-- a probe waits for 6 s without progress, not 3;
-- the host reports every 1.4 s, not every 0.8 s;
-- heartbeats sample their lane, so that its losses are not news long after the link was mended.
+**What was tried.** Two designs, and each broke something that had held. Both took a link to be *starved* when the ration was under two pages a second for each move. Then bulk lanes were not dialled while a fault waited,
+a probe waited for 6 s without progress and not 3, and the host reported every 1.4 s and not every 0.8.
 
-In post-copy the slowest guest then ran again after 7.3 to 9.7 s, in 5 runs on a busy machine.
+1. A move sent nothing for 10 s after its first answer. In post-copy the slowest guest ran again after 6.8 to 8.6 s. But the ration learnt nothing meanwhile, and the burst at the end took `storm-thinnest.json` from about 80 pauses to 156.
+2. A move that had had its first answer waited three times as long for its next, and heartbeats sampled their lanes ([the patch](../experiments/starved-link.patch)). That gave 7.3 to 9.7 s in 5 runs.
+   But after the link was mended, all the moves of one host often stayed near 1 Mbit/s for 8 s or more, which the lab calls a crawl. `storm-thinnest.json` failed by that in 1 of our 4 hybrid runs, and then in both modes in a run of the small scenarios.
+   Without the patch it passed 7 of 7. A link of 38 kbit/s for each move is likelier than one of 19, so the fix was undone.
 
-We first sent nothing at all for 10 s after a move's first answer. That gave 6.8 to 8.6 s, but the ration learnt nothing meanwhile, and the burst at its end took `storm-thinnest.json` from about 80 pauses to 156. It was taken out.
+Neither helped a pre-copy enough, since that needs a second handshake and a padded pong before its first page. It took 18 and 23 s with an early form of the first, and still failed with the second.
 
-**What is left.**
-- A pre-copy needs a second handshake and a padded pong before its first page. It took 18 and 23 s with the first design, and still fails with this one.
-- After the link is mended, all the moves of one host sometimes stay near 1 Mbit/s for 8 s or more. The lab calls that a crawl. It happened before this fix too, and after it in 2 runs of 8, and in 1 of 4 of `storm-thinnest.json` in hybrid mode.
-  One trace runs at exactly the pacer's least rate. So the pacer may take TCP's average round trip, still long after the thin spell, for a queue; or a host that recovers last may yield too much to the others' queue. Neither is proved.
+The crawl should be cured first. It also follows `storm-too-thin.json` without either design, and one trace runs at exactly the pacer's least rate. The pacer may take TCP's average round trip, still long after the thin spell, for a queue;
+or a host that recovers last may yield too much to the others' queue. Neither is proved.
 
-**Test.** `storm-too-thin.json` runs in both modes, and is expected to fail, but only by promise 4. `AnswerQueue.OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle` shows the new rule.
+**Test.** `storm-too-thin.json` runs in both modes, and is expected to fail, but only by promise 4.
 
-**Cost.** On a starved link a guest may get a page only every 12 s after its first, and a leader's view of that host is older.
-
-**Review.** A second reader read the change and found nothing.
+**Cost.** None, as nothing was kept.

@@ -40,7 +40,8 @@ def check():
         for host in ("r0h0", "r1h0")
     )
     shown = fleet.get("migrations?vm=vm")["items"][0].get("stale_frames")
-    say(f"{held} bytes woke up; counted {counted}; the API shows {shown}")
+    reset = [fleet.hosts[host].ask()["counters"]["stale_lanes_reset"] for host in ("r0h0", "r1h0")]
+    say(f"{held} bytes woke up; counted {counted}; the API shows {shown}; lanes reset: {reset}")
     assert held > 4096
     if not counted:
         return f"{held} bytes of epoch 1 woke up after {HANG_S} s, in a move still under way, and no frame was counted"
