@@ -14,4 +14,4 @@ The fuzzer of lanes had missed it because its guests never refused, no frame was
 
 **Cost.** None.
 
-**Review.** A second reader read the fix, and found nothing.
+**Review.** A second reader read the fix, and found nothing. Reading the fix of B41 showed a new twin: on a long path a bulk lane was listened to before its hello, and a `Welcome` there failed a check. Such a frame is now a bad one, and `destination_channel_test.cc` has the case.

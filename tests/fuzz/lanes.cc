@@ -35,8 +35,8 @@ void speak_out_of_turn(Input& input, Pair& pair) {
   if (!pair.destination) return;
   Packet packet{.lane = {pair.destination->epoch(), static_cast<uint32_t>(input.below(2))},
                 .to = input.ConsumeBool() ? wire::SOURCE : wire::DESTINATION};
-  // A frame can come only on a lane that is connected.
-  if (!pair.is_connected(packet.lane)) return;
+  // On a long path a destination listens to a lane before it has said hello there.
+  if (packet.to == wire::SOURCE && !pair.is_connected(packet.lane)) return;
   const auto* kinds = wire::LaneMessage::descriptor()->FindOneofByName("body");
   const auto* kind = kinds->field(static_cast<int>(input.below(kinds->field_count())));
   auto& body = *packet.message.GetReflection()->MutableMessage(&packet.message, kind);

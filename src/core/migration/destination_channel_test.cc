@@ -58,6 +58,24 @@ TEST(DestinationChannel, OnALongPathBulkLanesSayHelloOnTheWelcomeAndNotAfterTheP
   EXPECT_TRUE(greets_on_bulk());
 }
 
+TEST(DestinationChannel, AWelcomeOnALaneThatHasNotSaidHelloIsABadFrame) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
+  const Time now{1000s};
+  Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, now);
+  destination.on_prepared();
+  destination.poll(now);
+  const LaneId bulk{Epoch(1), 1};
+  destination.on_lane_connected({bulk.epoch, kUrgentLane}, now, 1s);  // so bulk is dialled early
+  destination.on_lane_up(bulk, now);
+  wire::Frame welcome{bulk.epoch};
+  welcome.message.mutable_welcome();
+  ASSERT_FALSE(destination.on_frame(bulk, welcome, now));
+  EXPECT_FALSE(destination.is_current(bulk));
+}
+
 TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
   constexpr uint64_t kPages = 8;
   DestinationRecord record{};

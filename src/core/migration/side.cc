@@ -101,6 +101,10 @@ bool Side::admit_frame(LaneId lane, const wire::Frame& frame, Time now) {
     on_bad_frame(lane, "another epoch's frame", now);
     return false;
   }
+  if (!has_lane(lane.index)) {
+    on_bad_frame(lane, "a frame before the hello", now);
+    return false;
+  }
   Side::on_bytes(lane, now);
   return true;
 }

@@ -36,6 +36,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool save_tombstone(const wire::Outcome& tombstone) override;
   void erase_tombstone() override;
   void erase() override;
+  wire::Report make_identity() const;
   Result<Process> spawn(const wire::Report& who) const;
   void watch(Process process);
   // The first line of the process's output, or a general reason if there is none.

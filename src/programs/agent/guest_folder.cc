@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <array>
+
 #include "base/files.h"
 #include "base/log.h"
 #include "core/migration/orders.h"
@@ -23,11 +25,21 @@ fs::file_type type_of(const fs::path& path) {
   return fs::symlink_status(path, ignored).type();
 }
 
-// A stranger's descriptor may be a pipe, and reading that could block for ever.
-Result<std::string> read_held_identity(pid_t pid) {
-  const fs::path path = held_file(pid, GuestFd::kSealedIdentity);
+// The start of a plain file, or nothing if it is another kind. A guest may have chosen the file, so
+// it could be huge, or a pipe, which could block for ever.
+Result<std::string> read_start(const fs::path& path) {
+  constexpr size_t kMostBytes = 64 * kKiB;
   std::error_code ignored;
-  return fs::is_regular_file(path, ignored) ? read_file(path) : std::string();
+  if (!fs::is_regular_file(path, ignored)) return std::string();
+  const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  if (!file) return fail_with_errno("can't read " + path.string());
+  std::array<char, kMostBytes> bytes;  // NOLINT(*-member-init): the kernel fills it
+  const ssize_t count = ::pread(file.get(), bytes.data(), bytes.size(), 0);
+  return std::string(bytes.data(), std::max<ssize_t>(count, 0));
+}
+
+Result<std::string> read_held_identity(pid_t pid) {
+  return read_start(held_file(pid, GuestFd::kSealedIdentity));
 }
 
 wire::Report parse_identity(const std::string& bytes) {
@@ -79,7 +91,7 @@ bool may_be_guests_folder(const fs::path& folder) {
 }
 
 std::string read_plain_file(const fs::path& path) {
-  return type_of(path) == fs::file_type::regular ? read_file(path).value_or("") : "";
+  return type_of(path) == fs::file_type::regular ? read_start(path).value_or("") : "";
 }
 
 Result<Fd> seal_identity(const wire::Report& identity) {
@@ -106,14 +118,13 @@ Result<bool> is_guest_of(const fs::path& folder, pid_t pid) {
   return !held->empty() && read_plain_file(folder / "identity") == *held;
 }
 
-Result<bool> restore_folder(const fs::path& folder, pid_t pid) {
-  const Result<std::string> identity = read_held_identity(pid);
-  if (!identity || identity->empty()) return fail("can't read a guest's identity");
+Result<bool> restore_folder(const fs::path& folder, const LiveGuest& guest) {
+  const pid_t pid = guest.pid;
   std::error_code ignored;
   if (type_of(folder) != fs::file_type::directory) fs::remove(folder, ignored);
   bool restored = false;
   for (const auto& [name, text] :
-       {std::pair("identity", *identity), {"pid", std::to_string(pid)}}) {
+       {std::pair("identity", guest.identity.SerializeAsString()), {"pid", std::to_string(pid)}}) {
     if (read_plain_file(folder / name) == text) continue;
     if (type_of(folder / name) == fs::file_type::directory) fs::remove_all(folder / name, ignored);
     const Result<> written = write_file(folder / name, text, Readers::kOwner);
@@ -141,12 +152,23 @@ Result<LiveGuests> find_live_guests(const fs::path& guests) {
   for (fs::directory_iterator entry("/proc", error), end; !error && entry != end;
        entry.increment(error)) {
     const pid_t pid = std::atoi(entry->path().filename().c_str());
-    if (pid <= 0 || folder_of(pid, canonical).empty()) continue;
+    const fs::path folder = pid > 0 ? folder_of(pid, canonical) : fs::path();
+    if (folder.empty()) continue;
     const Result<std::string> held = read_held_identity(pid);
     if (!held && !folder_of(pid, canonical).empty()) return fail(held.error());
-    // The folder may have been renamed, so its name is taken from the identity.
-    const wire::Report identity = parse_identity(held.value_or(""));
-    if (!identity.guests().empty()) live[name_of_folder(identity)] = {pid, identity};
+    // A guest can put any file in place of its sealed copy, but it can't open another's folder or
+    // image. So an identity counts only if it names one of those two. The folder may have been
+    // renamed.
+    std::error_code ignored;
+    const fs::path image = fs::read_symlink(held_file(pid, GuestFd::kImage), ignored);
+    for (const wire::Report& identity :
+         {read_identity(folder), parse_identity(held.value_or(""))}) {
+      if (identity.guests().empty()) continue;
+      const fs::path name = name_of_folder(identity);
+      if (name == folder.filename() || name == image.parent_path().filename()) {
+        live.try_emplace(name, LiveGuest{pid, identity});
+      }
+    }
   }
   if (error) return fail("can't list the processes: " + error.message());
   return live;

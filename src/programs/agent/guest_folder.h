@@ -32,7 +32,7 @@ std::string folder_name(const wire::VmSpec& spec, Generation generation);
 // False for whatever no agent can have made, such as an operator's note, or a copy of a folder.
 bool may_be_guests_folder(const std::filesystem::path& folder);
 
-// Empty unless it is a plain file that can be read. Reading a pipe could block for ever.
+// Its first 64 KiB, or nothing unless it is a plain file that can be read.
 std::string read_plain_file(const std::filesystem::path& path);
 
 Result<Fd> seal_identity(const wire::Report& identity);
@@ -47,14 +47,14 @@ Fd open_held_file(pid_t pid, GuestFd which, int flags);
 // Whether the process is that folder's guest, and not another that has been given its id.
 Result<bool> is_guest_of(const std::filesystem::path& folder, pid_t pid);
 
-// Puts back whatever a new agent would miss in the folder, or find wrong. Gives true if it had to.
-Result<bool> restore_folder(const std::filesystem::path& folder, pid_t pid);
-
 struct LiveGuest {
   pid_t pid;
   wire::Report identity;
 };
 using LiveGuests = std::map<std::filesystem::path, LiveGuest>;  // by the folder's name
+
+// Puts back whatever a new agent would miss in the folder, or find wrong. Gives true if it had to.
+Result<bool> restore_folder(const std::filesystem::path& folder, const LiveGuest& guest);
 
 // Every live process that was started with a folder under `guests`.
 Result<LiveGuests> find_live_guests(const std::filesystem::path& guests);

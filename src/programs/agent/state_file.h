@@ -18,11 +18,15 @@ class StateFile {
   bool exists() const;
   // False until the second save, and after somebody has removed either file.
   bool has_its_room() const;
-  Result<wire::Report> read() const;
+  Result<wire::Report> read() const { return read(path_); }
+  // The state before the last save.
+  Result<wire::Report> read_spare() const { return read(spare_); }
   Result<> save(const wire::Report& state) const;
   void remove() const;
 
  private:
+  static Result<wire::Report> read(const std::filesystem::path& path);
+
   const std::filesystem::path path_;
   const std::filesystem::path spare_;
 };
