@@ -180,9 +180,9 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The audit's moves in flight | a pre-copy did not count | it counts from its start | stricter: the spans are longer, and every check that uses them is an upper bound |
 | [Races in five tests](bugs/suite-races-in-tests.md): the hung stream, a resume's cost, a policy's mode, and two of disobedient guests | each could look too early or too late | the counter must rise after the hang ends; the pause is awaited from before the cut; the logs are awaited; the pre-copy is held until the fault has landed | as strict or stricter: each fault now surely lands where it was meant to, and no assertion or limit was eased |
 | `keys: an_agent_hands_no_guest_to_a_revoked_key` | it verified the guest while the job could still be trying again | it first waits for the revoked host to be unreachable, and then demands again that nothing committed | stricter |
-| The audit's checks of a guest that only a backup names ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | they excused it as `lost`, and would have refused `presumed_lost` | `presumed_lost` is accepted only with that reason, after a restore, for a guest that no longer runs. Calling it lost for being missing now fails, and fewer forgotten deaths are excused | not yet reviewed |
-| `former_host_hides_a_loss` demanded `lost` within 20 s ([B28](bugs/B28-former-host-hides-a-loss.md)) | 0.3 leaves a dispute to an operator | it demands `conflict` and a concern, and `lost` with its event within 20 s of the settlement | not yet reviewed |
-| `images: a_host_that_reboots_at_another_address…` had a power probe | on a slow machine the probe admitted the new boot before the test had seen the old one missed | no probe, so only the declaration can admit it | not yet reviewed |
+| The audit's checks of a guest that only a backup names ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | they excused it as `lost`, and would have refused `presumed_lost` | `presumed_lost` is accepted only with that reason, after a restore, for a guest that no longer runs. Calling it lost for being missing now fails, and fewer forgotten deaths are excused | as strict as the promise, and stricter for `lost`. It accepts `presumed_lost` for a guest that really died after the backup, where `lost` was shown before; nothing can tell the two apart |
+| `former_host_hides_a_loss` demanded `lost` within 20 s ([B28](bugs/B28-former-host-hides-a-loss.md)) | 0.3 leaves a dispute to an operator | it demands `conflict` and a concern, and `lost` with its event within 20 s of the settlement | not the same claim, as the loss now waits for a settlement; as strict for "never plainly running" |
+| `images: a_host_that_reboots_at_another_address…` had a power probe | on a slow machine the probe admitted the new boot before the test had seen the old one missed | no probe, so only the declaration can admit it | stricter |
 | `precopy: a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits` | it demanded [B48](bugs/B48-precopy-needs-a-controller.md): no handover after a restart until a controller repeats the order | the same scene and assertions after an order to wait, and a second test in which the move finishes with no order | as strict: the held case keeps every assertion |
 | The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held |
 | `test_starved_scenarios.py`, for the load that the scenarios lost when they were run apart | (it is new) | two scenarios run beside a neighbour that fills memory on every core | **mended:** the burst now lasts 10 s, as those did in which the two had failed, and must begin during the run. So it is as strict for those two. It is **not as strict** as the old order for the other scenarios, which met such load by chance and now never do, nor for stages that overlapped |

@@ -11,3 +11,5 @@
 **Test.** `delete_by_name_destroys_a_namesake`, `deleting_a_false_guest_destroys_a_real_one`, `explain_advises_deleting_a_healthy_guest` and `change_by_name_ignores_a_silent_cell` each failed before the fix, and passed 5 runs of 5. The first three now give `--yes`: the question that 0.3 asks before it deletes a running guest had hidden the bug from them.
 
 **Cost.** While any cell has no leader, `ferry vm delete` waits, and so does any change that gives a name and not a uid. A look at a guest by its name waits for every cell to answer or fail, which takes a few seconds if a leader is frozen.
+
+**Review.** A second reader looked for a way to pass a name for a uid, by reading, and found none. A liar in another cell that reports a real guest's uid makes its deletion get 409. That is safe, but lasts until the liar's record goes.

@@ -15,3 +15,5 @@ For stores that are already spoilt, a read whose page is too large tries a small
 **Test.** `long_report_stops_the_fleet`, `false_guests_make_a_cell_unloadable`, `long_name_blocks_the_operators_commands`, `repeated_guest_hangs_the_leader` and `host_forges_anothers_safe_to_reboot` each failed before the fix, and passed 6 runs of 6. `false_guests_make_a_cell_unloadable stored` puts the records straight into the store; it failed before, and passed 3 of 3. `Door.*` and `Texts.*` are the unit tests.
 
 **Cost.** A host may list 16,384 images and 4,096 moves, though not both at once. Outcomes beyond 4,096 wait for a later report. Every report is walked once more at each end, and a new leader parses its records twice; neither cost was measured. A read of the store that fails is tried once more, so a failure takes up to twice as long to show.
+
+**Review.** A second reader checked, by reading, that an honest agent's reports fit the limits and that binary fields are left alone, and found nothing.

@@ -6,8 +6,10 @@
 
 **Cause.** A leader never dropped a host that had a record. An agent kept one highest term, though each cell counts its own.
 
-**Fix.** A new leader first [erases the records](../../src/programs/controller/cells/stored_records.h) of hosts that the file gives to another cell, with those of their guests, and fails any job that had yet to finish with such a host. A leader that reads such a file ends its term, and a connection is checked against the file at each report. An agent forgets its term when its cell changes. A host that is in no cell, is silent and has no guest on record is neither shown nor awaited, and takes no command. Its record is kept, so a slip in the file loses no cordon.
+**Fix.** A new leader [leaves out the records](../../src/programs/controller/cells/stored_records.h) of hosts that the file gives to another cell, with those of their guests, and fails any job that had yet to finish with such a host. The records stay in the store. If the host is given back they count again, but for those of its guests if another cell has heard it meanwhile. A leader that reads such a change ends its term, and a connection is checked against the file at each report. An agent forgets its term when its cell changes. A host that is in no cell, is silent and has no guest on record is neither shown nor awaited, and takes no command. Its record is kept, so a slip in the file loses no cordon.
 
 **Test.** `host_moved_to_another_cell_has_a_ghost`, `host_in_a_new_cell_loses_a_running_guest`, `moved_host_is_refused_by_its_new_cell` and `retired_host_is_awaited_for_ever` each failed before the fix, and passed 6 runs of 6. `AnEmptyHostThatIsNoLongerListed…`, `TakingAnUnheardHostOutOfTheFile…` and `AnotherCellsTermIsForgotten` are unit tests.
 
-**Cost.** Moving a host costs its old cell an election. An operator's cordon does not follow the host past its next reboot. Until the host has reported to its new cell, its guests are listed nowhere.
+**Cost.** Moving a host costs its old cell an election. An operator's cordon does not follow the host past its next reboot. Until the host has reported to its new cell, its guests are listed nowhere. The store has a new key, `away/HOST`.
+
+**Review.** A second reader found that the first fix erased those records, so that a slip in the file lost a confirmed cordon and a guest's labels. `slip_in_hosts_file_erases_a_cordon` shows that, and its form `moved` shows a host that really goes and comes back.

@@ -4,6 +4,7 @@ The guest is newer than the backup. Its destination tells the leader LOST, with 
 pages. The leader acknowledges that and drops it: no guest, no migration, no event, and so no webhook.
 `at_rest`: a guest at rest dies while the store is emptied. operators-and-firmware.md admits this form, and
 tests/sim/README.md excuses both as something "that no system could do better".
+`both_halves`: the guest's process on the destination dies too, so an outcome is its only trace.
 `control`: the backup is taken after the guest's creation; with `at_rest`, the store keeps its disk.
 
 Breaks promise 5, and runbook.md ("A backup keeps jobs and the audit trail. Hosts and guests need none").
@@ -43,20 +44,19 @@ def check_split():
     def lose_the_source():
         time.sleep(4)
         fleet.reboot("r0h0")
-        outcome = until(lambda: fleet.hosts["r1h0"].ask()["outcomes"], "the destination's outcome")[
-            0
-        ]
-        assert outcome["result"] == "LOST"
-        say(
-            f"the destination says: {outcome['migration']['vm']['name']} LOST, {outcome['pages_missing']} pages missing"
-        )
+        outcomes = lambda: fleet.hosts["r1h0"].ask()["outcomes"]
+        if "both_halves" in sys.argv:
+            fleet.hosts["r1h0"].kill_guest("vm")
+            until(outcomes, "the destination's outcome")
+        # Before 0.3 the rebooted source told the destination. Now only a leader does.
+        say(f"the destination says: {[one['result'] for one in within(3, outcomes) or []]}")
 
     restore(fleet, lose_the_source)
     if fault := judge(fleet, "r1h0"):
         return fault
-    moves = fleet.get("migrations?state=lost")["items"]
-    if not any(move.get("pages_missing") for move in moves):
-        return f"the loss is reported without its missing pages: {moves}"
+    moves = lambda: fleet.get("migrations?state=lost")["items"]
+    if not within(15, lambda: any(move.get("pages_missing") for move in moves())):
+        return f"the loss is reported without its missing pages: {moves()}"
 
 
 def check_at_rest():

@@ -13,6 +13,8 @@ namespace {
 using Records = std::map<std::string, records::Record>;  // by key
 using Changes = std::vector<store::CellRecords::Change>;
 
+const std::string kAway = "away/";  // HOST: the cell that a hosts file gave it to
+
 bool is_record(std::string_view key) {
   return key.starts_with("host/") || key.starts_with("vm/") || key.starts_with("migration/") ||
          key.starts_with("job/");
@@ -28,52 +30,91 @@ void tell_job(Records& all, const records::Host& host, Changes& changes) {
   changes.push_back({found->first, found->second.SerializeAsString()});
 }
 
-// In an order that leaves nothing to bring a guest back, however few of them are written.
-Changes forget_departed_hosts(Records& all, const CellId& cell, const HostsFile& listed) {
-  const auto has_left = [&](const std::string& host) { return listed.is_elsewhere(host, cell); };
-  Changes changes;
-  for (const auto& [key, record] : all) {
-    if (record.has_host() && has_left(record.host().name())) tell_job(all, record.host(), changes);
-  }
+// The keys of those hosts' guests, and of their moves in flight. The moves come first, as each
+// would bring its guest back.
+std::vector<std::string> guests_of(const std::set<std::string>& hosts, const Records& all) {
+  std::vector<std::string> keys;
   for (const auto& [key, record] : all) {
     if (!record.has_migration() || record.migration().view().state() >= api::Migration::completed)
       continue;
     const wire::MigrationSpec& move = record.migration().spec();
     const auto guest = all.find("vm/" + move.vm().vm());
-    if (has_left(guest == all.end() ? move.source() : guest->second.vm().host()))
-      changes.push_back({key});
+    if (hosts.contains(guest == all.end() ? move.source() : guest->second.vm().host()))
+      keys.push_back(key);
   }
   for (const auto& [key, record] : all) {
-    if (record.has_vm() && has_left(record.vm().host())) changes.push_back({key});
+    if (record.has_vm() && hosts.contains(record.vm().host())) keys.push_back(key);
   }
-  for (const auto& [key, record] : all) {
-    if (!record.has_host() || !has_left(record.host().name())) continue;
-    log_warning("host_left_cell", {{"host", record.host().name()}, {"cell", cell}});
-    changes.push_back({key});
+  return keys;
+}
+
+Result<bool> is_known_in_any(store::Client& store, const std::set<CellId>& cells,
+                             const std::string& host) {
+  for (const CellId& cell : cells) {
+    const std::string key = store::keys::records(cell) + "host/" + host;
+    const auto found = store.commit(store::Transaction().read({key}));
+    if (!found) return fail(found.error());
+    if (!found->entries.empty()) return true;
   }
-  return changes;
+  return false;
 }
 
 }  // namespace
 
-Result<std::vector<store::Entry>> load_sound_records(store::CellRecords& records,
-                                                     const CellId& cell, const HostsFile& listed) {
+Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
+                                        const CellId& cell, const HostsFile& listed) {
   Result<std::vector<store::Entry>> entries = records.load();
-  if (!entries) return entries;
+  if (!entries) return fail(entries.error());
   const size_t prefix = store::keys::records(cell).size();
   Records all;
+  std::map<std::string, CellId> were_away;
   Changes changes;
   for (const store::Entry& entry : *entries) {
     const std::string key = entry.key.substr(prefix);
+    if (key.starts_with(kAway)) were_away[key.substr(kAway.size())] = CellId(entry.value);
     records::Record record;
     if (!is_record(key) || !record.ParseFromString(entry.value)) continue;
     if (fleet::mend_record(record)) changes.push_back({key, record.SerializeAsString()});
     all[key] = std::move(record);
   }
-  std::ranges::move(forget_departed_hosts(all, cell, listed), std::back_inserter(changes));
-  if (changes.empty()) return entries;
-  if (const Result<> applied = records.apply(changes); !applied) return fail(applied.error());
-  return records.load();
+
+  std::set<std::string> away;
+  for (const auto& [key, record] : all) {
+    const std::string& host = record.host().name();
+    if (!record.has_host() || !listed.is_elsewhere(host, cell)) continue;
+    away.insert(host);
+    tell_job(all, record.host(), changes);
+    if (were_away.erase(host) > 0) continue;
+    log_warning("host_left_cell", {{"host", host}, {"cell", cell}});
+    changes.push_back({kAway + host, listed.homes.at(host).value});
+  }
+  std::set<std::string> outdated;
+  for (const auto& [host, home] : were_away) {
+    std::set<CellId> others{home};
+    for (const auto& [other, hosts] : listed.cells) others.insert(other);
+    others.erase(cell);
+    const Result<bool> has_served = is_known_in_any(store, others, host);
+    if (!has_served) return fail(has_served.error());
+    if (*has_served) outdated.insert(host);
+  }
+  for (const std::string& key : guests_of(outdated, all)) changes.push_back({key});
+  for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
+
+  if (!changes.empty()) {
+    if (const Result<> applied = records.apply(changes); !applied) return fail(applied.error());
+    entries = records.load();
+    if (!entries) return fail(entries.error());
+  }
+  const std::vector<std::string> guests = guests_of(away, all);
+  std::set<std::string> left_out(guests.begin(), guests.end());
+  for (const std::string& host : away) {
+    left_out.insert("host/" + host);
+    left_out.insert(kAway + host);
+  }
+  std::erase_if(*entries, [&](const store::Entry& entry) {
+    return left_out.contains(entry.key.substr(prefix));
+  });
+  return SoundRecords{std::move(*entries), std::move(away)};
 }
 
 }  // namespace ferry::controller

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "io/store/cell_records.h"
@@ -7,11 +9,17 @@
 
 namespace ferry::controller {
 
+struct SoundRecords {
+  std::vector<store::Entry> entries;
+  std::set<std::string> hosts_away;  // whose records were left out
+};
+
 // Loads a cell's records, after mending in the store those that a leader must not act on.
 //
-// A host that the hosts file gives to another cell is forgotten, with its guests, which it reports
-// to its new leader. This cell would never hear of them again, and so would call them lost.
-Result<std::vector<store::Entry>> load_sound_records(store::CellRecords& records,
-                                                     const CellId& cell, const HostsFile& listed);
+// A host that the hosts file gives to another cell is left out, with its guests: this cell would
+// never hear of them again, and so would call them lost. The file may be wrong, so they stay in the
+// store. If the host comes back, its guests' records are erased only if another cell has heard it.
+Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
+                                        const CellId& cell, const HostsFile& listed);
 
 }  // namespace ferry::controller

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ struct Leadership {
   };
 
   std::map<CellId, Leader> cells;
-  std::vector<std::string> controllers;         // those alive
+  std::set<CellId> former_cells;         // they have had a leader, and no hosts file has them now
+  std::vector<std::string> controllers;  // those alive
   std::map<std::string, Heartbeat> heartbeats;  // theirs
   std::vector<std::string> dead;
   Time lease_end = Time::min();

@@ -50,13 +50,17 @@ void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   }
 }
 
-void Roster::drop_unlisted_cells() {
-  std::erase_if(cells_, [&](const auto& cell) {
-    return std::ranges::none_of(members_, [&](const auto& member) {
+std::set<CellId> Roster::drop_unlisted_cells() {
+  std::set<CellId> dropped;
+  for (const auto& cell : cells_) {
+    const auto names_it = [&](const auto& member) {
       return member.second.is_alive() &&
              member.second.heartbeat.highest_terms().contains(cell.first.value);
-    });
-  });
+    };
+    if (std::ranges::none_of(members_, names_it)) dropped.insert(cell.first);
+  }
+  for (const CellId& cell : dropped) cells_.erase(cell);
+  return dropped;
 }
 
 const Roster::Member* Roster::holder(const Cell& entry) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,8 +36,9 @@ class Roster {
   };
 
   void observe(const std::vector<store::Entry>& entries, Time now);
-  // A cell exists only while a live controller's hosts file has it, whatever the store remembers.
-  void drop_unlisted_cells();
+  // A cell exists only while a live controller's heartbeat names it, whatever the store remembers.
+  // Returns those that are dropped.
+  std::set<CellId> drop_unlisted_cells();
 
   const std::map<std::string, Member>& members() const { return members_; }
   const std::map<CellId, Cell>& cells() const { return cells_; }

@@ -1,0 +1,41 @@
+"""For a moment the hosts file gives a host to the wrong cell. Its confirmed cordon is erased, and so are its guest's labels.
+
+With `moved` as an argument the host really serves in the other cell, where its guest is deleted, and then comes back.
+That guest must not come back with it.
+"""
+
+from admitted_rig import *
+from stolen_key import reload_controllers
+
+
+def check():
+    fleet = Fleet(racks_per_cell=1)
+    fleet.start()
+    fleet.boot("vm", "r0h0")
+    fleet.post("vms/vm/labels", set=["tier=db"])
+    fleet.post("hosts/r0h0/cordon", reason="bad memory")
+    right, is_moved = credentials.HOSTS_FILE.read_text(), "moved" in sys.argv
+    cells = lambda: [host["cell"] for host in fleet.get("hosts")["items"] if host["id"] == "r0h0"]
+
+    def give_to(cell):
+        credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))
+        reload_controllers(fleet)
+        if is_moved:
+            fleet.hosts["r0h0"].flags["cell"] = cell
+            fleet.hosts["r0h0"].restart()
+        until(lambda: cells() == [cell], f"r0h0 to be in {cell} alone", 60)
+
+    give_to("cell1")
+    if is_moved:
+        until(lambda: state_of(fleet, "vm") == "running", "cell1 to hear the guest", 60)
+        assert fleet.ferry("vm delete vm --yes").returncode == 0
+    give_to("cell0")
+    until(lambda: all_hosts_heard(fleet), "the hosts", 60)
+    if (host := fleet.get("hosts/r0h0")).get("reason") != "bad memory":
+        return f"the cordon was confirmed, and the host is now {host}"
+    guests = [(vm["state"], vm.get("labels")) for vm in fleet.get("vms")["items"]]
+    if guests != ([] if is_moved else [("running", ["tier=db"])]):
+        return f"the guests are now {guests}"
+
+
+main(check)
