@@ -12,7 +12,7 @@ Each guest's record names the store whose leader last had word of it. If only a 
 
 **What is left.** Nothing tells a deleted guest whose host has since rebooted from one that the reboot killed, and promise 5 demands that the second is reported. Hosts would have to remember deletions on their disks, which was not built. `deleted_guest_returns_from_a_backup rebooted` is expected to fail.
 
-**Test.** `loss_is_dropped_after_a_restore`, its form `at_rest`, and `deleted_guest_returns_from_a_backup` each failed before the fix, and passed 6 runs of 6. Since B8 only a leader tells a destination that its source has rebooted, so the first no longer waits for that outcome, and its new form `both_halves` leaves an outcome as the guest's only trace. `Restored.*` are the unit tests. The simulator has a new check, *no hidden loss*; with the old rule put back it failed 5 of the first 107 seeds. The audit no longer excuses a deleted guest that is called lost for being missing, and it caught just that in a run of the old programs. It excuses a forgotten dead guest only if the word of its death may have been taken by the lost store's leader, or lost with its host's power.
+**Test.** `loss_is_dropped_after_a_restore`, its form `at_rest`, and `deleted_guest_returns_from_a_backup` each failed before the fix, and passed 6 runs of 6. Since B8 only a leader tells a destination that its source has rebooted, so the first no longer waits for that outcome, and its new form `both_halves` leaves an outcome as the guest's only trace. Each of those two passed 5 runs of 5. `Restored.*` are the unit tests. The simulator has a new check, *no hidden loss*; with the old rule put back it failed 5 of the first 107 seeds. The audit no longer excuses a deleted guest that is called lost for being missing, and it caught just that in a run of the old programs. It excuses a forgotten dead guest only if the word of its death may have been taken by the lost store's leader, or lost with its host's power.
 
 **Cost.** After a restore, a guest that died and left no trace is only presumed lost. An old disk can bring back, as lost, a guest that really died and whose deletion the store has forgotten. After a restore or the upgrade, every guest's record is written once more. `Outcome` has a new field, and the record of a guest has two.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Moving a host costs its old cell an election. An operator's cordon does not follow the host past its next reboot. Until the host has reported to its new cell, its guests are listed nowhere. The store has a new key, `away/HOST`.
 
-**Review.** A second reader found that the first fix erased those records, so that a slip in the file lost a confirmed cordon and a guest's labels. `slip_in_hosts_file_erases_a_cordon` shows that, and its form `moved` shows a host that really goes and comes back.
+**Review.** A second reader found that the first fix erased those records, so that a slip in the file lost a confirmed cordon and a guest's labels. `slip_in_hosts_file_erases_a_cordon` shows that, and its form `moved` shows a host that really goes and comes back. The first failed before the second fix, and each passed 5 runs of 5 after it.
