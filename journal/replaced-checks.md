@@ -186,3 +186,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `precopy: a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits` | it demanded [B48](bugs/B48-precopy-needs-a-controller.md): no handover after a restart until a controller repeats the order | the same scene and assertions after an order to wait, and a second test in which the move finishes with no order | as strict: the held case keeps every assertion |
 | The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held |
 | `test_starved_scenarios.py`, for the load that the scenarios lost when they were run apart | (it is new) | two scenarios run beside a neighbour that fills memory on every core | **mended:** the burst now lasts 10 s, as those did in which the two had failed, and must begin during the run. So it is as strict for those two. It is **not as strict** as the old order for the other scenarios, which met such load by chance and now never do, nor for stages that overlapped |
+| `store: members_wait_for_an_operator_when_a_log_is_damaged` | it demanded that one damaged log keep two sound members down, which is [B13](bugs/B13-damaged-disk-passes-for-sound.md) | one test demands that they go on with every write and that the disk is kept; another keeps the old demand where the damaged disk has writes that they lack | as strict: both also end by checking every confirmed write |
+| Tests that ran `ferry-store recover` while other members were stopped | it is now refused then ([B10](bugs/B10-higher-number-wipes-the-store.md)) | they pass `--others-are-gone`, and one also checks the refusal | as strict: those members really are stopped |

@@ -9,7 +9,7 @@ One flipped bit in a member's store number stopped all three.
 
 **Fix.** A working majority never yields. Of two stores, the one that works with more voters goes on, and only one that does not work gives way to a later one.
 A member whose disk is of a later store than the working one stays out and says why. Its disk records that, so it has no claim after a power cut either; nor has a store that was made with
-a shorter list of members. The majority tells a member whose list lacks them, and it stops. The number has a checksum. `recover` is refused while any member is silent,
+a shorter list of members. The majority tells a member that lists only itself, and it stops. The number has a checksum. `recover` is refused while any member is silent,
 unless given `--others-are-gone`. A disk of another store is set aside for good. Only a disk that the working store wholly holds is replaced at the next restart, as keeping each would fill the machine.
 
 **Test.** `one_members_higher_number_wipes_the_store` lost 20 of 20 writes, with `FLIP=1` it stopped the store, and `cut_off_recovery_wipes_the_working_store` lost a job.
@@ -17,3 +17,5 @@ Each passed 5 runs of 5 after the fix, as did `INSIST=1`, in which the operator 
 
 **Cost.** A member that stays out needs an operator, and the store has one voter fewer until then. A restore needs the new flag. `set-aside/` is never emptied by Ferry. The file `current/store` and the members'
 status have new fields; the older forms are still read. A member that is empty and lists only itself can't know of the others until they next ask for its status, which they do every 2 s, and it answers as a store of its own until then.
+
+**Review.** A second reader stopped a working majority with one request to the status port, which claimed to come from a member that it did not list. Only a member that lists nobody else now heeds such a call, and `test_store.py` checks that.

@@ -12,3 +12,5 @@ Even a founder first asks the others, and stays out if they work. A first store 
 **Test.** `old_disk_of_the_founder_wipes_the_store` lost 30 writes before, and passed 5 runs of 5 after.
 
 **Cost.** If the machine reboots between `recover` and the start, or the two don't share `/dev/shm`, the member waits for all the others or for another `recover`. A founder's start takes a second longer if a member is unreachable.
+
+**Review.** A second reader found by reading that a start which fails still uses up the mark. That is safe, and the manual now says so.

@@ -12,3 +12,5 @@ Entries that were never confirmed may be applied too, which is harmless, as thei
 **Test.** `recover_drops_confirmed_writes` lost 2 writes before, and passed 5 runs of 5 after. `test_a_recovery_under_load_keeps_every_confirmed_write` cuts the power under load, with one member and with three.
 
 **Cost.** A recovery needs room for a second copy of the member's folder, and the time to apply its log.
+
+**Review.** A second reader read it, and found nothing.

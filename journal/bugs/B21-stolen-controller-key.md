@@ -14,3 +14,5 @@ A controller's key still can't be put on the list of revoked keys (K23). That li
 **Test.** `stolen_controller_key_outlives_rotation` deleted two guests before, and passed 5 runs of 5 after.
 
 **Cost.** At `retire`, every control connection that is older than `switch` is made again, as after an election. `key.pem` must be installed together with `cert.pem` after `switch`.
+
+**Review.** A second reader read it, and noted that a store member's status port does not check an open connection again. The member's restart at each step ends those.

@@ -16,3 +16,5 @@ Each passed 5 runs of 5 in post-copy and 4 of 4 in hybrid mode after. They now p
 
 **Cost.** As with a revocation, a stolen host key keeps its part in a move that it was already in, if the thief also has the move's ticket. The key takes 68 bytes from the room for a move's description, so the control block's format is unchanged.
 A move that an older agent began has no key recorded until its next connection.
+
+**Review.** A second reader found by reading no way to use the recorded key for another move. They noted that a move which has not been handed over also goes on under it; revoking the key aborts such a move.

@@ -93,6 +93,22 @@ TEST(Restart, ADamagedDiskIsLeftOutUnlessItAloneHasCommittedWrites) {
               HasSubstr("on s3, a bit has flipped"));
 }
 
+TEST(Restart, ADamagedDiskThatMayBeAheadIsWaitedFor) {
+  MemberStatus damaged = stopped(3, 2, 10);
+  damaged.set_trouble("a bit has flipped");
+  *damaged.mutable_reach() = damaged.log();
+  const auto restarts = [&] {
+    return choose_who_restarts({stopped(1, 2, 9), stopped(2, 2, 5), damaged}).has_value();
+  };
+  EXPECT_FALSE(restarts());
+  damaged.set_store(0);  // its label is damaged
+  EXPECT_FALSE(restarts());
+  damaged.mutable_reach()->set_last_index(9);
+  EXPECT_TRUE(restarts());
+  damaged.mutable_reach()->set_cluster_id(7);
+  EXPECT_FALSE(restarts());
+}
+
 // Member "sN" holds the Nth version of one record. Names those that are found to be damaged.
 std::vector<std::string> damaged_among(const std::vector<std::pair<uint32_t, bool>>& versions) {
   std::vector<MemberStatus> members;
