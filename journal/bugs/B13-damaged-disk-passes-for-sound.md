@@ -14,7 +14,7 @@ counts as empty and is set aside. The others wait only if too few are sound, or 
 A member's own log can't vouch for a record that is older than the log, so a lone member would need checksums that Ferry keeps itself. There was no time to build those.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
-In 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key. `lone_damaged_database_is_served` shows what is left, and is expected to fail.
+Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key. `lone_damaged_database_is_served` shows what is left, and is expected to fail.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
