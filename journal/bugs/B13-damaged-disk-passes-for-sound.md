@@ -20,4 +20,4 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 Its last entries were then most likely never confirmed, but nothing can show that.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
-its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. `recover` can't yet take entries from beyond such damage.
+its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.
