@@ -12,7 +12,7 @@ a probe waited for 6 s without progress and not 3, and the host reported every 1
 1. A move sent nothing for 10 s after its first answer. In post-copy the slowest guest ran again after 6.8 to 8.6 s. But the ration learnt nothing meanwhile, and the burst at the end took `storm-thinnest.json` from about 80 pauses to 156.
 2. A move that had had its first answer waited three times as long for its next, and heartbeats sampled their lanes ([the patch](../experiments/starved-link.patch)). That gave 7.3 to 9.7 s in 5 runs.
    But after the link was mended, all the moves of one host often stayed near 1 Mbit/s for 8 s or more, which the lab calls a crawl. `storm-thinnest.json` failed by that in 1 of our 4 hybrid runs, and then in both modes in a run of the small scenarios.
-   Without the patch it passed 7 of 7. A link of 38 kbit/s for each move is likelier than one of 19, so the fix was undone.
+   Without the patch it had passed 3 of 3, so the fix was undone. We then found that [the crawl](transport-crawl.md) comes without the patch too, so whether the patch made it likelier is not known.
 
 Neither helped a pre-copy enough, since that needs a second handshake and a padded pong before its first page. It took 18 and 23 s with an early form of the first, and still failed with the second.
 

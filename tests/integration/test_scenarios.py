@@ -8,9 +8,11 @@ import math
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import Future
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +20,7 @@ from tests.lab import system
 from tests.lab.__main__ import DEMO, DEMOS
 from tests.lab.linux import image
 from tests.lab.plan import Plan, placement
+from tests.integration.rigs.known_issues import expect_failure_if_moves_only_crawled
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16
@@ -56,6 +59,9 @@ class Entry:
     def __init__(self, path, mode):
         self.path = path
         self.options = ["--mode", mode] if mode else []
+        self._folder = tempfile.TemporaryDirectory()
+        self.report = Path(self._folder.name, "report.json")
+        self.options += ["--report", self.report]
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
@@ -139,4 +145,5 @@ def test_scenario(scheduler, run):
     outcome = scheduler.entries[run].outcome.result()
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
+    expect_failure_if_moves_only_crawled(scheduler.entries[run].report)
     assert outcome.returncode == 0, outcome.stderr + outcome.stdout

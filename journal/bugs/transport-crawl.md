@@ -1,0 +1,15 @@
+# transport-crawl: after an outage, moves can stay slow if their round trips vary
+
+**Open.** After an outage or a thin spell, moves on a path whose round trip varies by several milliseconds, or on hosts that are short of CPU, can stay near 1 Mbit/s each for 10 s or more. They do resume in time, and finish.
+
+**How it showed.** `storm-thinnest` failed in both modes in one run of the small scenarios, while the machine was losing about 40% of its CPU to its host. All ten moves of one host
+sent 0.8 to 1.1 Mbit/s for 10 s after the link was mended, where the lab demands 1.25. `storm-giants` and `storm-thin-resets` had [crawled before](../test-time.md#scenarios-that-starve-their-neighbours), on a starved machine.
+
+**Cause.** Not proved. It comes on demand with a round trip of 8 to 15 ms, or on two busy cores. So delay is enough, and loss is not needed. The rate is about that of one packet
+in each round trip, which suggests that the pacer takes the delay for a queue, and yields to it.
+
+**What was tried.** We first blamed [an attempt at B46](B46-thin-link.md), and undid it, but the crawl is there without it. [An earlier fix](../storms-short-of-cpu.md) made it rarer. No new fix has been tried yet.
+
+**Test.** `moves_crawl_after_a_thin_spell` is expected to fail. The three scenarios above are expected to fail only if crawls are all that the lab reports; any other violation still fails them.
+
+**Cost.** None.
