@@ -100,5 +100,45 @@ TEST(DestinationChannel, AnAgentsDeathIsAPauseUnlessThereWasOneAlready) {
   EXPECT_EQ(pauses_after_a_restart(), 1);
 }
 
+// What may go wrong just before a peer speaks out of turn.
+const std::vector<std::function<void(testing::Pair&)>> kMishaps = {
+    [](testing::Pair&) {}, [](testing::Pair& pair) { pair.guests_answer = false; },
+    [](testing::Pair& pair) { pair.guests_say = GuestAnswer::Kind::kRefused; },
+    [](testing::Pair& pair) { pair.installs_fail = true; },
+    [](testing::Pair& pair) {
+      pair.dials_connect = false;
+      pair.restart(wire::DESTINATION);
+    }};
+
+// The fuzzer of lanes can reach these states too, but only by luck. The test is that nothing
+// aborts.
+TEST(OutOfTurn, NoMessageFailsACheckAtAnyStepOfAMove) {
+  const auto* kinds = wire::LaneMessage::descriptor()->FindOneofByName("body");
+  // False once the move is over before that step.
+  const auto try_one = [&](wire::Mode mode, int step, const auto& mishap, int kind, int way) {
+    testing::Pair pair(testing::Pair::order_for(4, mode));
+    if (!pair.run_until([&](const testing::Packet&) { return step-- == 0; }, 1s)) return false;
+    mishap(pair);
+    if (!pair.packets.empty()) pair.deliver();
+    testing::Packet packet{{Epoch(pair.destination_record.epoch), way % 2 == 0 ? 0U : 1U},
+                           way < 2 ? wire::SOURCE : wire::DESTINATION};
+    packet.message.GetReflection()->MutableMessage(&packet.message, kinds->field(kind));
+    pair.receive(packet.lane, packet.to, packet.encode());
+    pair.wait(50ms);
+    return true;
+  };
+  for (const wire::Mode mode : {wire::POSTCOPY, wire::HYBRID}) {
+    int step = 0;
+    for (bool goes_on = true; goes_on; ++step) {
+      for (const auto& mishap : kMishaps) {
+        for (int kind = 0; kind < kinds->field_count(); ++kind) {
+          for (int way = 0; way < 4; ++way) goes_on = try_one(mode, step, mishap, kind, way);
+        }
+      }
+    }
+    EXPECT_GT(step, 10);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::migration
