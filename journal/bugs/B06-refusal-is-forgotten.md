@@ -8,7 +8,7 @@
 
 **Fix.** If the source may have committed, the control block stays until the source has heard the refusal. A new agent that finds such a block without a process refuses too, even if the last one had not. The start is recorded before the guest is run, so the block proves that it never ran. After a loss of power there is no block, and the source still does not resume the guest (promise 1).
 
-**Test.** `guest_that_never_started_is_lost`, and its variant `down`, in which the process dies while no agent is up. Before the fix both lost the guest in post-copy; after it each passed 3 runs in each mode. `power` checks that the source does not resume. There is a unit test in `host_migrations_test.cc`.
+**Test.** `guest_that_never_started_is_lost`, and its variant `down`, in which the process dies while no agent is up. Before the fix both lost the guest in post-copy; after it each passed 5 runs in each mode. `power` checks that the source does not resume. There is a unit test in `host_migrations_test.cc`.
 
 **Cost.** Such a guest keeps its room on the destination until the source has heard. If the source is declared dead it becomes an orphan, like any refused guest, and killing its process no longer ends it.
 

@@ -10,7 +10,7 @@
 
 Where the kernel forbids `pidfd_getfd` (Yama's `ptrace_scope` at 2 or 3, which is not Debian's setting), a guest that has not started is refused, and a split one still waits for its process. That path was not run.
 
-**Test.** `hung_process_blocks_a_restarted_destination` (also `split`), `hung_guest_cannot_be_deleted_after_a_restart` and `lost_guest_runs_after_an_agent_restart`. Each failed as above before the fix, and passed 3 runs after it, in both modes where a guest moves. `test_guest_mishaps.py` adds a frozen orphan whose source returns, a guest that never answered, and a real VM whose `ferry-qemu` hangs.
+**Test.** `hung_process_blocks_a_restarted_destination` (also `split`), `hung_guest_cannot_be_deleted_after_a_restart` and `lost_guest_runs_after_an_agent_restart`. Each failed as above before the fix, and passed 5 runs after it, in both modes where a guest moves. `test_guest_mishaps.py` adds a frozen orphan whose source returns, a guest that never answered, and a real VM whose `ferry-qemu` hangs.
 
 **Cost.** The control block has four more fields, within the format that is new in this release. A guest's process lets any process of its own user trace it, as far as Yama is concerned.
 

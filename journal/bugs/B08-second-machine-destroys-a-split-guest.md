@@ -8,7 +8,7 @@
 
 **Fix.** The hello names the source's boot, and no other boot answers `SourceGone` unless the destination already has every page. After a real reboot the leader says that the source is dead. The destination then halts the guest and reports it lost, but keeps its half, so a true source that comes back takes the loss back.
 
-**Test.** `second_machine_destroys_a_split_guest` already passed before this fix. `twin_machine_destroys_a_split_guest` is new, and lost the guest before it. Each passed 3 runs in each mode. There is a unit test in `host_migrations_test.cc`.
+**Test.** `second_machine_destroys_a_split_guest` already passed before this fix. `twin_machine_destroys_a_split_guest` is new, and lost the guest before it. Each passed 5 runs in each mode. There is a unit test in `host_migrations_test.cc`.
 
 **Cost.** When a source reboots in mid-move, the destination reports the loss only on a controller's word. It keeps its half, and is not safe to reboot, until an operator deletes the lost guest; the source's next boot used to free it. Meanwhile it goes on dialling, which raises the source's `refused_connections`. The leader still takes a clone with both addresses for a reboot, and shows that host's guests as lost while it is there. `Hello` has one more field.
 

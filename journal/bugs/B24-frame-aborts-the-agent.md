@@ -10,7 +10,7 @@
 
 The fuzzer of lanes had missed it because its guests never refused, no frame was ever withheld, and a forged message seldom parsed. It now starts anywhere in a move, and has refusals, failed installs, verdicts, withheld frames and well-formed messages of every kind on any lane.
 
-**Test.** `source_frame_aborts_destination_agent` ended the agent with SIGABRT before the fix, and passed 3 runs after it. The new fuzzer ran 60,000 inputs on the fixed code without a failure.
+**Test.** `source_frame_aborts_destination_agent` ended the agent with SIGABRT before the fix, and passed 5 runs after it. The new fuzzer ran 80,000 inputs on the fixed code without a failure, but with the fixes taken out it did not find either abort in 30,000. So the unit test `OutOfTurn` sends every kind of message at every step of a move, after each of several mishaps. It aborts without either fix.
 
 **Cost.** None.
 

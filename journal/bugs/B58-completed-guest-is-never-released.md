@@ -8,7 +8,7 @@
 
 **Fix.** The host hears of the end only once the release has returned. Neither thread waits for the other: the later one passes the news on.
 
-**Test.** `completed_guest_is_never_released`, in both modes. As first written it crowded the agent's CPU, and did not hit the window in 200 tries on this code. It now holds the bulk threads up in the two system calls. Before the fix it then failed at the first try in each mode; after it, it passed 3 runs of each.
+**Test.** `completed_guest_is_never_released`, in both modes. As first written it crowded the agent's CPU, and did not hit the window in 200 tries on this code. It now holds the bulk threads up in the two system calls. Before the fix it then failed at the first try in each mode; after it, it passed 5 runs of each.
 
 **Cost.** The end of a move may be reported later, by the length of one system call.
 

@@ -10,7 +10,7 @@
 
 What Landlock covers depends on the kernel. Before 6.2 such a guest can still truncate files by name, before 6.12 it can signal the agent, and only the newest kernels keep it from the agent's local socket. We ran the test only on one of those. A controller's key is in B21.
 
-**Test.** `escaped_guest_reaches_its_agent`, and its variant `truncate` in both modes. Both failed as above before the fix, and passed 3 runs after it.
+**Test.** `escaped_guest_reaches_its_agent`, and its variant `truncate` in both modes. Both failed as above before the fix, and passed 5 runs after it.
 
 **Cost.** Starting a model guest lists a few folders. A `--guest-program` can't use files in the agent's own folders.
 
