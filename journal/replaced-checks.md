@@ -173,8 +173,8 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The lab's Linux booted with its check of the timer | one guest of twelve once never booted, and that check is known to panic on a starved emulator. Its console was not kept, so this is a guess | `no_timer_check`, as under KVM; a failed boot now shows its console | as strict: the check runs only at boot, before any move, and the wait is still 300 s. That the old one was wrong is **not shown**: the records say only that Ferry had the guest running. If a boot fails again, the cause was another |
 | Changes since `057882d1` that had no row | none was wrong | `APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll` expects the reason's new words; scenarios are no longer ordered by memory first, as the largest now lead by their cores; the pacer has one more test | as strict: the roll must still halt at two hosts, and no scenario is dropped. No test pins the new rule of exactly half of the hosts |
 | Small scenarios ran beside those of over 4.5 GiB | [two failed during measured bursts](test-time.md#scenarios-that-starve-their-neighbours) in which their neighbours took every core | the same scenarios, limits and seeds, after the large ones have ended, and started 2 s apart for each GiB | as strict in what is judged, but **lighter**: the small ones lose a load that none of them declared. Both pauses of `busy-network`, and 7 of the 10 s that `storm-thinnest` had after its heal, fell in bursts with about 90% of all cores in the kernel. Which neighbours caused them is inferred from when they started, and nothing shows that Ferry keeps promise 4 on so starved a host. The large ones still starve each other. With no limit on time no scenario is dropped; with one, on 16 cores or more, the scheduler as reviewed (`a0de527e`) could wait for ever after skipping a large one; it now keeps them apart only when there is no limit |
-| A job that lost no guest must be `completed` (the lab's `did_its_work`, `Cell.NeverLosesFalselyCopiesOrStrandsAGuest`, the simulator's last job) | it demanded `completed` of a job that left a host unpatched, or holding a lost guest's image ([B30](bugs/B30-evacuation-leaves-a-guest.md)) | such a job must be `failed`, and any other `completed`. The simulator and the unit test look for the image on the host; the lab goes by the job's reason, and checks the hosts as before | not yet reviewed |
-| Three tests of `DeadEnds` expected `completed` | one job's guest was lost, one's was deleted, and one's host kept a lost guest's image | the same scenes must end as `failed`, with the exact reason | not yet reviewed |
+| A job that lost no guest must be `completed` (the lab's `did_its_work`, `Cell.NeverLosesFalselyCopiesOrStrandsAGuest`, the simulator's last job) | it demanded `completed` of a job that left a host unpatched, or holding a lost guest's image ([B30](bugs/B30-evacuation-leaves-a-guest.md)) | such a job must be `failed`, and any other `completed`. The simulator and the unit test look for the image on the host; the lab goes by the job's reason, and checks the hosts as before | as strict in the simulator, the unit test and scenarios. Chaos takes such a failure on the job's own word, as it took `completed` before, so nothing that it caught is now missed |
+| Three tests of `DeadEnds` expected `completed` | one job's guest was lost, one's was deleted, and one's host kept a lost guest's image | the same scenes must end as `failed`, with the exact reason | as strict |
 | The lab's freezes and power cuts | [they returned before every thread had stopped](bugs/suite-frozen-host-runs-on.md), or [had ended](bugs/suite-libvirtd-stays-down.md) | each thread is signalled, and a power cut waits for all of them. `test_frozen_host` also demands that the move did not finish | stricter: the same faults land sooner and whole, and no limit or time changed |
 | The audit's `a_loss_is_presumed_only_after_silence` | [it forgot that a cut of the leader begins a host's silence](bugs/suite-audit-forgets-the-leaders-cut.md) | the silence is dated from that cut, if that controller led the cell throughout, the host's own fault came within 2 s of the heal, and nobody saw the host reachable in between | as strict as the promise: the audit's cuts isolate a whole controller, so the host was truly unheard |
 | The audit's moves in flight | a pre-copy did not count | it counts from its start | stricter: the spans are longer, and every check that uses them is an upper bound |

@@ -11,3 +11,5 @@
 **Test.** `patches_start_after_a_confirmed_cancel` flashed 50 hosts before the fix. It now names its width, since the default has become 5%. Each case then passed 5 runs of 5, on a loaded machine. `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` tests the queue.
 
 **Cost.** Each patch waits for one more turn of its cell's loop, and one controller's patches start one after another. A controller that freezes between that answer and the start can still start one patch late.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

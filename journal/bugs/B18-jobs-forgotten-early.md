@@ -11,3 +11,5 @@
 **Test.** `job_is_forgotten_as_it_ends` and `running_job_forgets_its_finished_cells` both failed before the fix. The second now uses an evacuation, since a roll's parts end together. Each case then passed 5 runs of 5, on a loaded machine. `Jobs.OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead` covers what happens after the 15 minutes.
 
 **Cost.** The store holds every job of the last 15 minutes, however many. A job that never reached all of its cells is kept for good, unless it is cancelled. Each controller lists its cells' jobs every 10 s. A job's record has one more field.
+
+**Review.** A second reader noted, by reading, that each new leader counts the 15 minutes again. While elections come more often than that, no job is forgotten. That was left, as it loses nothing.

@@ -14,3 +14,5 @@
 **Test.** `evacuation_ends_with_a_guest_on_its_host`, with and without `source`, exited with 1 before the fix. Each case then passed 5 runs of 5, on a loaded machine. Five unit tests in `jobs_test.cc` cover the rest. Some older checks demanded `completed` in these cases, and [were replaced](../replaced-checks.md).
 
 **Cost.** Such an evacuation lasts until the host is heard or declared dead. Scripts that took exit 0 for granted after a host's death now see 1.
+
+**Review.** A second reader showed on running processes that a `migrate` job which had given way completed though its guest's new host did not match `--to-hosts` (`booked_move_completes_on_a_wrong_host`). By reading, they found that a host which only the store called dead counted as empty. Both are fixed; the second has no test.

@@ -11,3 +11,5 @@
 **Test.** `window_ignores_a_corrected_clock` patched four hosts before the fix; `behind` tries the other direction. Each case then passed 5 runs of 5, on a loaded machine. `Jobs.AWindowGoesByTheDateAsItIsNow` is the unit test.
 
 **Cost.** Within one term, the times of events can now go back if the clock does.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `job_change_is_not_shown` failed before the fix. Each case then passed 5 runs of 5, on a loaded machine. `JoinJob.ShowsTheLimitsOfThePartThatWorkedLongest` is the unit test.
 
 **Cost.** None.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

@@ -10,4 +10,6 @@
 
 **Test.** `prepared_move_blocks_urgent_evacuation` (also `postponed`), `idle_migrate_job_pins_its_guest` and `room_is_held_for_a_guest_that_cannot_move` all failed before the fix; `silent` was added. Each case then passed 5 runs of 5, on a loaded machine. There are unit tests in `jobs_test.cc` and `planner_test.cc`, and `Planner.KeepsTheOnlyHoleForTheLargeGuest` is unchanged.
 
-**Cost.** An urgent job may take the only hole of another job's large guest, and may cost a held pre-copy what it has copied. An urgent evacuation of a host that belongs to another evacuation is still refused with a 409 that names that job; cancel it first.
+**Cost.** An urgent job may take the only hole of another job's large guest, and may cost a held pre-copy what it has copied. An urgent evacuation of a host that another evacuation is already at work on is still refused, with a 409 that names that job.
+
+**Review.** A second reader showed on running processes that an evacuation booked for later made an urgent one get 409 (`idle_evacuation_blocks_an_urgent_one`). The urgent one now borrows the host. The other takes it back afterwards, and doesn't end before it has seen it empty.

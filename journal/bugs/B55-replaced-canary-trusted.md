@@ -11,3 +11,5 @@
 **Test.** `discarded_canary_is_trusted_unproven` failed before the fix. Each case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** None.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

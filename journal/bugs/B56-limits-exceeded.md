@@ -13,3 +13,5 @@ A ceiling that is lower than the number of cells is kept as a budget of all gues
 **Test.** `emptied_store_lets_a_budget_be_exceeded`, `waiting_move_ignores_a_new_policy` and `fleet_ceiling_is_exceeded_by_its_cells` all failed before the fix. Each case then passed 5 runs of 5, on a loaded machine. The unit tests are `Rules.ACellThatMayNotKnowAllOfItsMovesSaysSo` and `Jobs.APreparedMoveIsNotLetGoUnderALowerCeiling`.
 
 **Cost.** After the store is emptied or restored, and after the upgrade, no guest that has a budget moves while two listed hosts of one cell have yet to report and are not declared dead. That includes hosts that are listed and not yet installed. Under so low a ceiling, nothing starts while any cell lacks a leader. A store whose members all return with old disks keeps its id, and is not noticed. A host's record has one more field.
+
+**Review.** A second reader showed on running processes that two hosts which are listed and not yet started stop every move that has a budget, and that the job did not say why (`unstarted_cell_stops_budgeted_moves`). The wait can't be told from one after an emptied store, and stays. Each waiting guest now gives the reason and the remedy.

@@ -12,3 +12,5 @@ The other cell began a patch 2.3 s later, and then a move to that host.
 **Test.** `halted_roll_goes_on_in_other_cells` failed in both modes before the fix. Each case then passed 5 runs of 5, on a loaded machine. `Rolls.OneThatHasHaltedInAnotherCellStartsNothing` is the unit test.
 
 **Cost.** None.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

@@ -1,6 +1,6 @@
 # jobs-moved-count: a job's count of moved guests went back
 
-**Partly fixed.** A running job's count of moved guests still falls by one when such a guest is lost, and is counted as lost instead, or when a retried host makes it move again.
+**Partly fixed.** A running job's count of moved guests still falls by one when such a guest is lost, and is counted as lost instead, or when the job must move it again.
 
 **How it showed.** [The check of the promises](../../tests/promises/README.md) saw it in each of its first three runs (P18). An evacuation said that it had moved 1 guest of 4.
 That guest was deleted, and the evacuation then said 0 of 3.

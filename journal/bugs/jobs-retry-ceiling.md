@@ -11,3 +11,5 @@
 **Test.** `retried_host_exceeds_the_ceiling` patched two hosts at once before the fix. Each case then passed 5 runs of 5, on a loaded machine. `Rolls.AHostThatIsRetriedAfterItsCellsTurnWaitsUntilTheOthersAreThrough` adds a change of leader.
 
 **Cost.** Such a host is patched last. A job's record, and two commands between controllers, have new fields.
+
+**Review.** A second reader tried to break it by reading, and found nothing.

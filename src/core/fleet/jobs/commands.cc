@@ -77,7 +77,8 @@ std::optional<Reply> check_hosts(const Model& model, const Request& request) {
     any = true;
     const Job* owner = model.job_of(host);
     if (owner == nullptr) continue;
-    const bool may_be_taken = request.kind() == Request::evacuate && owner->is(Request::rolling);
+    const bool may_be_taken = request.kind() == Request::evacuate &&
+                              (owner->is(Request::rolling) || !owner->may_start_moves());
     if (!may_be_taken || !request.urgent()) {
       return refuse(Error::conflict, "{} is part of job {}{}", id, owner->id,
                     may_be_taken ? "; an urgent evacuation would take it from that" : "");

@@ -494,6 +494,11 @@ void dispatch(Model& model, Scope scope) {
     plan.misfit = survey.misfit(index, plan.wait);
     if (plan.wait == Wait::kBudget) {
       model.budget_claims.note_waiting(*survey.guests[index]->treatment);
+      if (model.budget_claims.lacks_a_count()) {
+        plan.misfit =
+            "its disruption budget can't be counted while a cell has no leader, or has listed "
+            "hosts that this store has never heard; start those, or declare them dead";
+      }
     }
   }
   for (const auto& [index, destination, parked] : moves.starts) {

@@ -367,6 +367,23 @@ TEST(Jobs, AMoveThatIsBookedForLaterGivesWayToAnEvacuationAndSaysSo) {
   EXPECT_EQ(rig.job("later").reason(), "another job moved vm to r0h1");
 }
 
+TEST(Jobs, AnEvacuationThatLentAHostToAnUrgentOneEndsOnlyOnceThatHostIsEmpty) {
+  Rig rig(2, 2, 4096);
+  rig.create("vm", "r0h0", 512);
+  rig.submit("hosts: 'r0' not_before: 1e9");
+  ASSERT_TRUE(rig.submit("hosts: 'r0h0' urgent: true not_before: 1e9", "urgent").has_job());
+  rig.command("change_job { job: 'job' change { not_before: 0 } }");
+  rig.elect();
+  rig.run(30s);
+  EXPECT_EQ(rig.job().state(), api::Job::running);
+  rig.command("cancel_job: 'urgent'");
+  const api::Job job = rig.finish();
+  EXPECT_EQ(job.state(), api::Job::completed);
+  EXPECT_EQ(job.hosts().done(), 2U);
+  EXPECT_EQ(job.failures_size(), 0);
+  EXPECT_TRUE(rig.hosts["r0h0"].images.empty());
+}
+
 TEST(Jobs, AMoveOfAGuestThatWasDeletedMeanwhileDoesNotComplete) {
   Rig rig(1, 2, 4096);
   rig.create("vm", "r0h0", 512);

@@ -56,6 +56,7 @@ api::BudgetPlaces BudgetClaims::held(Places moving) const {
 
 bool BudgetClaims::settle(const api::BudgetPlaces& elsewhere, const Places& moving) {
   if (elsewhere.claim() != claim_id_) return false;
+  lacks_a_count_ = elsewhere.incomplete();
   for (const auto& [group, request] : std::exchange(claimed_, {})) {
     const uint64_t held = count_in(moving, group) + count_in(elsewhere.places(), group);
     const uint32_t places = std::min(request.places, room(request.max_moving, held));

@@ -31,6 +31,8 @@ class BudgetClaims {
   // `elsewhere` has the claim's id, and the sum of the other cells' places. Returns whether any
   // place was granted.
   bool settle(const api::BudgetPlaces& elsewhere, const Places& moving);
+  // Whether the last claim was refused because some cell could not count its moves.
+  bool lacks_a_count() const { return lacks_a_count_; }
 
  private:
   struct Request {
@@ -42,6 +44,7 @@ class BudgetClaims {
   std::map<std::string, Request> claimed_;
   uint64_t claim_id_ = 0;
   Places granted_;
+  bool lacks_a_count_ = false;
 };
 
 }  // namespace ferry::fleet
