@@ -90,7 +90,8 @@ Reply retry_host(Model& model, const Host& host) {
   record.clear_skipped();
   record.set_cordoned(!record.cordon_reason().empty());
   // A host that is still away from its patch gets another deadline, and is not emptied again.
-  const bool away = !host.status->reachable && host.vms->empty();
+  const bool away =
+      !host.status->reachable && host.vms->empty() && record.trial() != record.UNPATCHED;
   const bool was_only_skipped = record.patch_failure().empty();
   record.set_trial(away && !was_only_skipped ? record.FLASHED : record.UNPATCHED);
   const auto* kind = find(roll_of(host)->watch.allowances, hardware_of(host));

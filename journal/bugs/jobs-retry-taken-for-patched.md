@@ -1,0 +1,13 @@
+# jobs-retry-taken-for-patched: a host that had only crashed was taken to be back from its patch
+
+**Fixed.**
+
+**How it showed.** A second reader found it by reading. A host lost power while it waited for its turn, and was retried while it was away. When it booted, it counted as patched.
+
+**Cause.** `host retry` took any empty host that was away to be in the middle of its patch.
+
+**Fix.** Only a host that the roll has taken down for its patch is taken so. Any other is emptied, and waits for its turn.
+
+**Test.** `retried_host_is_taken_for_patched`. RUNS
+
+**Cost.** None.
