@@ -8,6 +8,6 @@
 
 **Fix.** Only a host that the roll has taken down for its patch is taken so. Any other is emptied, and waits for its turn.
 
-**Test.** `retried_host_is_taken_for_patched`. RUNS
+**Test.** `retried_host_is_taken_for_patched`. It failed before the fix, and then passed 5 runs of 5.
 
 **Cost.** None.
