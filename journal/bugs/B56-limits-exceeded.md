@@ -6,12 +6,12 @@
 
 **Cause.** A leader counted only the moves that it knew of. It looked at the rules again only for `never_move`. And every cell got at least one place of the ceiling.
 
-**Fix.** A host's record now says in which store it was last heard. While two hosts of a cell have not been heard in this store, that cell says that its count may be short, and no cell is granted a place.
+**Fix.** While two hosts of a cell have not been heard by its leader, that cell says that its count may be short, and no cell is granted a place.
 Until its handover, a move is aborted if the rules forbid it or its destination; one that has not begun is planned again after any change to its guest's rules, or if its job's ceiling is lowered.
 A ceiling that is lower than the number of cells is kept as a budget of all guests.
 
 **Test.** `emptied_store_lets_a_budget_be_exceeded`, `waiting_move_ignores_a_new_policy` and `fleet_ceiling_is_exceeded_by_its_cells` all failed before the fix. Each case then passed 5 runs of 5, on a loaded machine. The unit tests are `Rules.ACellThatMayNotKnowAllOfItsMovesSaysSo` and `Jobs.APreparedMoveIsNotLetGoUnderALowerCeiling`.
 
-**Cost.** After the store is emptied or restored, and after the upgrade, no guest that has a budget moves while two listed hosts of one cell have yet to report and are not declared dead. That includes hosts that are listed and not yet installed. Under so low a ceiling, nothing starts while any cell lacks a leader. A store whose members all return with old disks keeps its id, and is not noticed. A host's record has one more field.
+**Cost.** After each election, no guest that has a budget moves while two listed hosts of one cell have yet to report and are not declared dead. That includes hosts that are listed and not yet installed. Under so low a ceiling, nothing starts while any cell lacks a leader. A first fix waited only after the store's id had changed, but a store that returns with old disks keeps its id (`old` shows that).
 
 **Review.** A second reader showed on running processes that two hosts which are listed and not yet started stop every move that has a budget, and that the job did not say why (`unstarted_cell_stops_budgeted_moves`). The wait can't be told from one after an emptied store, and stays. Each waiting guest now gives the reason and the remedy.

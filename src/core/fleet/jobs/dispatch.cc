@@ -497,7 +497,7 @@ void dispatch(Model& model, Scope scope) {
       if (model.budget_claims.lacks_a_count()) {
         plan.misfit =
             "its disruption budget can't be counted while a cell has no leader, or has listed "
-            "hosts that this store has never heard; start those, or declare them dead";
+            "hosts that its leader has not heard; start those, or declare them dead";
       }
     }
   }

@@ -978,9 +978,6 @@ TEST(Rules, ACellThatMayNotKnowAllOfItsMovesSaysSo) {
   rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = true;
   const auto is_unsure = [&] { return rig.run(5s), rig.cell->held_budgets().incomplete(); };
   rig.elect();
-  EXPECT_FALSE(is_unsure());
-  for (auto& [key, record] : rig.store) record.mutable_host()->set_heard_in_store(7);
-  rig.elect();
   EXPECT_TRUE(is_unsure());
   rig.store.clear();
   rig.elect();
