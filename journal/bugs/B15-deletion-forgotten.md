@@ -6,8 +6,10 @@
 
 **Cause.** The wish was only in the leader's memory, since a stored one might be old. But a deletion names a uid and can't be taken back, so it holds however old it is.
 
-**Fix.** The guest's record keeps the wish, with the store's id, and the next leader carries it out. After a restore the guest is kept, as before, and an event says that the deletion is void; `ferry vm delete` then asks again.
+**Fix.** The guest's record keeps the wish, and the next leader carries it out, from any store. If the store has lost it, `ferry vm delete` asks again.
 
 **Test.** `confirmed_deletion_is_undone_by_an_election running` and `deletion_is_forgotten_and_the_cli_hangs` (ported: it needs `--yes`) both failed before the fix. The case with a lost guest had been mended by the rework. `Confirmed.ADeletionOutlastsItsLeader` is the unit test.
 
 **Cost.** One more field in a guest's record.
+
+**Review.** A second reader found that the first fix let `ferry-store recover` void a deletion, since it asked for the same store. It no longer does: `recovery_undoes_a_confirmed_deletion`.

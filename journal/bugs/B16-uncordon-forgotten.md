@@ -12,4 +12,6 @@ The other requests were then gone through. Cordons, labels, retries, skips, decl
 
 **Test.** Both cases of `uncordon_is_forgotten` failed before the fix. The unit tests are `Confirmed.AnUncordon…` and `Confirmed.PatchedOutlastsItsLeader`.
 
-**Cost.** One more write when a host has reopened, and two more fields in its record. There is one new risk. Every store member may return with an old disk, which goes unnoticed, from the very moment in which such a request was pending. If the host has no later term to show, an old "patched" is then believed, and so is an old uncordon if the host's agent has restarted since.
+**Cost.** One more write when a host has reopened, and two more fields in its record. There is one new risk. Every store member may return with an old disk, which goes unnoticed, from the very moment in which such a request was pending. The host then shows the record to be old, unless its agent has restarted and has heard no leader since. In the other direction, a request is still forgotten if the store is recovered or restored, or if its leader dies in the moment between hearing the host again and acting.
+
+**Review.** A second reader found that the first fix let an old store reopen a safe host, if the uncordon had been given while that host was off. A boot that the record doesn't know now shows the record to be old, for "patched" too: `old_store_reopens_a_safe_host`.

@@ -11,3 +11,5 @@
 **Test.** Before the fix `controller_restart_drops_events` lost 3 of 4 audit entries and 4 of 4 losses, and with `crash` 4 and 3. `fresh_controller_has_no_events` got an empty trail after 3 of 5 restarts.
 
 **Cost.** A request that changes something takes one more read and write of the store. Each event of a leader is written twice, and erased once. The store has new keys under a cell's `notes/`, which 0.2 ignores. If a write needs several transactions and is cut short, an event may be told again by the next leader. SIGTERM takes up to 1 s longer without the store.
+
+**Review.** A second reader read it, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `long_outage_stops_a_large_cell` already passed after the rework. `large_job_stops_its_cell` makes a record of about 1.9 MB, and has the next leader read it. On the code before the fixes an earlier draft of it never got an answer to its submission, because of that search. `cell_records_test` covers the pieces, a write that is cut short, and a refusal. No test covers the concern or `/readyz`.
 
 **Cost.** A record in pieces can't be read by 0.2, which passes over it. Such a record is written whole at each change.
+
+**Review.** A second reader read it, and found nothing.

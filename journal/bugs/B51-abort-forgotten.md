@@ -11,3 +11,5 @@
 **Test.** `confirmed_abort_is_forgotten` failed before the fix. `Confirmed.AnAbortOutlastsItsLeader` is the unit test.
 
 **Cost.** One write for each abort, and one more field in the record.
+
+**Review.** A second reader found that the first fix kept a move that had already failed from counting against its host. That is undone.

@@ -11,3 +11,5 @@
 **Test.** All three scripts failed before the fix. The third now cuts off the first live controller, which is the one that posts since the rework; it used to cut off the leader.
 
 **Cost.** Each controller reads the store four times a second for each webhook. A receiver that is down is tried by every controller, so more events may come twice. A reload posts the latest news of the store's own outage again.
+
+**Review.** A second reader noted that a receiver which is down for longer than the events are kept misses the oldest, with no word of which. The reference says so.

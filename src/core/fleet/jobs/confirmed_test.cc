@@ -129,6 +129,23 @@ TEST_F(Confirmed, AnUncordonInAnOldStoreOpensNoHostThatWasCalledSafeSince) {
   }
 }
 
+TEST_F(Confirmed, NorDoesOneThatWasGivenWhileTheHostWasOff) {
+  rig.command("cordon_host { host: 'r0h1' }");
+  ModelHosts::Host& other = rig.hosts["r0h1"];
+  rig.hosts.power_off(other);
+  rig.run(4s);
+  rig.command("uncordon_host: 'r0h1'");
+  const Store old = rig.store;
+  rig.hosts.power_on(other);
+  rig.run(3s);
+  rig.submit("hosts: 'r0h1'");
+  ASSERT_TRUE(rig.run_until([&] { return other.self.safe_to_reboot(); }));
+  rig.store = old;
+  rig.elect();
+  rig.run(5s);
+  EXPECT_TRUE(other.self.safe_to_reboot());
+}
+
 TEST_F(Confirmed, PatchedOutlastsItsLeader) {
   empty_the_host("kind: rolling hosts: 'r0h0'");
   ask_while_away("host_patched: 'r0h0'");

@@ -14,17 +14,20 @@ void take_over(const Model& model, Pending& pending) {
   pending.clear_sequence();
 }
 
+void note_orders(const Model& model, const Host& host, Pending& pending) {
+  take_over(model, pending);
+  pending.set_incarnation(host.status->addressee != 0 ? host.status->addressee
+                                                      : host.status->recorded.incarnation);
+  pending.set_sequence(model.stamp);
+}
+
 }  // namespace
 
 void record_reopening(Model& model, const Host& host) {
   HostIntent& intent = model.edit(host);
   const bool is_still_asked = host.status->reopening || intent.inherited;
   if (!is_still_asked) intent.record.clear_reopening();
-  Pending& pending = *intent.record.mutable_reopening();
-  take_over(model, pending);
-  if (host.status->as_of == 0 || host.status->dead()) return;  // it is only asked for a report
-  pending.set_incarnation(host.status->recorded.incarnation);
-  pending.set_sequence(intent.reopened_at);
+  note_orders(model, host, *intent.record.mutable_reopening());
 }
 
 void cancel_reopening(HostIntent& intent) {
@@ -33,7 +36,7 @@ void cancel_reopening(HostIntent& intent) {
 }
 
 void record_vouching(Model& model, const Host& host) {
-  take_over(model, *model.edit(host).record.mutable_vouched());
+  note_orders(model, host, *model.edit(host).record.mutable_vouched());
 }
 
 // No order goes out before this term is in the record. So a host that has obeyed a later term than
@@ -57,13 +60,15 @@ void check_pending(Model& model, const wire::Report& report) {
   const Host* host = find(model.hosts(), report.host());
   if (host == nullptr || !host->intent->inherited) return;
   const Pending& pending = *host->intent->inherited;
-  const bool has_had_the_order = report.highest_term() == pending.term() &&
-                                 pending.sequence() > 0 &&
-                                 report.incarnation() == pending.incarnation() &&
-                                 report.orders_sequence() >= pending.sequence();
-  // If it had the order and is closed all the same, it was closed again.
-  const bool is_out_of_date =
-      report.highest_term() > pending.term() || (has_had_the_order && report.stays_closed());
+  // A boot that the record doesn't know has had all its orders since the record was written.
+  const bool has_been_heard_since = report.highest_term() == pending.term() &&
+                                    (report.incarnation() != pending.incarnation() ||
+                                     report.orders_sequence() >= pending.sequence());
+  // The host was then opened, or went on to its health check. If it is closed, it was closed again.
+  const bool would_have_changed =
+      host->intent->record.has_reopening() || host->phase() != Phase::CHECKING;
+  const bool is_out_of_date = report.highest_term() > pending.term() ||
+                              (has_been_heard_since && would_have_changed && report.stays_closed());
   if (!is_out_of_date) return;
   HostIntent& intent = model.edit(*host);
   intent.record.clear_vouched();

@@ -14,7 +14,7 @@ using Facts = unsigned;
 
 // A host's silence makes none of these true, so it decides nothing.
 enum Fact : Facts {
-  kDeletionAsked = 1 << 0,  // of this leader, or of an earlier one on the same store
+  kDeletionAsked = 1 << 0,  // of this leader, or of an earlier one
   kContested = 1 << 1,      // hosts have contradicted each other, and no operator has settled it
   kRuns = 1 << 2,           // with every page, or from a source that still has the rest
   kNothingLeft = 1 << 3,    // its host has answered, and there is no image or move of it

@@ -43,6 +43,12 @@ std::string path_of(std::string_view kind, std::string_view id, std::string_view
 }
 
 Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest request) const {
+  // Dating a change lets the controller refuse it if a proxy holds it until it has been overtaken.
+  if (request.method != "GET") {
+    auto dated = send_to(controller, {.url = "/healthz", .silence_limit = request.silence_limit});
+    if (!dated) return dated;
+    if (!dated->clock.empty()) request.headers.push_back("Ferry-Sent-After: " + dated->clock);
+  }
   request.url = controller + request.url;
   request.ca_file = settings_.ca_file;
   request.headers.push_back("Authorization: Bearer " + settings_.token);

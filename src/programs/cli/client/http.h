@@ -26,6 +26,7 @@ struct HttpRequest {
 struct HttpResponse {
   long status = 0;
   std::string body;
+  std::string clock;  // its Ferry-Clock header, if it has one
 };
 
 constexpr std::string_view kUntrusted = "its certificate is not trusted";

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/clock.h"
 #include "programs/controller/api/dashboard.h"
 #include "programs/controller/api/handlers.h"
 #include "wire/labels.h"
@@ -118,6 +119,20 @@ Result<> check_parameters(const Route& route, const Call& call) {
   return {};
 }
 
+// A proxy may hold a request, and then pass it on over a new connection. So a client may echo the
+// date of an earlier answer. That only ever makes the request older, so no clock can let one in.
+void backdate(net::HttpRequest& request) {
+  const auto echo = request.headers.find("ferry-sent-after");
+  if (echo == request.headers.end()) return;
+  const std::string& text = echo->second;
+  int64_t date_us = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, date_us).ptr != end || date_us <= 0) return;
+  const Time moment = now();
+  const int64_t age_us = std::clamp<int64_t>(unix_time() / 1us - date_us, 0, 24h / 1us);
+  request.sent_after = std::min(request.sent_after, moment - age_us * 1us);
+}
+
 }  // namespace
 
 void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const {
@@ -130,7 +145,11 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     return reply->send(error_response(401, user.error()));
   }
   if (user) reply->keep_place();
-  if (auto response = monitoring_.answer(request)) return reply->send(std::move(*response));
+  if (auto response = monitoring_.answer(request)) {
+    response->headers["Ferry-Clock"] = std::to_string(unix_time() / 1us);
+    return reply->send(std::move(*response));
+  }
+  backdate(request);
 
   std::vector<std::string_view> methods;
   for (const Route& route : routes()) {

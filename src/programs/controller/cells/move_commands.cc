@@ -12,7 +12,7 @@ MoveCommands::MoveCommands(const Services& services, net::EventLoop& loop,
     : services_(services), loop_(loop), may_act_(std::move(may_act)) {}
 
 void MoveCommands::run(HostCommand& command, HostCommand::Target target, Done done) {
-  const std::string guest = target.vm;
+  const std::string guest = target.cell.value + "/" + target.vm;  // two cells may use one name
   std::deque<Run>& runs = runs_[guest];
   runs.push_back({&command, std::move(target), std::move(done)});
   if (runs.size() > 1) return;
