@@ -18,13 +18,19 @@ def check():
     fleet.controllers["c0"].remember_disk()
     boot = host().get("incarnation")
     off.end()
-    until(lambda: host().get("incarnation") != boot and host().get("state") == "in_service", "its return", 60)
+    until(
+        lambda: host().get("incarnation") != boot and host().get("state") == "in_service",
+        "its return",
+        60,
+    )
     fleet.post("jobs", kind="evacuate", hosts=["r0h0"])
     until(lambda: host().get("safe_to_reboot"), "the host to be safe", 60)
     fleet.fault("power_off", "c0", disk="kept" if CONTROL else "old").end()
     until(lambda: fleet.leader() and all_hosts_heard(fleet), "the hosts", 60)
     if within(8, lambda: host().get("state") == "in_service"):
-        return "r0h0 was called safe to reboot, and an old store's uncordon has put it back in service"
+        return (
+            "r0h0 was called safe to reboot, and an old store's uncordon has put it back in service"
+        )
 
 
 main(check)

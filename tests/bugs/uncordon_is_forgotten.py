@@ -3,7 +3,7 @@
 The host's agent is being restarted while the operator uncordons it, and then the controller is restarted, as an upgrade does.
 The host stays out of service for good, `ferry status` asks for no attention, and it is called safe to reboot again. With `calm`
 as an argument the controller is left alone, and the host returns to service. With `patched`, the request is `ferry host patched`
-in a roll that has no patch command. That is forgotten too, and the roll waits until the host's deadline.
+in a roll that has no patch command. That is forgotten too, and the roll waits until the host's deadline. With `rebooting`, the host is off instead.
 
 Breaks "never lose data that was confirmed as saved", openapi.yaml:63 ("Put the host back in service") and controller.md:135
 (an answer is sent only when all that it could show is stored). fleet.md:173 admits it.
@@ -25,7 +25,7 @@ def check():
         == 0
     )
     until(lambda: fleet.get("hosts/r0h0")["safe_to_reboot"], "an empty host")
-    away = fleet.fault("crash", "r0h0")
+    away = fleet.fault("power_off" if "rebooting" in sys.argv else "crash", "r0h0")
     done = fleet.ferry(f"host {verb} r0h0")
     assert done.returncode == 0, done.text
     if "calm" not in sys.argv:

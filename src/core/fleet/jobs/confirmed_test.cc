@@ -146,6 +146,27 @@ TEST_F(Confirmed, NorDoesOneThatWasGivenWhileTheHostWasOff) {
   EXPECT_TRUE(other.self.safe_to_reboot());
 }
 
+TEST_F(Confirmed, NorAfterThatHostsAgentHasRestartedOrItHasRebooted) {
+  empty_the_host();
+  for (const bool reboots : {false, true}) {
+    rig.command("uncordon_host: 'r0h0'");
+    const Store old = rig.store;
+    rig.run(1s);
+    rig.command("cordon_host { host: 'r0h0' }");
+    ASSERT_TRUE(rig.run_until([&] { return host.self.safe_to_reboot(); }));
+    rig.depose();
+    host.self.set_orders_sequence(0);
+    if (reboots) {
+      rig.hosts.power_off(host);
+      rig.hosts.power_on(host);
+    }
+    rig.store = old;
+    rig.elect();
+    rig.run(5s);
+    EXPECT_TRUE(host.self.stays_closed());
+  }
+}
+
 TEST_F(Confirmed, PatchedOutlastsItsLeader) {
   empty_the_host("kind: rolling hosts: 'r0h0'");
   ask_while_away("host_patched: 'r0h0'");

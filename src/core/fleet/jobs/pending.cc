@@ -7,27 +7,32 @@ namespace {
 
 using Pending = records::Host::Pending;
 
-void take_over(const Model& model, Pending& pending) {
+void date(const Model& model, const Host& host, Pending& pending) {
+  const HostStatus& status = *host.status;
   pending.set_store(model.leadership.store);
   pending.set_term(model.leadership.term.value);
-  pending.clear_incarnation();
-  pending.clear_sequence();
+  pending.set_incarnation(status.addressee != 0 ? status.addressee : status.recorded.incarnation);
+  pending.set_sequence(model.stamp);
 }
 
-void note_orders(const Model& model, const Host& host, Pending& pending) {
-  take_over(model, pending);
-  pending.set_incarnation(host.status->addressee != 0 ? host.status->addressee
-                                                      : host.status->recorded.incarnation);
-  pending.set_sequence(model.stamp);
+// The store may be old. A host that was never called safe is in no danger. Any other must show that
+// it has had no later order to stay closed, which it remembers only for one boot.
+bool still_holds(const Model& model, const Host& host, const Pending& pending, Stamp void_from) {
+  const wire::Report& report = *host.report;
+  if (pending.store() != model.leadership.store) return false;
+  if (!report.stays_closed()) return true;
+  return report.incarnation() == pending.incarnation() &&
+         std::pair(report.closed_by_term(), report.closed_by_sequence()) <
+             std::pair(pending.term(), void_from);
 }
 
 }  // namespace
 
 void record_reopening(Model& model, const Host& host) {
   HostIntent& intent = model.edit(host);
-  const bool is_still_asked = host.status->reopening || intent.inherited;
-  if (!is_still_asked) intent.record.clear_reopening();
-  note_orders(model, host, *intent.record.mutable_reopening());
+  // One that has been carried out must not lend the next an operator's authority.
+  if (host.status->as_of > 0 && !host.status->reopening) intent.record.clear_reopening();
+  date(model, host, *intent.record.mutable_reopening());
 }
 
 void cancel_reopening(HostIntent& intent) {
@@ -36,55 +41,31 @@ void cancel_reopening(HostIntent& intent) {
 }
 
 void record_vouching(Model& model, const Host& host) {
-  note_orders(model, host, *model.edit(host).record.mutable_vouched());
-}
-
-// No order goes out before this term is in the record. So a host that has obeyed a later term than
-// its record's has had a leader that the store has forgotten.
-void inherit_pending(Model& model) {
-  for (const auto& [id, host] : model.hosts()) {
-    const records::Host& stored = host.intent->record;
-    if (!stored.has_reopening() && !stored.has_vouched()) continue;
-    HostIntent& intent = model.edit(host);
-    records::Host& record = intent.record;
-    if (record.reopening().store() != model.leadership.store) record.clear_reopening();
-    if (record.vouched().store() != model.leadership.store) record.clear_vouched();
-    intent.inherited = record.has_reopening() ? record.reopening() : record.vouched();
-    if (record.has_reopening()) take_over(model, *record.mutable_reopening());
-    if (record.has_vouched()) take_over(model, *record.mutable_vouched());
-  }
-}
-
-void check_pending(Model& model, const wire::Report& report) {
-  if (report.highest_term() >= model.leadership.term.value) return;
-  const Host* host = find(model.hosts(), report.host());
-  if (host == nullptr || !host->intent->inherited) return;
-  const Pending& pending = *host->intent->inherited;
-  // A boot that the record doesn't know has had all its orders since the record was written.
-  const bool has_been_heard_since = report.highest_term() == pending.term() &&
-                                    (report.incarnation() != pending.incarnation() ||
-                                     report.orders_sequence() >= pending.sequence());
-  // The host was then opened, or went on to its health check. If it is closed, it was closed again.
-  const bool would_have_changed =
-      host->intent->record.has_reopening() || host->phase() != Phase::CHECKING;
-  const bool is_out_of_date = report.highest_term() > pending.term() ||
-                              (has_been_heard_since && would_have_changed && report.stays_closed());
-  if (!is_out_of_date) return;
-  HostIntent& intent = model.edit(*host);
-  intent.record.clear_vouched();
-  if (!intent.reopen) intent.record.clear_reopening();
-  intent.inherited.reset();
+  date(model, host, *model.edit(host).record.mutable_vouched());
 }
 
 void resume_pending(Model& model, const Host& host) {
-  if (!host.intent->inherited) return;
   const records::Host& record = host.intent->record;
-  if (record.has_reopening() && !host.intent->reopen) {
-    // Only an operator reopens a host that may have been called safe since.
-    if (record.reopening().by_operator() || !may_be_in_patch(host)) return_to_service(model, host);
-    if (!host.intent->reopen) cancel_reopening(model.edit(host));
+  if (record.has_vouched() && record.vouched().term() != model.leadership.term.value) {
+    // A host is rightly kept closed during its health check.
+    const bool is_checked = host.phase() == Phase::CHECKING;
+    const Pending& vouched = record.vouched();
+    if (!still_holds(model, host, vouched, is_checked ? ~Stamp{0} : vouched.sequence())) {
+      model.edit(host).record.clear_vouched();
+    }
   }
-  model.edit(host).inherited.reset();
+  if (!record.has_reopening() || host.intent->reopen) return;
+  const Pending pending = record.reopening();
+  // Only an operator reopens a host that may have been called safe.
+  if ((pending.by_operator() || !may_be_in_patch(host)) &&
+      still_holds(model, host, pending, pending.sequence())) {
+    return_to_service(model, host);
+  } else if (pending.by_operator() && host.report->cordoned()) {
+    const std::string news = " stays closed: an earlier leader's uncordon may be out of date";
+    model.announce("host", "cordoned", host.name() + news).set_host(host.name());
+  }
+  if (!host.intent->reopen) return cancel_reopening(model.edit(host));
+  model.edit(host).record.mutable_reopening()->set_by_operator(pending.by_operator());
 }
 
 }  // namespace ferry::fleet

@@ -1,6 +1,6 @@
 // An uncordon and a "patched" take effect only once their host is heard, so they are stored, and
 // the next leader takes them over. Either may open a host that was called safe, so neither is taken
-// from a store that was restored, or that the host shows to be out of date.
+// from a store that was restored, or unless the host shows that nothing has overtaken it.
 #pragma once
 
 #include "core/fleet/model/model.h"
@@ -11,9 +11,7 @@ void record_reopening(Model& model, const Host& host);
 void cancel_reopening(HostIntent& intent);
 void record_vouching(Model& model, const Host& host);
 
-// A new leader's three steps: at its start, before each report, and when it first believes a host.
-void inherit_pending(Model& model);
-void check_pending(Model& model, const wire::Report& report);
+// Call it when a leader first believes a host, before that is given any order.
 void resume_pending(Model& model, const Host& host);
 
 }  // namespace ferry::fleet

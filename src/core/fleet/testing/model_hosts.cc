@@ -70,6 +70,8 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     host.draining = orders.service() == wire::Orders::DRAINING;
     if (!self.cordoned()) self.set_safe_to_reboot(false);
     if (!self.cordoned()) self.set_stays_closed(false);
+    if (self.cordoned()) self.set_closed_by_term(orders.term());
+    if (self.cordoned()) self.set_closed_by_sequence(orders.sequence());
   }
   auto& outcomes = *self.mutable_outcomes();
   for (const std::string& id : orders.acknowledged_outcomes()) {
