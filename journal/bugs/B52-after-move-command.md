@@ -12,4 +12,4 @@
 
 **Cost.** An after-move command that was running when its leader went is run again, so it must be safe to repeat. Each run takes a few more writes. If a controller stays down, the guests whose commands it was running wait 70 s for their next. Each controller reads the locks twice a second.
 
-**Review.** A second reader found that a move could leave a short history before its command was noted (`short_history_drops_after_move_commands`), and that namesakes in two cells shared one waiter for their lock. Both are mended; the second has no test. A move that is dropped from the list, as after a restore, still gets no command.
+**Review.** A second reader found that a move could leave a short history before its command was noted, which takes over 100 ends in one write, and that namesakes in two cells shared one waiter for their lock. Both are mended, and neither has a test. A move that is dropped from the list, as after a restore, still gets no command.
