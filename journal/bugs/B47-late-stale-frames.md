@@ -9,7 +9,11 @@
 **Fix.** A fenced lane is read for as long as its move lasts and an hour more, and the kernel is told to keep it. An agent must still reset some: after that hour, beyond 512 lanes, and on an overloaded path, where their repeats would break promise 4.
 Nothing can arrive on those, and each is counted in the new `stale_lanes_reset`.
 
-**Test.** `late_stale_frames_are_not_counted` failed before the fix with a hang of 65 s. After it, it passed once with 65 s and once with 130 s, which is what the suite runs. No test waits for the hour.
+The new case then failed once, on a busy machine, with nothing counted at either end. Its logs were not kept, but an overload in mid-hang gives the same signs in 5 runs of 5, since it reset every fenced lane of both hosts.
+Such a reset now spares a lane whose move has had a newer channel for 9 s. That lane is hung, and is not among the pages that flood a link after a heal.
+
+**Test.** `late_stale_frames_are_not_counted` failed before the fix with a hang of 65 s, and passed 16 runs of 16 with 130 s after it. With `OVERLOAD=1` it failed 5 of 5 before the second fix, and passed 8 of 8 after it.
+The script now counts only what the destination rejects after the hang has ended, and stops that agent while the hang lands, so that a slow landing can't leave the stream almost empty. No test waits for the hour.
 
 **Cost.** A lane to a dead host keeps its socket and buffers that much longer, and repeats a packet about once a second.
 

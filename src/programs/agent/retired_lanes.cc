@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kLongestKept = 60s;
 constexpr Duration kKeptAfterItsMove = 1h;
+constexpr Duration kLookInterval = 3s;
+constexpr int kLooksUntilHung = 3;
 constexpr size_t kMostKept = 512;
 
 }  // namespace
@@ -31,15 +33,19 @@ void RetiredLanes::take_fenced(net::Reactor& reactor, const std::shared_ptr<net:
                                          const wire::Frame& frame) { count(frame.epoch); }});
   lane->outlast_silence();
   const Entry entry{&reactor, lane, std::move(fenced.on_reset)};
-  watch(entry, fenced.move_lasts, net::now() + kKeptAfterItsMove);
+  watch(entry, fenced.move, net::now() + kKeptAfterItsMove);
   add(entry);
 }
 
-void RetiredLanes::watch(const Entry& entry, const std::function<bool()>& move_lasts, Time until) {
-  entry.reactor->after(kLongestKept, [=] {
+void RetiredLanes::watch(const Entry& entry, const std::function<Move()>& move, Time until) {
+  entry.reactor->after(kLookInterval, [=] {
     if (entry.lane.expired()) return;
-    if (move_lasts()) return watch(entry, move_lasts, net::now() + kKeptAfterItsMove);
-    net::now() < until ? watch(entry, move_lasts, until) : entry.reset();
+    const Move state = move();
+    if (*entry.outlived < kLooksUntilHung) {
+      *entry.outlived = state == Move::kConnected ? *entry.outlived + 1 : 0;
+    }
+    if (state != Move::kEnded) return watch(entry, move, net::now() + kKeptAfterItsMove);
+    net::now() < until ? watch(entry, move, until) : entry.reset();
   });
 }
 
@@ -55,7 +61,9 @@ void RetiredLanes::add(const Entry& entry) {
 
 void RetiredLanes::reset_all() {
   const MutexLock lock(mutex_);
-  for (const Entry& entry : std::exchange(entries_, {})) entry.reset();
+  for (const Entry& entry : std::exchange(entries_, {})) {
+    *entry.outlived < kLooksUntilHung ? entry.reset() : entries_.push_back(entry);
+  }
 }
 
 }  // namespace ferry::agent

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "base/mutex.h"
@@ -12,10 +13,11 @@ namespace ferry::agent {
 // can be kept no longer, it is reset and is itself counted. Thread-safe.
 class RetiredLanes {
  public:
+  enum class Move { kEnded, kPaused, kConnected };
   // Each runs on the lane's thread.
   struct Fenced {
     std::function<void(Epoch)> on_frame;  // with the epoch of each frame that still arrives
-    std::function<bool()> move_lasts;
+    std::function<Move()> move;
     std::function<void()> on_reset;
   };
 
@@ -25,7 +27,8 @@ class RetiredLanes {
   void take_fenced(net::Reactor& reactor, const std::shared_ptr<net::Lane>& lane, Fenced fenced);
   // For either end of an overloaded path. TCP would go on resending these lanes' last pages, which
   // the peer only rejects, and after a switch's reboot those of a crowd can fill the link by
-  // themselves.
+  // themselves. It spares those that have long outlived a resume: they are hung, and not on their
+  // way.
   void reset_all();
 
  private:
@@ -33,12 +36,14 @@ class RetiredLanes {
     net::Reactor* reactor;
     std::weak_ptr<net::Lane> lane;
     std::function<void()> on_reset = [] {};
+    // At how many looks in a row its move has had a newer channel.
+    std::shared_ptr<std::atomic<int>> outlived = std::make_shared<std::atomic<int>>(0);
 
     void reset() const;
   };
 
   void add(const Entry& entry);
-  static void watch(const Entry& entry, const std::function<bool()>& move_lasts, Time until);
+  static void watch(const Entry& entry, const std::function<Move()>& move, Time until);
 
   Mutex mutex_;
   std::deque<Entry> entries_ FERRY_GUARDED_BY(mutex_);
