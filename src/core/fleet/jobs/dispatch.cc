@@ -268,7 +268,8 @@ class Survey {
     const Layout::Host& host = layout.hosts[vm.host().index_in_plan];
     if (host.stage == HostStage::kSettled || layout.jobs[host.job].paused) return false;
     if (layout.jobs[job].paused) return true;
-    if (host.stage != HostStage::kEmptying) return false;
+    // The answer must not depend on whether a roll has reached the host. Otherwise the roll would
+    // choose the host for want of that guest, then give it back, and so for ever.
     const Host* chosen = find(model_.hosts(), jobs[job]->request().destination());
     return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent) ||
            (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen)));

@@ -447,6 +447,19 @@ TEST(Jobs, AWindowGoesByTheDateAsItIsNow) {
   EXPECT_EQ(rig.job().state(), api::Job::completed);
 }
 
+// The simulator's seed 940012219, with --intruders 30.
+TEST(Jobs, ARollAndAMoveOfOneGuestThatFitsNowhereBothEnd) {
+  Rig rig(1, 3, 2048);
+  rig.create("vm", "r0h0", 2048);
+  rig.create("other", "r0h1", 2048);
+  rig.hosts["r0h2"].cut = true;
+  rig.run(5s);
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'", "move");
+  rig.submit("kind: rolling hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish("move").state(), api::Job::failed);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+}
+
 TEST(Vms, AreCreatedVerifiedAndDeleted) {
   Rig rig(1, 1, 1024);
   rig.create("vm", "", 1024);
