@@ -49,11 +49,12 @@ def check():
     bed = LinuxAgents()
     culprit, bystander = bed.create_tiny(), bed.boot(8)
     qemu, its_image = culprit.qemu(), os.stat(f"/proc/{culprit.pid(bed.a)}/fd/4")
-    numbers = [
-        n
-        for n in os.listdir(f"/proc/{qemu}/fd")
-        if os.path.samestat(os.stat(f"/proc/{qemu}/fd/{n}"), its_image)
-    ]
+
+    def is_the_image(number):
+        with contextlib.suppress(FileNotFoundError):  # QEMU has closed it meanwhile
+            return os.path.samestat(os.stat(f"/proc/{qemu}/fd/{number}"), its_image)
+
+    numbers = list(filter(is_the_image, os.listdir(f"/proc/{qemu}/fd")))
     assert numbers
     copies = [libc.syscall(SYS_PIDFD_GETFD, os.pidfd_open(qemu), int(n), 0) for n in numbers]
     assert min(copies) >= 0

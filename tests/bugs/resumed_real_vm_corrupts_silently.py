@@ -56,11 +56,14 @@ def check():
         return None
 
     (path,) = bed.a.run_dir.glob("guests/*/socket")
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as link:
-        link.connect(str(path))
-        link.send(message("GuestCommand", run={}).SerializeToString())
-        link.recv(1 << 16)
-    until(lambda: digest() != handed_over, "the VM to run again", 30)
+
+    def resume():
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as link:
+            link.connect(str(path))
+            link.send(message("GuestCommand", run={}).SerializeToString())
+            link.recv(1 << 16)
+
+    until(lambda: digest() != handed_over or resume(), "the VM to run again", 30)
     stopped = within(15, lambda: not runs(1))
     bed.heal(bed.fault("crash", bed.a.name))
     alarm = within(10, lambda: vm.condition(bed.a).get("trouble") == "NOT_STOPPED")

@@ -34,6 +34,12 @@ def resume(fleet, host):
         link.recv(1 << 16)
 
 
+def make_it_run(fleet, steps_before):
+    """Its agent may stop it again before it has made a step, so once may not be enough."""
+    has_run = lambda: steps_of(fleet, "r0h0", "vm") > steps_before + 20
+    until(lambda: has_run() or resume(fleet, "r0h0"), "the guest to run", 30)
+
+
 def check_late():
     fleet = HeldFleet(["finish"])
     fleet.start()
@@ -42,8 +48,7 @@ def check_late():
     before = steps_of(fleet, "r0h0", "vm")
 
     def run_it():
-        resume(fleet, "r0h0")
-        until(lambda: steps_of(fleet, "r0h0", "vm") > before + 20, "the guest to run", 30)
+        make_it_run(fleet, before)
         fleet.release()
 
     crash_agent(fleet, "r0h0", run_it)
@@ -66,8 +71,7 @@ def check():
     before, pid = steps_of(fleet, "r0h0", "vm"), pid_of(fleet, "r0h0", "vm")
 
     def run_it():
-        resume(fleet, "r0h0")
-        until(lambda: steps_of(fleet, "r0h0", "vm") > before + 20, "the guest to run", 30)
+        make_it_run(fleet, before)
         if unseen:
             os.kill(pid, signal.SIGKILL)
 
