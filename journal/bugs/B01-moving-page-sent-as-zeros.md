@@ -11,3 +11,5 @@
 **Test.** All of these run on 6.1 under QEMU, in the suite. `moving_page_is_taken_for_a_hole` runs the unit test `APageThatTheKernelIsMovingIsNotZeros` there, which got 81 wrong answers in 7 s before the fix. `moving_page_is_sent_as_zeros` uses real agents: before the fix it failed at the first move with huge pages. With merged small pages it failed at the third move of one run, and not at all in several shorter runs, so that variant is a weak guard. `older_kernel_soak` moves guests through compaction, swapping and crashes. Emulation makes each move take 6 s or more, so the scenes were cut down for the suite: 45 s of moves in place of 20 or 40 moves, and a soak of 30 s (at least two moves) with smaller and calmer guests. The soak's real VMs were dropped, since they now need libvirt.
 
 **Cost.** Before Linux 6.5 there is no `cachestat`, so every page of every hole is read, and zeros are reported only for the pages that were asked for. With a trial version of this fix, an emulated 16 GiB guest that held 8 MiB took 200 s for 1.7; we did not measure it again. The verifier reads whole images there. Newer kernels pay two more system calls for each hole. Proving holes by the file's count of blocks was not tried.
+
+**Review.** A second reader read the fix and the twins, and found no way round it. They found that the cut-down scenes judge the same things but are lighter, and that no real VM is tested on 6.1 any more.

@@ -10,7 +10,7 @@
 
 Under libvirt the accident is also prevented. From the handover on, Ferry's library keeps QEMU from reading any monitor, so a thawed QEMU obeys no `resume` or `reset`, even if `ferry-qemu` hangs. `ferry-qemu` also freezes it again.
 
-One case still completes: a destination that had received every page before the source was resumed. Its memory is right, it may have finished without asking anybody, and to call it lost would destroy a sound guest. The source logs `ran_after_commit`, and the leader announces the event `ran_twice`. Nothing can take back what the second copy sent or wrote meanwhile.
+One case is still called completed, though we set out to call none so: a destination that had received every page before the source was resumed. Its memory is right, it may have finished without asking anybody, and to call it lost would destroy a sound guest. The source logs `ran_after_commit`, and the leader announces the event `ran_twice`. Nothing can take back what the second copy sent or wrote meanwhile.
 
 **Test.** `resumed_source_corrupts_silently` (also `unseen`, with the agent down and the guest then killed, and `early`) and `resumed_real_vm_corrupts_silently` (also `forced`), each in both modes. Before the fix the first and both of the last ended as above; the other two variants were not run then. There are unit tests in `end_test.cc` and `supervisor_test.cc`.
 

@@ -11,3 +11,5 @@
 **Test.** `guest_hangs_its_agents_fault_thread`, `guest_hangs_the_fault_thread_before_6_10` (on Linux 6.1) and `qemu_holds_its_images_lock`. Each failed before its fix. The second was then made to wait for the other move's end, and to fail once the thread has slept for 10 s, since a loaded emulator needs more than its fixed 45 s.
 
 **Cost.** Before 6.10, two more system calls for each batch of faults. There a hostile guest can still delay other guests' faults by up to 0.5 ms each.
+
+**Review.** A second reader suspected the image's lock too, and then read both fixes. They noted that the second holds only if QEMU runs as neither root nor the agent's user, which security.md now says.

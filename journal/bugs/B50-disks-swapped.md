@@ -11,3 +11,5 @@
 **Test.** `moved_vm_gets_its_disks_swapped`, with the swap before the offer and after it (`late`). Both overwrote the data disk before the fix. `disks_test.cc` covers backing files, and block devices with a made-up sysfs. No real VM was run on a block device, since the lab's namespaces can't make one.
 
 **Cost.** A VM can't move if a block device of its has no identifier (DRBD and loop devices have none), or if a backing file is a local copy on each host. The offer has a new element, `<block-devices>`, and the marks have changed.
+
+**Review.** A second reader read the marks, the places and the backing chains, and found no way round them. Network disks still go by their names.
