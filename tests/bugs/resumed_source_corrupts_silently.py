@@ -11,6 +11,7 @@ The guest must be stopped again, the alarm raised, and the move not completed, w
     unseen   resumes it while its agent is down, and kills it before the next agent starts
     early    resumes it before the destination has started it, so it can be given back
     late     resumes it once the destination has every page. That guest is sound and stays, but the operator must be told
+             With `strict` too, the move must not be called completed
 
 Breaks promises 1 and 2.
 Cause: the handover's Stop sets `stop_wanted_`, and only an abort clears it (supervisor.cc:64). Both the correction
@@ -57,6 +58,8 @@ def check_late():
     assert fleet.hosts["r1h0"].verify("vm", 2, fleet.workloads["vm"])["ok"]
     if not within(20, lambda: events(fleet, "kind=vm&state=ran_twice")):
         return "the guest ran on both hosts, and no event says so"
+    if "strict" in sys.argv and fleet.get("migrations?vm=vm")["items"][0]["state"] == "completed":
+        return "the guest ran on both hosts, and its move is still called completed"
 
 
 def check():
