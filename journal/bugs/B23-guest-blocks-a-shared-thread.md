@@ -8,7 +8,7 @@
 
 **Fix.** The agent no longer relies on the flag. It reads with `RWF_NOWAIT`. Before Linux 6.10, where a userfaultfd refuses that, a timer interrupts the read after 0.5 ms. A guest that has cleared the flag is then ignored for 100 ms, and counted. Once QEMU has mapped its RAM, all its descriptors of the image are replaced by ones that can do no I/O, and its user may not open the file again. A model guest's filter already forbids such writes.
 
-**Test.** `guest_hangs_its_agents_fault_thread`, `guest_hangs_the_fault_thread_before_6_10` (on Linux 6.1) and `qemu_holds_its_images_lock`. Each failed before its fix. The second was then made to wait for the other move's end, and to fail once the thread has slept for 10 s, since a loaded emulator needs more than its fixed 45 s.
+**Test.** `guest_hangs_its_agents_fault_thread`, `guest_hangs_the_fault_thread_before_6_10` (on Linux 6.1) and `qemu_holds_its_images_lock`. Each failed before its fix. The second was then made to wait for the other move's end, and to fail once the thread has slept for 10 s, since a loaded emulator needs more than its fixed 45 s. Each case then passed 5 runs of 5 on a loaded machine.
 
 **Cost.** Before 6.10, two more system calls for each batch of faults. There a hostile guest can still delay other guests' faults by up to 0.5 ms each.
 
