@@ -972,7 +972,13 @@ def a_moves_end_is_true_and_final(h):
             if view.item["state"] != first.item["state"]:
                 yield "a move's end changed", f"{id} was {first.item['state']} {h.told(first)}, and is {view.item['state']} {h.told(view)}"
         first_seen = min(view.answered for view in views)
-        for call in h.missing("migration", id):
+        # A backup may bring back a move in flight, whose end nobody can tell any more.
+        revived = move["started_at"] < h.start and move["state"] not in (
+            "completed",
+            "aborted",
+            "lost",
+        )
+        for call in [] if revived else h.missing("migration", id):
             if call["asked"] > first_seen and not (
                 move["state"] == "lost" and h.called_dead(move["vm"])
             ):  # a retracted loss may be dropped
