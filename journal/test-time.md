@@ -126,3 +126,21 @@ their time in the kernel, and even `ps` takes up to 14 s. The eight runs with 16
 That was not enough. The next whole run, at `6a2bb694`, failed two of 89, and this time the samples show why. `storm-thinnest` crawled during a burst of 8 s, as two scenarios of 8 GiB
 booted, and `busy-network` paused for silence during one of 10 s, as one of 12 GiB did. So scenarios over 4.5 GiB now run only beside each other, and the rest start a little apart.
 With that, the 81 scenarios that don't run alone passed, in one run. The suite takes about 40 minutes, where 15 were wanted. The lasting cure is to fill a guest's memory on fewer cores. Pinning each scenario to its reserved cores was only argued: most reserve one core, and need several for moments.
+
+## Counts under load
+*2027-01-05*
+
+CI had refused the suite twice. [The bugs' files](bugs/README.md) whose names begin with `suite` have the causes. These runs were made after those fixes, on 32 cores
+at a load average of 50 to 200. Each new reproducer's count is in its bug's file.
+
+| test | passed | |
+| --- | --- | --- |
+| `test_frozen_host[destination-HYBRID]` | 50 of 50 | |
+| `test_a_hung_stream_delivers_its_frames_late[destination-POSTCOPY]` | 50 of 50 | |
+| `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy` | 49 of 50, and then NN | the failure was [a new bug](bugs/libvirt-refusal-gives-no-reason.md), and the second count is from after its fix |
+| `test_audit_drills.py` | 9 of 10 | the failure was [a gap between the audit's samples](bugs/suite-races-in-tests.md). Its record passes the mended check; the ten runs were not repeated |
+| `storm-300` in hybrid mode | not counted | it needs the whole machine. Its one failure, and the Linux guest that once never booted, left no records and remain unexplained |
+
+**The scenarios still run apart.** `test_starved_scenarios.py` puts the two that failed beside a neighbour that fills memory on every core for at least 10 s.
+That is [not as strict](replaced-checks.md) as the old order, which exposed every small scenario to such bursts by chance, and nothing replaces the overlap of two stages.
+We did not restore that order, since [a known bug](bugs/transport-crawl.md) makes moves crawl on a starved machine, and it should be fixed first.

@@ -5,7 +5,7 @@
 **How it showed.** `storm-thinnest` failed in both modes in one run of the small scenarios, while the machine was losing about 40% of its CPU to its host. All ten moves of one host
 sent 0.8 to 1.1 Mbit/s for 10 s after the link was mended, where the lab demands 1.25. `storm-giants` and `storm-thin-resets` had [crawled before](../test-time.md#scenarios-that-starve-their-neighbours), on a starved machine.
 
-**Cause.** Not proved. It comes on demand with a round trip of 8 to 15 ms, or on two busy cores. So delay is enough, and loss is not needed. The rate is about that of one packet
+**Cause.** Not proved. It comes on demand with a round trip of 8 to 15 ms, or on two busy cores. The rate is about that of one packet
 in each round trip, which suggests that the pacer takes the delay for a queue, and yields to it.
 
 Two runs with a round trip of 8 ms and 3.5 ms of jitter, and a log of every round on four hosts of each, showed two things that add up.
