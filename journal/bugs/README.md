@@ -3,14 +3,116 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (1)
+## Open (2)
 | | |
 | --- | --- |
+| [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
+| [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
+
+## Partly fixed (8)
+| | |
+| --- | --- |
+| [B2](B02-resumed-source.md) | a guest that was resumed on its source ran on both hosts, and its move completed with wrong pages |
+| [B10](B10-higher-number-wipes-the-store.md) | one store member with a higher number made the working majority discard its disks |
+| [B13](B13-damaged-disk-passes-for-sound.md) | a damaged disk passed for a sound one |
+| [B16](B16-uncordon-forgotten.md) | a confirmed uncordon, or "patched", was undone by an election |
+| [B28](B28-former-host-hides-a-loss.md) | a former host's stolen key had a dead guest shown as running |
+| [B29](B29-loss-dropped-after-a-restore.md) | after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost |
+| [B31](B31-silent-cell.md) | after the store was lost, a silent cell did not exist, and "all" left it out |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 
-## Fixed (4)
+## Fixed (93)
 | | |
 | --- | --- |
+| [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
+| [B3](B03-late-request.md) | a request that its client had given up on arrived late, and undid a newer one |
+| [B4](B04-cancel-reopens-a-safe-host.md) | a cancellation reopened a host that had been called safe to reboot |
+| [B5](B05-deletion-by-name.md) | deleting a guest by its name destroyed another guest |
+| [B6](B06-refusal-is-forgotten.md) | an agent's restart erased its refusal, and a guest that had never started was lost |
+| [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
+| [B8](B08-second-machine-destroys-a-split-guest.md) | a second machine with a host's key said that an image was gone, and a split guest was destroyed |
+| [B9](B09-patches-after-a-cancel.md) | patch commands started after their roll was cancelled |
+| [B11](B11-founders-old-disk.md) | an old disk with the founder's mark started alone, and the good members joined it |
+| [B12](B12-recover-drops-the-log.md) | a recovery dropped confirmed writes that were in the survivor's log |
+| [B14](B14-missing-log-deletes-the-database.md) | a member whose log was gone deleted its database |
+| [B15](B15-deletion-forgotten.md) | a confirmed deletion was undone by an election |
+| [B17](B17-events-dropped.md) | a controller's restart dropped audit entries and the events of losses |
+| [B18](B18-jobs-forgotten-early.md) | jobs were forgotten too early, so one key acted twice |
+| [B19](B19-backup-not-synced.md) | a backup was called saved before its folder was synced |
+| [B20](B20-one-request-aborts-a-server.md) | one HTTP request with no credentials aborted any controller or agent, or filled its memory |
+| [B21](B21-stolen-controller-key.md) | a stolen controller key still deleted guests after a whole rotation |
+| [B22](B22-unchecked-reports.md) | one host's unchecked report could stop its cell, block the operator's commands or forge a line of output |
+| [B23](B23-guest-blocks-a-shared-thread.md) | a guest could block a thread of its agent, and so freeze every move on its host |
+| [B24](B24-frame-aborts-the-agent.md) | one frame out of turn aborted a destination's agent |
+| [B25](B25-revoked-key-stays-connected.md) | a revoked key that sent only heartbeats was never dropped |
+| [B26](B26-strangers-use-up-places.md) | connections with no credentials locked operators out of the API, or kept a member out of the store |
+| [B27](B27-invented-cells.md) | one host's key could invent cells, which took the fleet's ceiling for good |
+| [B30](B30-evacuation-leaves-a-guest.md) | an evacuation completed while its host had a guest, or the only copy of its pages |
+| [B32](B32-hosts-file-and-records.md) | records that the hosts file contradicted took commands, judged guests and were awaited |
+| [B33](B33-refused-job-runs.md) | a job was refused with 409, and ran in one cell |
+| [B34](B34-patched-host-cordoned-again.md) | a patch that needed no reboot left a third of the hosts out of service |
+| [B35](B35-window-ignores-the-clock.md) | a roll patched outside its window after the clock was corrected |
+| [B36](B36-second-canary.md) | a canary that came back was patched beside its successor |
+| [B37](B37-change-not-shown.md) | a job's change was obeyed, and not shown |
+| [B38](B38-silent-host-shown-empty.md) | a new leader showed a silent host with no guests, and left it out of jobs that had a selector |
+| [B39](B39-creation-answers-with-another-guest.md) | a creation exited with 0 for another guest of that name |
+| [B40](B40-false-verdicts-in-the-simulator.md) | the simulator's seeds showed a running guest as lost or in conflict, a created one as failed, and a liar opened |
+| [B41](B41-long-round-trip.md) | a move never resumed on a path with a round trip over 0.5 s, and a host never reached its controller there |
+| [B42](B42-frozen-peer-starves-dials.md) | one frozen source kept its destination's other moves from resuming |
+| [B43](B43-record-too-large.md) | a write that etcd refused for good was retried for ever |
+| [B44](B44-stray-file-keeps-the-agent-down.md) | one odd or empty file in the run folder kept the agent from starting |
+| [B45](B45-jobs-that-never-end.md) | an urgent evacuation waited for ever behind a job that stood still |
+| [B47](B47-late-stale-frames.md) | stale frames that woke after a minute were not counted |
+| [B48](B48-precopy-needs-a-controller.md) | a source that restarted in pre-copy needed a controller to finish |
+| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
+| [B50](B50-disks-swapped.md) | a moved VM wrote to its other disk if two disks' paths were swapped |
+| [B51](B51-abort-forgotten.md) | a confirmed abort was forgotten by the next leader |
+| [B52](B52-after-move-command.md) | a controller's restart dropped after-move commands, or let one overtake its before-move command |
+| [B53](B53-webhooks-skip.md) | webhooks skipped events, or fell silent |
+| [B54](B54-host-misses-a-rotation.md) | a host that missed a step of a rotation was not listed, and its split guest could not resume |
+| [B55](B55-replaced-canary-trusted.md) | a canary that was replaced took new guests with no soak |
+| [B56](B56-limits-exceeded.md) | a budget, a policy and the fleet's ceiling could each be exceeded |
+| [B57](B57-faults-exceed-the-cap.md) | a busy guest's move took far more than its bandwidth cap |
+| [B58](B58-completed-guest-is-never-released.md) | a guest blocked for ever if its agent died just after its move had completed |
+| [H1](H01-restart-loses-a-split-guest.md) | a planned restart of an agent lost a split guest |
+| [H2](H02-aborted-move-overfills.md) | an aborted move overfilled its host |
+| [H3](H03-handover-behind-a-reservation.md) | a stopped guest waited for another's reservation |
+| [H4](H04-full-run-folder.md) | a full run folder hid a live host |
+| [K21](K21-killed-adoption.md) | a killed `ferry-qemu` left an adopted VM's original paused |
+| [K23](K23-escaped-guest-reaches-its-agent.md) | a guest that got round its filter could read its host's key, and kill its agent |
+| [R1](R01-upgrade-in-mid-patch.md) | a controller's restart in mid-patch let guests onto the host, and its next reboot killed them |
+| [R2](R02-failed-patch-forgotten.md) | a pause of the store made a failed patch pass |
+| [R3](R03-emptied-store-opens-a-host.md) | an emptied store let guests onto a host whose patch still ran |
+| [R4](R04-frozen-guests-do-not-halt.md) | guests froze on patched hosts, and the roll completed |
+| [R5](R05-patch-breaks-the-network.md) | a patch took away the main network, and the roll completed |
+| [R6](R06-rescue-to-the-bad-patch.md) | a rescue sent guests to the same bad firmware |
+| [R7](R07-handover-to-a-failed-host.md) | a halted roll handed guests to the host that had failed |
+| [R8](R08-evacuation-refills-its-host.md) | an evacuation refilled a host that it had emptied |
+| [R9](R09-retry-does-not-patch.md) | `host retry` did not patch again |
+| [R10](R10-hung-guests-bar-hosts.md) | hung guests got healthy hosts barred |
+| [R11](R11-cancelled-job-keeps-its-throttle.md) | a cancelled job kept a split guest throttled |
+| [R12](R12-late-panics.md) | hosts that froze some time after their patch did not stop the roll |
+| [R13](R13-second-hardware-bricked.md) | a second kind of hardware met the patch in a full wave |
+| [R14](R14-slow-cards-pass.md) | a canary passed though its card had lost most of its speed |
+| [R15](R15-backup-revives-a-roll.md) | a restored backup revived a cancelled roll |
+| [R16](R16-too-many-hosts-down.md) | by default a roll took down far more hosts than it needed to |
+| [S1](S01-deleted-guest-returns.md) | a deleted guest came back as lost |
+| [S2](S02-store-out-of-space.md) | a full store stopped every cell, and nothing said why |
+| [S3](S03-green-beside-hung-guests.md) | the dashboard was green beside hung guests |
+| [S4](S04-job-hides-its-losses.md) | a job did not show its losses |
+| [S5](S05-false-forecasts.md) | the status gave false comfort |
+| [S6](S06-wrong-stall.md) | the reported stall was wrong |
+| [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
+| [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [jobs-frozen-hosts](jobs-frozen-hosts.md) | firmware that froze each whole host once reached every host |
+| [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
+| [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
+| [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
+| [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
+| [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
+| [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
+| [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [status-lost-move-count](status-lost-move-count.md) | a lost move showed no page missing, beside its missing ranges |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
