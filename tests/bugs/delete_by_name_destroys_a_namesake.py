@@ -31,7 +31,9 @@ def check():
     controller.stop_store()
     assert controller.ask_store("recover", "--from", backup).returncode == 0
     controller.boot()
-    states = lambda: sorted(vm["state"].removeprefix("presumed_") for vm in fleet.get("vms")["items"])
+    states = lambda: sorted(
+        vm["state"].removeprefix("presumed_") for vm in fleet.get("vms")["items"]
+    )
     until(
         lambda: states() == ["lost"] * len(NAMES) + ["running"] * len(NAMES),
         "the old guests to be shown as lost",

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.lab import system
 from tests.integration.rigs.agents import Agents, Move, both_modes, midway, sandboxed, until
 from tests.integration.rigs.disobedient_guest import Habit
 from tests.integration.rigs.disobedient_hosts import disobedient
