@@ -137,7 +137,7 @@ at a load average of 50 to 200. Each new reproducer's count is in its bug's file
 | --- | --- | --- |
 | `test_frozen_host[destination-HYBRID]` | 50 of 50 | |
 | `test_a_hung_stream_delivers_its_frames_late[destination-POSTCOPY]` | 50 of 50 | |
-| `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy` | 49 of 50, and then NN | the failure was [a new bug](bugs/libvirt-refusal-gives-no-reason.md), and the second count is from after its fix |
+| `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy` | 49 of 50, and then 50 of 50 | the failure was [a new bug](bugs/libvirt-refusal-gives-no-reason.md), and the second count is from after its fix |
 | `test_audit_drills.py` | 9 of 10 | the failure was [a gap between the audit's samples](bugs/suite-races-in-tests.md). Its record passes the mended check; the ten runs were not repeated |
 | `storm-300` in hybrid mode | not counted | it needs the whole machine. Its one failure, and the Linux guest that once never booted, left no records and remain unexplained |
 

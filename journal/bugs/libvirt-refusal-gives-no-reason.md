@@ -9,6 +9,6 @@ but `virsh migrate` said only "failed to connect to monitor socket: Connection r
 
 **Fix.** After a refusal the emulator greets libvirt on the monitor, and ends at its first command, or after 10 s.
 
-**Test.** `refused_start_gives_no_reason` slows libvirtd, and reaps the emulator late. Before the fix 7 refusals of 10 gave no reason.
+**Test.** `refused_start_gives_no_reason` slows libvirtd, and reaps the emulator late. Before the fix 7 refusals of 10 gave no reason. It has since passed 5 runs of 5.
 
 **Cost.** None.

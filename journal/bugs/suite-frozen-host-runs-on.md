@@ -9,6 +9,6 @@
 **Fix.** `system.freeze` signals every thread. The lab's pauses and power cuts use it, and so do the tests that stop a guest, a controller or a member of the store.
 The test now also demands that the move did not finish while its host was frozen.
 
-**Test.** `frozen_host_finishes_its_move` starves the agent's main thread. At `1594943` it failed 4 runs of 4. [Counts](../test-time.md#counts-under-load) has the original test's runs.
+**Test.** `frozen_host_finishes_its_move` starves the agent's main thread. At `1594943` it failed 4 runs of 4. With the fix it passed 5 of 5 for each side. [Counts](../test-time.md#counts-under-load) has the original test's runs.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ reaped only when its last has. In between, `power_on` took the dying libvirtd fo
 
 **Fix.** `power_off` waits for every thread of every process that it killed.
 
-**Test.** `libvirtd_stays_down_after_a_power_cut` starves one of the daemon's threads. It failed 3 runs of 3 before the fix, and none of 3 after. [Counts](../test-time.md#counts-under-load) has the original test's runs.
+**Test.** `libvirtd_stays_down_after_a_power_cut` starves one of the daemon's threads. It failed 3 runs of 3 before the fix, and none of 8 after. [Counts](../test-time.md#counts-under-load) has the original test's runs.
 
 **Cost.** None.
