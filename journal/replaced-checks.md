@@ -184,7 +184,7 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `former_host_hides_a_loss` demanded `lost` within 20 s ([B28](bugs/B28-former-host-hides-a-loss.md)) | 0.3 leaves a dispute to an operator | it demands `conflict` and a concern, and `lost` with its event within 20 s of the settlement | not the same claim, as the loss now waits for a settlement; as strict for "never plainly running" |
 | `images: a_host_that_reboots_at_another_address…` had a power probe | on a slow machine the probe admitted the new boot before the test had seen the old one missed | no probe, so only the declaration can admit it | stricter |
 | `precopy: a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits` | it demanded [B48](bugs/B48-precopy-needs-a-controller.md): no handover after a restart until a controller repeats the order | the same scene and assertions after an order to wait, and a second test in which the move finishes with no order | as strict: the held case keeps every assertion |
-| The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held |
+| The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held. A third reader then found that a move which never finished still passed, so every committed move must now have finished or ended by then. The one record that was still kept holds. This check accepts a case that the old one refused, by design; its last change has had no review |
 | `test_starved_scenarios.py`, for the load that the scenarios lost when they were run apart | (it is new) | two scenarios run beside a neighbour that fills memory on every core | **mended:** the burst now lasts 10 s, as those did in which the two had failed, and must begin during the run. So it is as strict for those two. It is **not as strict** as the old order for the other scenarios, which met such load by chance and now never do, nor for stages that overlapped |
 | `store: members_wait_for_an_operator_when_a_log_is_damaged` | it demanded that one damaged log keep two sound members down, which is [B13](bugs/B13-damaged-disk-passes-for-sound.md) | one test demands that they go on with every write and that the disk is kept; another keeps the old demand where the damaged disk has writes that they lack | as strict: both also end by checking every confirmed write |
 | Tests that ran `ferry-store recover` while other members were stopped | it is now refused then ([B10](bugs/B10-higher-number-wipes-the-store.md)) | they pass `--others-are-gone`, and one also checks the refusal | as strict: those members really are stopped |

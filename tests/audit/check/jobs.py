@@ -135,7 +135,8 @@ def _emptied_between_samples(record, host, moment):
         return False
     for lines in record.moves.values():
         if lines[0]["source"] == host and lines[0]["time"] < moment:
-            if any(line["event"] == "finished" and line["time"] > moment + 0.5 for line in lines):
+            events = {line["event"] for line in lines if line["time"] <= moment + 0.5}
+            if "committed" in events and not events & {"finished", "ended"}:
                 return False
     return not any(p.host == host and p.created < moment < p.last for p in record.processes)
 
