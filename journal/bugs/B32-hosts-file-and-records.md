@@ -1,6 +1,6 @@
 # B32: records that the hosts file contradicted took commands, judged guests and were awaited
 
-**Fixed.**
+**Partly fixed.** If the hosts file gives a host to the wrong cell for a while, and the host gets a command there, mending the file erases its guests' records, and so their confirmed labels.
 
 **How it showed.** A host that was given to another cell stayed in its old one. That ghost took its cordon, and had its running guest called lost. If its old cell had a higher term, the new one refused it. And a host that was taken out of the file was awaited by every later leader, so a dead guest was never called lost.
 
@@ -13,3 +13,6 @@
 **Cost.** Moving a host costs its old cell an election. An operator's cordon does not follow the host past its next reboot. Until the host has reported to its new cell, its guests are listed nowhere. The store has a new key, `away/HOST`.
 
 **Review.** A second reader found that the first fix erased those records, so that a slip in the file lost a confirmed cordon and a guest's labels. `slip_in_hosts_file_erases_a_cordon` shows that, and its form `moved` shows a host that really goes and comes back. The first failed before the second fix, and each passed 5 runs of 5 after it.
+
+A third reader found that any record of the host in another cell counts as its having been heard there, though a cordon during the slip writes one too. The form `ordered` shows
+that in 5 runs of 5, and is expected to fail. It was found too late to fix and test. The rule should ask whether that cell has had a report from the host.

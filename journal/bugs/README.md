@@ -9,7 +9,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 
-## Partly fixed (8)
+## Partly fixed (9)
 | | |
 | --- | --- |
 | [B2](B02-resumed-source.md) | a guest that was resumed on its source ran on both hosts, and its move completed with wrong pages |
@@ -19,9 +19,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B28](B28-former-host-hides-a-loss.md) | a former host's stolen key had a dead guest shown as running |
 | [B29](B29-loss-dropped-after-a-restore.md) | after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost |
 | [B31](B31-silent-cell.md) | after the store was lost, a silent cell did not exist, and "all" left it out |
+| [B32](B32-hosts-file-and-records.md) | records that the hosts file contradicted took commands, judged guests and were awaited |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 
-## Fixed (93)
+## Fixed (92)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -48,7 +49,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B26](B26-strangers-use-up-places.md) | connections with no credentials locked operators out of the API, or kept a member out of the store |
 | [B27](B27-invented-cells.md) | one host's key could invent cells, which took the fleet's ceiling for good |
 | [B30](B30-evacuation-leaves-a-guest.md) | an evacuation completed while its host had a guest, or the only copy of its pages |
-| [B32](B32-hosts-file-and-records.md) | records that the hosts file contradicted took commands, judged guests and were awaited |
 | [B33](B33-refused-job-runs.md) | a job was refused with 409, and ran in one cell |
 | [B34](B34-patched-host-cordoned-again.md) | a patch that needed no reboot left a third of the hosts out of service |
 | [B35](B35-window-ignores-the-clock.md) | a roll patched outside its window after the clock was corrected |

@@ -1,7 +1,7 @@
 """For a moment the hosts file gives a host to the wrong cell. Its confirmed cordon is erased, and so are its guest's labels.
 
 With `moved` as an argument the host really serves in the other cell, where its guest is deleted, and then comes back.
-That guest must not come back with it.
+That guest must not come back with it. With `ordered`, the host is cordoned again during the slip.
 """
 
 from admitted_rig import *
@@ -29,6 +29,8 @@ def check():
     if is_moved:
         until(lambda: state_of(fleet, "vm") == "running", "cell1 to hear the guest", 60)
         assert fleet.ferry("vm delete vm --yes").returncode == 0
+    if "ordered" in sys.argv:
+        fleet.post("hosts/r0h0/cordon", reason="bad memory")
     give_to("cell0")
     until(lambda: all_hosts_heard(fleet), "the hosts", 60)
     if (host := fleet.get("hosts/r0h0")).get("reason") != "bad memory":
