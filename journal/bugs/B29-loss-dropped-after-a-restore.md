@@ -17,3 +17,6 @@ Each guest's record names the store whose leader last had word of it. If only a 
 **Cost.** After a restore, a guest that died and left no trace is only presumed lost. An old disk can bring back, as lost, a guest that really died and whose deletion the store has forgotten. After a restore or the upgrade, every guest's record is written once more. `Outcome` has a new field, and the record of a guest has two.
 
 **Review.** A second reader found three small things, by reading, and they are left. The same cautious verdict and reason are given after the upgrade from 0.2, or a recovery from a survivor, to a guest that is missing with no trace before any leader has seen it. The move of a guest that is so presumed lost is dropped with no event, and so gets no after-move command. And the audit accepts `presumed_lost` for a guest that died with no trace after the backup.
+
+**A failure in the suite.** `loss_is_dropped_after_a_restore` once could not set its scene, and waited in vain for the destination's outcome. Since [the fix of B8](B08-second-machine-destroys-a-split-guest.md),
+a rebooted source no longer tells its destination that the image is gone, and the script had relied on that. It was ported, and has passed since. Nobody else has checked that port for strictness.
