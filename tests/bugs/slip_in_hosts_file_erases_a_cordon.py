@@ -2,6 +2,7 @@
 
 With `moved` as an argument the host really serves in the other cell, where its guest is deleted, and then comes back.
 That guest must not come back with it. With `ordered`, the host is cordoned again during the slip.
+With `again`, it has really served in the other cell before, and so has a record there.
 """
 
 from admitted_rig import *
@@ -12,12 +13,10 @@ def check():
     fleet = Fleet(racks_per_cell=1)
     fleet.start()
     fleet.boot("vm", "r0h0")
-    fleet.post("vms/vm/labels", set=["tier=db"])
-    fleet.post("hosts/r0h0/cordon", reason="bad memory")
     right, is_moved = credentials.HOSTS_FILE.read_text(), "moved" in sys.argv
     cells = lambda: [host["cell"] for host in fleet.get("hosts")["items"] if host["id"] == "r0h0"]
 
-    def give_to(cell):
+    def give_to(cell, is_moved=is_moved):
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))
         reload_controllers(fleet)
         if is_moved:
@@ -25,6 +24,12 @@ def check():
             fleet.hosts["r0h0"].restart()
         until(lambda: cells() == [cell], f"r0h0 to be in {cell} alone", 60)
 
+    if "again" in sys.argv:
+        for cell in ("cell1", "cell0"):
+            give_to(cell, is_moved=True)
+            until(lambda: all_hosts_heard(fleet) and state_of(fleet, "vm") == "running", f"{cell} to hear it", 60)
+    fleet.post("vms/vm/labels", set=["tier=db"])
+    fleet.post("hosts/r0h0/cordon", reason="bad memory")
     give_to("cell1")
     if is_moved:
         until(lambda: state_of(fleet, "vm") == "running", "cell1 to hear the guest", 60)

@@ -30,8 +30,7 @@ void tell_job(Records& all, const records::Host& host, Changes& changes) {
   changes.push_back({found->first, found->second.SerializeAsString()});
 }
 
-// The keys of those hosts' guests, and of their moves in flight. The moves come first, as each
-// would bring its guest back.
+// The keys of those hosts' guests, and of their moves in flight.
 std::vector<std::string> guests_of(const std::set<std::string>& hosts, const Records& all) {
   std::vector<std::string> keys;
   for (const auto& [key, record] : all) {
@@ -48,15 +47,56 @@ std::vector<std::string> guests_of(const std::set<std::string>& hosts, const Rec
   return keys;
 }
 
-Result<bool> is_known_in_any(store::Client& store, const std::set<CellId>& cells,
-                             const std::string& host) {
-  for (const CellId& cell : cells) {
-    const std::string key = store::keys::records(cell) + "host/" + host;
-    const auto found = store.commit(store::Transaction().read({key}));
-    if (!found) return fail(found.error());
-    if (!found->entries.empty()) return true;
+// An empty record, if that cell has none.
+Result<records::Record> read_from(store::Client& store, const CellId& cell,
+                                  const std::string& key) {
+  const auto found = store.commit(store::Transaction().read({store::keys::records(cell) + key}));
+  if (!found) return fail(found.error());
+  records::Record record;
+  if (!found->entries.empty() && !record.ParseFromString(found->entries[0].value)) record.Clear();
+  return record;
+}
+
+// Whether that cell has deleted the guest, or moved it on. Its records may date from an earlier
+// stay of the host, but those can show neither.
+Result<bool> has_left(store::Client& store, const CellId& cell, const records::Vm& guest) {
+  const auto theirs = read_from(store, cell, "vm/" + guest.spec().vm());
+  if (!theirs) return fail(theirs.error());
+  if (theirs->has_vm()) {
+    return theirs->vm().generation() > guest.generation() && theirs->vm().host() != guest.host();
   }
-  return false;
+  const auto deletion = read_from(store, cell, "deletion/" + guest.spec().vm());
+  if (!deletion) return fail(deletion.error());
+  return deletion->has_deletion();
+}
+
+// Brings the records of a returning host's guests into line with what that cell has done to them.
+Result<> catch_up_with(store::Client& store, const CellId& cell, const std::string& host,
+                       Records& all, Changes& changes) {
+  const auto theirs = read_from(store, cell, "host/" + host);
+  if (!theirs) return fail(theirs.error());
+  if (theirs->host().incarnation() == 0) return {};  // a command writes a record too
+  for (auto& [key, record] : all) {
+    if (!record.has_vm() || record.vm().host() != host) continue;
+    const Result<bool> is_gone = has_left(store, cell, record.vm());
+    if (!is_gone) return fail(is_gone.error());
+    if (!*is_gone) {
+      // Old deletions are forgotten, so like a backup's record it can't prove a loss.
+      record.mutable_vm()->clear_store();
+      changes.push_back({key, record.SerializeAsString()});
+      continue;
+    }
+    // Its moves go first, as each would bring it back.
+    for (const auto& [move_key, move] : all) {
+      if (move.migration().spec().vm().vm() == record.vm().spec().vm() &&
+          move.migration().view().state() < api::Migration::completed) {
+        changes.push_back({move_key});
+      }
+    }
+    changes.push_back({key});
+    record.Clear();
+  }
+  return {};
 }
 
 }  // namespace
@@ -88,16 +128,15 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     log_warning("host_left_cell", {{"host", host}, {"cell", cell}});
     changes.push_back({kAway + host, listed.homes.at(host).value});
   }
-  std::set<std::string> outdated;
   for (const auto& [host, home] : were_away) {
     std::set<CellId> others{home};
     for (const auto& [other, hosts] : listed.cells) others.insert(other);
     others.erase(cell);
-    const Result<bool> has_served = is_known_in_any(store, others, host);
-    if (!has_served) return fail(has_served.error());
-    if (*has_served) outdated.insert(host);
+    for (const CellId& other : others) {
+      const Result<> caught_up = catch_up_with(store, other, host, all, changes);
+      if (!caught_up) return fail(caught_up.error());
+    }
   }
-  for (const std::string& key : guests_of(outdated, all)) changes.push_back({key});
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
 
   if (!changes.empty()) {

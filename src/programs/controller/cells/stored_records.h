@@ -18,7 +18,7 @@ struct SoundRecords {
 //
 // A host that the hosts file gives to another cell is left out, with its guests: this cell would
 // never hear of them again, and so would call them lost. The file may be wrong, so they stay in the
-// store. If the host comes back, its guests' records are erased only if another cell has heard it.
+// store. If the host comes back, only a guest that another cell has deleted or moved is forgotten.
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
                                         const CellId& cell, const HostsFile& listed);
 
