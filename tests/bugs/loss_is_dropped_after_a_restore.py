@@ -5,12 +5,16 @@ pages. The leader acknowledges that and drops it: no guest, no migration, no eve
 `at_rest`: a guest at rest dies while the store is emptied. operators-and-firmware.md admits this form, and
 tests/sim/README.md excuses both as something "that no system could do better".
 `both_halves`: the guest's process on the destination dies too, so an outcome is its only trace.
+`told`: the source loses the image in the same boot, so it tells the destination, whose outcome alone has the missing pages.
+The new leader hears the destination first, or with `source_first` the source.
 `control`: the backup is taken after the guest's creation; with `at_rest`, the store keeps its disk.
 
 Breaks promise 5, and runbook.md ("A backup keeps jobs and the audit trail. Hosts and guests need none").
 Cause: observer_moves.cc:125 calls an outcome for an unknown guest outdated if the store knows its *host*.
 observer_claims.cc:332 drops the death of an unknown guest. orders.cc:99 then acknowledges both.
 """
+
+import shutil
 
 from admitted_rig import *
 
@@ -51,7 +55,25 @@ def check_split():
         # Before 0.3 the rebooted source told the destination. Now only a leader does.
         say(f"the destination says: {[one['result'] for one in within(3, outcomes) or []]}")
 
-    restore(fleet, lose_the_source)
+    def lose_the_image():
+        time.sleep(4)
+        source = fleet.hosts["r0h0"]
+        start = source.crash()
+        source.kill_guest("vm")
+        until(lambda: not source.guests(), "the source's process to end")
+        for folder in source.images():
+            shutil.rmtree(folder)
+        start()
+        outcomes = until(lambda: fleet.hosts["r1h0"].ask()["outcomes"], "the outcome", 60)
+        assert outcomes[0]["result"] == "LOST", outcomes
+        cuts.append(fleet.fault("cut", late))
+
+    cuts, early, late = [], *sorted(["r0h0", "r1h0"], reverse="source_first" not in sys.argv)
+    restore(fleet, lose_the_image if "told" in sys.argv else lose_the_source)
+    for cut in cuts:
+        until(lambda: not fleet.hosts[early].ask()["outcomes"], f"the leader to hear {early}", 60)
+        say(f"before {late} is heard, the guest is {state_of(fleet, 'vm')}")
+        cut.end()
     if fault := judge(fleet, "r1h0"):
         return fault
     moves = lambda: fleet.get("migrations?state=lost")["items"]
