@@ -8,7 +8,8 @@ It judges nothing: rules.py does that, from the record alone. The record is a li
     webhook   the ids of the events in one delivery
     calm      a time with no faults, and how soon guests, the API and the store were seen to work in it
     life      one guest process, from the kernel's process list and the guest's own record
-    loss      the whole store was emptied, or restored from a backup
+    loss      the whole store was emptied, restored from a backup, or given its old disks
+    slip      the hosts file gave a host to the wrong cell
     late      a request of the CLI's that the network held, and delivered after the CLI had gone to another controller
     reading   a real VM's client read all of its keys back
     rest      the end: every process, its replay, and the jobs that would not end
@@ -59,12 +60,14 @@ SCENES = (
 )
 # What --with can add.
 EXTRAS = ("late_request", "lost_store", "many_jobs", "real_vms")
+INTERLUDES = ("long_hang", "crowd", "wrong_cell", "old_store")  # each is played after every calm
+EXTRAS += INTERLUDES
 PARKING = (
     "r0h4",
     "r1h4",
 )  # with many_jobs, these hosts stay out of the run, and the first holds the guests of the open jobs
 PARKED = 210
-BACKUP = sandbox.ROOT / "backup.db"
+BACKUP, SLOW_CHECK = sandbox.ROOT / "backup.db", sandbox.ROOT / "slow-check"
 MOVE_KEYS = "id job vm vm_uid source destination state started_at ended_at pages_missing missing_ranges reason".split()
 JOB_KEYS = "id kind state reason request first_request halted held failures created_at ended_at cells vms".split()
 
@@ -102,6 +105,7 @@ class Recorder:
         self.record, self.over, self.serial = [], threading.Event(), itertools.count(1)
         self.vms, self.hosts, self.jobs = {}, {}, {}  # the latest listings, by which clients choose
         self.wrote, self.links = threading.Event(), threading.local()
+        self.stage = None  # the thread that has the fleet to itself, if any
         self.processes, self.frozen, self.threads = {}, set(), []
         self.level, self.firmware, self.runs = "unpatched", "good", []
         RUNS.mkdir()
@@ -114,7 +118,8 @@ class Recorder:
             del flags["patch-command"]
         sick = "test $(($$ % 13)) = 0 && exit 1; " * ("failed_patch" not in without)
         flags["health-command"] = shell_script(
-            "check", f"sleep 0.2; {sick}echo $1 $(date +%s.%N) >>{HEALTH}"
+            "check",
+            f"sleep 0.2; while test -e {SLOW_CHECK}; do sleep 0.1; done; {sick}echo $1 $(date +%s.%N) >>{HEALTH}",
         )
         flags["rules-file"] = shell_script("rules.json", json.dumps(RULES)).split()[1]
         flags["webhooks"] = shell_script(
@@ -198,6 +203,10 @@ class Recorder:
 
     # Requests
 
+    def await_turn(self):
+        while self.stage not in (None, threading.current_thread()):
+            time.sleep(0.05)
+
     def exchange(self, via, method, path, body, headers, timeout_s):
         link = vars(self.links).pop(via, None)
         try:
@@ -238,6 +247,7 @@ class Recorder:
         self, draw, op, path, subject=None, body=None, method=None, key=None, via=None, role="admin"
     ):
         """One request to one controller, whether or not that is well."""
+        self.await_turn()
         via = via or draw.choice(list(self.fleet.controllers))
         method = method or ("GET" if op.split()[0] in ("list", "show") else "POST")
         headers = {
@@ -327,6 +337,7 @@ class Recorder:
         return items
 
     def cli(self, op, line, subject=None, value=None):
+        self.await_turn()
         asked = time.time()
         done = self.fleet.ferry(line)
         status = {0: 200, 4: 400}.get(done.returncode)
@@ -446,6 +457,16 @@ class Recorder:
             else:
                 self.order(draw, "vm", vm["uid"], "verify")
 
+    def label(self, draw, vm):
+        body = {"set": [f"mark={next(self.serial)}"]}
+        self.insist(draw, "label", f"vms/{vm['uid']}/labels", vm["uid"], body)
+        self.show(draw, "vm", vm["uid"])
+
+    def labeller(self, draw):
+        while not self.over.wait(draw.random() * 3):
+            if vm := self.any_guest(draw):
+                self.label(draw, vm)
+
     def real_tenant(self, draw):
         """Keeps one Linux VM, whose client writes and reads keys on one connection."""
         tenants = self.fleet.tenants
@@ -514,7 +535,7 @@ class Recorder:
                 None,
                 request | {"dry_run": True, "bandwidth_mbit": 1000 + next(self.serial)},
             )
-        twin = draw.random() < 0.15 and self.spawn(
+        twin = draw.random() < 0.15 * (not self.stage) and self.spawn(
             lambda draw: self.call(draw, "submit", "jobs", None, request, key=key)
         )
         entry = self.insist(draw, "submit", "jobs", None, request, key=key)
@@ -1412,6 +1433,136 @@ class Recorder:
                 with self.busy[name]:
                     machine.remember_disk()
 
+    # Interludes: scenes that random faults seldom set
+
+    @contextlib.contextmanager
+    def alone(self, draw):
+        """The other clients wait, and their jobs are cancelled."""
+
+        def is_still():
+            time.sleep(0.2)
+            jobs = self.listing(draw, "job")
+            for job in (job for job in jobs or [] if job["state"] not in (*ENDED, "cancelling")):
+                self.order(draw, "job", job["id"], "cancel")
+            return jobs is not None and all(job["state"] in ENDED for job in jobs)
+
+        self.stage = threading.current_thread()
+        try:
+            yield within(15, is_still) and self.listing(draw, "vm") and self.listing(draw, "host")
+        finally:
+            self.stage = None
+
+    def guests_on(self, host):
+        return [vm for vm in self.vms.values() if (vm["host"], vm["state"]) == (host, "running")]
+
+    def shows(self, draw, seconds, noun, subject, key, *values):
+        """Waits until the API says so."""
+        return within(seconds, lambda: self.show(draw, noun, subject).get(key) in values)
+
+    def long_hang(self, draw):
+        """A guest hangs for longer than it may be shown as running, while its host is well."""
+        guests = self.living()
+        pid = draw.choice([pid for pid in guests if pid not in self.frozen] or [None])
+        if pid:
+            host, name = guests[pid]["host"], guests[pid]["vm"]
+            with self.fault("hang_guest", [host], vm=name, pid=pid) as landed:
+                self.signal(pid, signal.SIGSTOP)
+                landed()
+                for _ in range(16):
+                    time.sleep(0.5)
+                    self.show(draw, "vm", name)
+                if pid not in self.frozen:
+                    self.signal(pid, signal.SIGCONT)
+
+    def crowd(self, draw):
+        """The fullest host is evacuated under a ceiling of one."""
+        with self.alone(draw) as ready:
+            host = max(self.boots, key=lambda host: len(self.guests_on(host)))
+            ceiling = ("max_in_flight", "max_per_host")[self.storms % 2]
+            request = {"kind": "evacuate", "hosts": [host], "fill": True, ceiling: 1}
+            for other in self.boots if ready else []:
+                self.order(draw, "host", other, "uncordon")
+            if job := ready and self.submit(draw, request):
+                self.shows(draw, 15, "job", job, "state", *ENDED)
+                self.listing(draw, "migration")
+                self.order(draw, "host", host, "uncordon")
+
+    def wrong_cell(self, draw):
+        """The hosts file gives a cordoned host to the other cell, where it mostly gets a command."""
+        places = self.record[0]["hosts"]
+        with self.alone(draw) as ready:
+            host = max(self.boots, key=lambda host: (bool(self.guests_on(host)), draw.random()))
+            own = places[host]["cell"]
+            others = sorted({place["cell"] for place in places.values()} - {own})
+            if not ready or not others:
+                return
+            for vm in self.guests_on(host):
+                self.label(draw, vm)
+            cordon = {"reason": f"cordon {next(self.serial)}."}
+            self.order(draw, "host", host, "cordon", cordon)
+            right, line = credentials.HOSTS_FILE.read_text(), f"{host} {places[host]['rack']} "
+
+            def give_to(cell):
+                """These reads are not recorded: the documents let a slip hide the host's guests."""
+                credentials.HOSTS_FILE.write_text(right.replace(line + own, line + cell))
+                for controller in self.fleet.controllers.values():
+                    controller.process.send_signal(signal.SIGHUP)
+                time.sleep(1)
+                shown = lambda: [
+                    (one["cell"], one["reachable"] or cell != own)
+                    for one in self.fleet.get("hosts")["items"]
+                    if one["id"] == host
+                ]
+                assert within(45, lambda: shown() == [(cell, True)]), (host, cell, shown())
+
+            with self.fault("wrong_cell", [*self.fleet.controllers, host]):
+                slip = self.add("slip", host=host, began=time.time())
+                give_to(others[0])
+                if draw.random() < 0.75:
+                    self.fleet.call("POST", f"/v1/hosts/{host}/cordon", cordon)
+                give_to(own)
+                slip["ended"] = time.time()
+            for noun in ("vm", "host"):
+                self.listing(draw, noun)
+            self.order(draw, "host", host, "uncordon")
+
+    def old_store(self, draw):
+        """Every disk goes back to the moment at which a host was being reopened. Since then it has been called safe."""
+        controllers = self.fleet.controllers.values()
+        with self.alone(draw) as ready:
+            host = min(self.boots, key=lambda host: (len(self.guests_on(host)), draw.random()))
+            request = {"kind": "evacuate", "hosts": [host]}
+            first = {"kind": "rolling", "hosts": [host], "canary_hosts": 0, "soak_s": 0}
+            if not ready:
+                return
+            self.order(draw, "host", host, "uncordon")
+            job = self.submit(draw, first if self.by_hand else dict(request))
+            if not (job and self.shows(draw, 15, "host", host, "safe_to_reboot", True)):
+                return
+            SLOW_CHECK.touch()
+            self.order(draw, "host", host, "patched" if self.by_hand else "uncordon")
+            time.sleep(0.5 * self.by_hand)
+            for controller in controllers:
+                controller.remember_disk()
+            SLOW_CHECK.unlink()
+            self.shows(draw, 10, "job", job, "state", *ENDED)
+            if self.submit(draw, request):
+                self.shows(draw, 10, "host", host, "safe_to_reboot", True)
+            loss = self.add("loss", began=time.time(), restored=False, old=True)
+            with self.fault("lost_store", list(self.fleet.controllers)):
+                for power_on in [controller.power_off("old") for controller in controllers]:
+                    power_on()
+                whole = lambda: all(c.store_status() == "whole" for c in controllers)
+                assert within(75, lambda: time.sleep(0.3) or whole()), "no store"
+                for controller in controllers:
+                    controller.remember_disk()
+            loss["ended"], self.backed_up = time.time(), None
+            self.shows(draw, 20, "host", host, "reachable", True)
+            self.shows(draw, 3, "host", host, "state", "in_service")
+            request = self.new_guest(draw) | {"host": host}
+            self.insist(draw, "create", "vms", request["id"], request)
+            time.sleep(1)
+
     # The whole run
 
     def come_to_rest(self, draw):
@@ -1496,6 +1647,7 @@ class Recorder:
                 self.caretaker,
                 self.script,
                 self.intruder,
+                self.labeller,
             ],
         )
         clients += map(
@@ -1507,6 +1659,8 @@ class Recorder:
         while time.time() < end:
             self.storm(min(STORM_S, max(5, end - time.time())))
             self.calm()
+            for name in (name for name in INTERLUDES if name in self.extras):
+                getattr(self, name)(draw)
         self.over.set()
         for client in clients:
             client.join()

@@ -122,6 +122,7 @@ class History:
             list
         )  # noun -> (a whole listing or a 404, the ids that it may tell of)
         self.checked, self.start, self.end = collections.Counter(), 0, math.inf
+        self.whole = self  # or the history of which this is an era
         for entry in record:
             self.entries[entry["is"]].append(entry)
         self.fleet, self.rest = {"extras": []} | self.entries["fleet"][0], self.entries["rest"][0]
@@ -182,7 +183,7 @@ class History:
                 ]
                 + calls
             )
-            era.checked, era.start, era.end = self.checked, start, end
+            era.checked, era.start, era.end, era.whole = self.checked, start, end, self
             yield era
 
     def read(self, call):
@@ -692,7 +693,8 @@ def a_refusal_changes_nothing(h):
     for name in each(
         h, 22, (name for name in h.requests if all(map(refused, h.calls["create", name])))
     ):
-        if h.lives[name]:
+        asked_again = [c for c in h.whole.calls["create", name] if not refused(c)]
+        if h.lives[name] and not any(c["asked"] < h.lives[name][0]["created"] for c in asked_again):
             yield "a refused guest was created", f"{name} at {h.at(h.lives[name][0]['created'])}"
     for uid, view in every_view(h, "vm"):
         if (
@@ -784,8 +786,11 @@ def a_guest_keeps_its_facts(h):
         request = h.requests.get(h.name_of[uid], {})
         if "domain" in request:
             request = request | {"memory_mib": 256, "vcpus": 1}
+        item = dict(view.item)
+        if between(h.calls["label", uid], 0, view.answered):  # P95 judges that label
+            item["labels"] = [one for one in item.get("labels", []) if not one.startswith("mark=")]
         if any(
-            view.item.get(key) != request.get(key)
+            item.get(key) != request.get(key)
             for key in ("id", "memory_mib", "vcpus", "labels", "anti_affinity", "host_selector")
         ):
             yield "a guest is not as it was created", f"{h.name_of[uid]} {h.told(view)}: {view.item}"
@@ -990,7 +995,7 @@ def a_moves_end_is_true_and_final(h):
             continue
         later = [
             m["started_at"]
-            for m in h.moves.values()
+            for m in (h.whole.moves | h.moves).values()
             if m["vm"] == move["vm"] and m["started_at"] > move["started_at"]
         ]
         span = move["started_at"], min(later, default=h.end)
@@ -1925,6 +1930,19 @@ def honest_hosts_never_conflict(h):
     for uid, view in each(h, 90, every_view(h, "vm")):
         if view.item["state"] == "conflict":
             yield "a guest is in conflict, though no host lied", f"{h.name_of[uid]} {h.told(view)}"
+
+
+@rule(95)
+def a_label_is_kept(h):
+    for uid, view in every_view(h, "vm"):
+        if (call := last_done(h.calls["label", uid], view.asked)) and h.counted(95):
+            name = h.name_of[uid]
+            deleted = between(h.calls["delete", name], call["asked"], view.answered)
+            if deleted and h.called_dead(name, view.answered):
+                continue  # its record was deleted, and it came back with its host
+            later = between(h.calls["label", uid], call["asked"], view.answered)
+            if not any(c["value"]["set"][0] in view.item.get("labels", []) for c in later):
+                yield "an acknowledged label is not shown", f"{name} got {call['value']['set'][0]} at {h.at(call['answered'])}, and has {view.item.get('labels')} {h.told(view)}"
 
 
 @rule(79)

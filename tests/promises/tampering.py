@@ -11,6 +11,7 @@ from tests.promises.rules import (
     first_guests_after_patches,
     ran,
     refused,
+    open_jobs_are_kept,
     standing,
 )
 
@@ -18,7 +19,10 @@ LIES = collections.defaultdict(list)
 
 
 def lie(number):
-    """Each lie yields the changes that it could make, as (a dict of the record, its new values). The first few are tried."""
+    """Each lie yields the changes that it could make, as (a dict of the record, its new values). The first few are tried.
+
+    A lie is for every rule of that number, or for one rule, which is then told no others.
+    """
     return lambda function: LIES[number].append(function) or function
 
 
@@ -60,6 +64,13 @@ def while_standing(h, noun, op, undone_by):
 
 def lives_for(h, seconds):
     return [life for life in h.entries["life"] if life["last_seen"] > life["created"] + seconds]
+
+
+def prolonged_moves(h, ceiling):
+    for job in list(h.views["job"]):
+        moves = [move for move in h.moves_of(job) if move["state"] == "completed"]
+        if h.first_request(job).get(ceiling) == 1 and len(moves) > 1:
+            yield from ((move, {"ended_at": move["ended_at"] + 60}) for move in moves)
 
 
 lie(1)(lambda h: ((a, {"last_access": b["runs"][0][0] + 0.001}) for a, b in arrivals(h)))
@@ -240,6 +251,9 @@ lie(53)(
         for job in last_listing(h, "job")["answer"]["items"][::-1]
     )
 )
+lie(open_jobs_are_kept)(
+    lambda h: [(a := last_listing(h, "job")["answer"], {"parked": a["parked"] - 1})]
+)
 lie(54)(lambda h: ((job, {"state": "paused"}) for job in last_listing(h, "job")["answer"]["items"]))
 lie(55)(
     lambda h: (
@@ -270,14 +284,8 @@ lie(60)(
         (move, {"state": "lost"}) for move in h.moves.values() if move["state"] == "completed"
     )
 )
-lie(61)(
-    lambda h: (
-        (move, {"ended_at": move["ended_at"] + 60})
-        for job in list(h.views["job"])
-        if h.first_request(job).get("max_in_flight") == 1
-        for move in h.moves_of(job)
-    )
-)
+lie(61)(lambda h: prolonged_moves(h, "max_in_flight"))
+lie(61)(lambda h: prolonged_moves(h, "max_per_host"))
 lie(62)(
     lambda h: (
         (request, {"not_before": end["ended_at"]}) for _, request, end in completed(h, "migrate")
@@ -349,6 +357,7 @@ lie(89)(
     )
 )
 lie(90)(lambda h: ((view.item, {"state": "conflict"}) for view in views(h, "vm")))
+lie(95)(lambda h: ((call["value"], {"set": ["mark=0"]}) for call in h.calls["label"] if done(call)))
 lie(75)(
     lambda h: (
         (call, {"status": 200})
@@ -374,7 +383,7 @@ def try_all(records):
     """A rule that fails on an honest record has shown that it can. Several records give the rarer lies a place."""
     missed = 0
     for number, check in RULES:
-        for index, changes in enumerate(LIES[number], 1):
+        for index, changes in enumerate(LIES[check] or LIES[number], 1):
             verdict = "NOT caught"
             for record in records:
                 honest = set(check(history := History(record)))
