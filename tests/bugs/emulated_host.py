@@ -27,6 +27,8 @@ _INIT = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
 mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev; mount -t tmpfs run /run
 mount -t tmpfs -o huge=always,size=0 huge /huge; ip link set lo up
+echo 1 >/sys/devices/system/cpu/cpu1/online # not before the devices are mapped: see tests/lab/linux/init.sh
+[ "$(nproc)" = 2 ] || poweroff -f
 %s INSIDE=1 /usr/bin/python3 -S -u /scripts/%s
 poweroff -f
 """
@@ -252,7 +254,7 @@ def main(check, like_a_server=False, programs=()):
             "-initrd",
             f"{scratch}/initrd",
             "-append",
-            "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check",
+            "console=ttyS0 loglevel=1 panic=-1 mitigations=off no_timer_check maxcpus=1",
         ]
         code = 2
         for line in subprocess.Popen(

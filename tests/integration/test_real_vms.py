@@ -1,6 +1,7 @@
 """Linux under libvirt moves with its memory, its disk, its connections and its clock."""
 
 import os
+import re
 import time
 
 import pytest
@@ -19,6 +20,17 @@ from tests.integration.rigs.real_vms import (
 )
 
 A, B = "r0h0", "r0h1"
+
+
+@with_linux
+def test_the_labs_linux_maps_its_devices_before_its_second_processor_runs():
+    """Otherwise it hangs now and then as it boots: journal/bugs/suite-linux-never-boots.md."""
+    bed = LinuxAgents()
+    vm = bed.boot_linux(disk=bed.make_disk(), kernel_arguments="loglevel=7")
+    alone, started, together = vm.console().partition("Booting Node 0 Processor 1")
+    assert started and "virtio_blk" in alone
+    assert not re.search(r"\bpci|virtio", together)
+    assert "ferry-lab: processors: 2" in together
 
 
 @pytest.mark.parametrize("huge_pages", [True, False], ids=["dense", "sparse"])

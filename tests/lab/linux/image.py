@@ -70,7 +70,8 @@ def build():
 def domain(folder, name, mib, vcpus, address=None, loads=(), kernel_arguments="", **hardware):
     """libvirt's XML for the guest. `address` is IP/PREFIX; `hardware` is for domain_xml()."""
     # Linux panics if its timer is late as it boots, unless it knows that it is a VM, as under KVM.
-    words = ["console=ttyS0", "loglevel=5", "no_timer_check", kernel_arguments]
+    # It boots on one processor, and init.sh starts the others.
+    words = ["console=ttyS0", "loglevel=5", "no_timer_check", "maxcpus=1", kernel_arguments]
     words += [f"address={address}"] if address else []
     words += [f"loads={','.join(loads)}"] if loads else []
     boot = f"<kernel>{folder}/vmlinuz</kernel><initrd>{folder}/initrd</initrd>"

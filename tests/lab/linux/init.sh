@@ -9,6 +9,13 @@ mount -t sysfs sysfs /sys
 mount -t devtmpfs devtmpfs /dev
 for module in /modules/*; do insmod "$module"; done
 
+# Only now may the other processors run. While one of them maps a PCI device, QEMU 7.2's emulator can
+# lose another's write to its interrupt controller, and that one's timer then never fires again.
+for online in /sys/devices/system/cpu/cpu[1-9]*/online; do
+  [ ! -e "$online" ] || echo 1 >"$online" || echo "ferry-lab: WRONG: a processor did not start"
+done
+echo "ferry-lab: processors: $(nproc)"
+
 ip link set lo up
 if [ -n "$address" ]; then
   ip address add "$address" dev eth0
