@@ -220,3 +220,28 @@ def test_every_check_is_shown_to_bite():
 @pytest.mark.parametrize("name, tamper", TAMPERINGS)
 def test_a_tampered_record_is_caught(audited, name, tamper):
     assert audited.catches(name, tamper)
+
+
+@pytest.mark.parametrize(
+    "move, believed",
+    [
+        ({"offered": 8, "committed": 9, "finished": 10.4}, True),
+        ({"offered": 8, "committed": 9, "ended": 9.5}, True),
+        ({"offered": 8, "ended": 11}, True),
+        ({"offered": 8, "committed": 9}, False),
+        ({"offered": 8, "started": 9}, False),
+        ({"offered": 8, "committed": 9, "finished": 11}, False),
+        ({"offered": 8, "committed": 9, "ended": 9.5, "finished": 11}, False),
+        ({"offered": 8, "committed": 10.6, "finished": 11}, False),
+        ({"offered": 10.1, "committed": 10.6, "finished": 11}, False),
+    ],
+)
+def test_a_late_sample_is_believed_only_if_every_move_was_over(move, believed):
+    """The job is called completed at 10, and the host is next seen, and empty, at 12."""
+    lines = [{"vm": "vm", "source": "h", "event": event, "time": at} for event, at in move.items()]
+    record = SimpleNamespace(
+        samples=[SimpleNamespace(began=12, time=12, hosts={"h": []})],
+        processes=[SimpleNamespace(vm="vm", host="h", created=1, last=9)],
+        moves={"move": lines},
+    )
+    assert jobs._emptied_between_samples(record, "h", 10) == believed

@@ -127,16 +127,25 @@ def _was_empty(record, host, moment):
     return not last.hosts[host] and not record.born_on(host, last.began, moment)
 
 
+def _was_over(move, deadline, horizon):
+    """Whether a move that was committed by the horizon had its last page by the deadline."""
+    so_far = {line["event"] for line in move if line["time"] <= horizon}
+    in_time = {line["event"] for line in move if line["time"] <= deadline}
+    if not so_far & {"committed", "started", "finished"}:
+        return True
+    return "finished" in in_time or ("ended" in in_time and "finished" not in so_far)
+
+
 def _emptied_between_samples(record, host, moment):
     """If no sample was taken in the half second after that moment, the next one is believed,
     unless a guest still ran there by its own record, or still needed pages from there."""
     later = next((sample for sample in record.samples if sample.began >= moment), None)
     if not later or later.began < moment + 0.5 or later.hosts[host]:
         return False
+    held = {p.vm for p in record.processes if p.host == host and p.created < moment}
     for lines in record.moves.values():
-        if lines[0]["source"] == host and lines[0]["time"] < moment:
-            events = {line["event"] for line in lines if line["time"] <= moment + 0.5}
-            if "committed" in events and not events & {"finished", "ended"}:
+        if lines[0]["source"] == host and lines[0]["vm"] in held:
+            if not _was_over(lines, moment + 0.5, later.time):
                 return False
     return not any(p.host == host and p.created < moment < p.last for p in record.processes)
 
