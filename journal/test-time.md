@@ -115,7 +115,7 @@ A whole run at `cd5ff09e` passed every stage but the scenarios, of which five of
 | in `stale-streams`, a pre-copy crawled at 13 Mbit/s | Ferry. It had to wait for its turn just after it resumed, and the pacer took that wait for the link's speed. A wait is now left out, and no move waits within 10 s of a resume |
 | in `storm-giants` and `storm-thin-resets`, pre-copies crawled for about 16 s | probably the machine. All their hosts slowed at once while their agents were idle, and the lab's own sampler stood still too |
 | in `old-store-new-boot`, the lab could not start a new store | the lab: the old store had just recovered by itself |
-| in `linux-every-phase`, one Linux guest never booted | unknown, since its console was not kept. We guess at the kernel's check of its timer, and turned that off |
+| in `linux-every-phase`, one Linux guest never booted | its console was not kept, but [a bug in QEMU's emulator](bugs/suite-linux-never-boots.md) later did the same |
 
 **Wrong guesses.** That the pacer collapses under jitter: in its model, 40 ms of it left 94% of the link in use. That busy cores are enough: twelve busy loops for each core slowed no move.
 Letting a slow flow keep two segments in the queue, in place of one, failed the unit test of a calm crowd.
