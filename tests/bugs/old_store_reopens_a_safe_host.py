@@ -2,7 +2,7 @@
 
 The uncordon is given while the host is down, so its record names the boot before. The host returns, is opened, and is then
 emptied and called safe. Every disk of the store goes back to the earlier moment, and the next leader obeys the record.
-With `control` the store keeps its disk.
+With `control` the store keeps its disk. With `rebooted`, the safe host reboots before the store goes back.
 """
 
 from promise_scenes import *
@@ -25,7 +25,10 @@ def check():
     )
     fleet.post("jobs", kind="evacuate", hosts=["r0h0"])
     until(lambda: host().get("safe_to_reboot"), "the host to be safe", 60)
-    fleet.fault("power_off", "c0", disk="kept" if CONTROL else "old").end()
+    store = fleet.fault("power_off", "c0", disk="kept" if CONTROL else "old")
+    if "rebooted" in sys.argv:
+        fleet.fault("power_off", "r0h0").end()
+    store.end()
     until(lambda: fleet.leader() and all_hosts_heard(fleet), "the hosts", 60)
     if within(8, lambda: host().get("state") == "in_service"):
         return (

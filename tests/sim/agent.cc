@@ -34,6 +34,8 @@ host::State Agent::open_state() {
   if (world_.mix.bad_firmware) description.add_labels("hardware=" + machine_.hardware());
   description.set_patch_level(machine_.patch_level);
   description.set_stays_closed(machine_.closed);
+  description.set_closed_by_term(machine_.closed_by.first);
+  description.set_closed_by_sequence(machine_.closed_by.second);
   const bool rebooted = machine_.state.incarnation() == 0;
   return *host::State::open(*this, description,
                             rebooted ? std::nullopt : std::optional(machine_.state));
@@ -112,8 +114,11 @@ bool Agent::save_state(const wire::Report& state) {
   return machine_.write([&] { machine_.state = state; });
 }
 
-void Agent::save_closed(bool closed) {
-  machine_.record([&] { machine_.closed = closed; });
+void Agent::save_closed(const wire::Report& state) {
+  machine_.record([&] {
+    machine_.closed = state.stays_closed();
+    machine_.closed_by = {state.closed_by_term(), state.closed_by_sequence()};
+  });
 }
 
 void Agent::save_outcome(const wire::Outcome& outcome) {

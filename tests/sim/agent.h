@@ -32,7 +32,7 @@ class Agent final : public host::Machine {
   void publish(wire::Report report) override;
   void note(Level level, std::string_view event, const LogFields& fields) override;
   bool save_state(const wire::Report& state) override;
-  void save_closed(bool closed) override;
+  void save_closed(const wire::Report& state) override;
   void save_outcome(const wire::Outcome& outcome) override;
   void erase_outcome(const std::string& id) override;
   uint64_t pages_held() const override;

@@ -71,6 +71,7 @@ void Machine::swap_disk(Disk disk) {
   world_.trials.on_disk_lost(*this);
   outcomes.clear();
   closed = false;
+  closed_by = {};
   if (disk == Disk::kEmpty || every_outcome_.empty()) return;
   world_.reach("old disk repeated outcomes");
   const size_t first = world_.random.below(every_outcome_.size());

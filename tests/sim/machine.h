@@ -88,6 +88,7 @@ class Machine {
   // The data folder.
   std::map<std::string, wire::Outcome> outcomes;
   bool closed = false;
+  std::pair<uint64_t, uint64_t> closed_by;
 
  private:
   World& world_;

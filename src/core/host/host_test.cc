@@ -69,6 +69,25 @@ TEST_F(HostService, AnotherCellsTermIsForgotten) {
   EXPECT_EQ(host->report().highest_term(), 0u);
 }
 
+TEST_F(HostOrders, TheLatestThatKeptItClosedOutlastARebootAndADeposedLeader) {
+  const auto drain = [&](uint64_t term, uint64_t sequence) {
+    wire::Orders orders;
+    orders.set_term(term);
+    orders.set_sequence(sequence);
+    orders.set_incarnation(host->report().incarnation());
+    orders.set_service(wire::Orders::DRAINING);
+    host->on_leaders_orders(orders);
+    ASSERT_TRUE(host->report().safe_to_reboot());
+  };
+  drain(3, 5);
+  drain(3, 8);
+  saved_state.reset();
+  start_agent();
+  drain(2, 9);
+  EXPECT_EQ(host->report().closed_by_term(), 3u);
+  EXPECT_EQ(host->report().closed_by_sequence(), 8u);
+}
+
 TEST_F(HostService, AnOldDiskDoesNotCloseAnOpenHostAtItsNextBoot) {
   saved_closed = true;
   start_agent();

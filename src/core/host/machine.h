@@ -27,9 +27,9 @@ class Machine {
 
   // The saved state survives an agent's restart, but not a reboot. Returns false on failure.
   virtual bool save_state(const wire::Report& state) = 0;
-  // Report::stays_closed, for the next boot. A host whose disk has died must still be able to say
-  // that it is safe, so this may fail silently: the store remembers it too.
-  virtual void save_closed(bool closed) = 0;
+  // Keeps stays_closed, closed_by_* and the cell for the next boot. A host whose disk has died must
+  // still be able to say that it is safe, so this may fail silently: the store remembers it too.
+  virtual void save_closed(const wire::Report& state) = 0;
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;

@@ -12,7 +12,7 @@ class State {
  public:
   // `saved` is the state that an earlier agent left during this boot, if any. `description` gives
   // the host's name, place, size, links and patch level, which override the saved ones, and what
-  // the last boot gave to Machine::save_closed().
+  // was last given to Machine::save_closed(), but without the orders of another cell.
   static Result<State> open(Machine& machine, const wire::Report& description,
                             std::optional<wire::Report> saved);
 

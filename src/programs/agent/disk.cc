@@ -12,6 +12,27 @@ constexpr Duration kLongestWrite = 200ms;
 constexpr Duration kLongestSync = 2s;
 constexpr std::string_view kClosedFile = "closed";
 
+std::optional<wire::Report> read_mark(const std::filesystem::path& file) {
+  const auto text = read_file(file);
+  if (!text) return std::nullopt;
+  wire::Report mark;
+  return mark.ParseFromString(*text) ? mark : wire::Report();
+}
+
+Result<> replace_mark(const std::filesystem::path& file, const std::optional<std::string>& mark) {
+  std::error_code ignored;
+  if (!mark) {
+    std::filesystem::remove(file, ignored);
+    return sync_to_disk({file.parent_path()});
+  }
+  const Result<> saved = write_file_durably(file, *mark, Readers::kOwner);
+  if (!saved) {  // earlier orders must not pass for the latest
+    std::filesystem::resize_file(file, 0, ignored);
+    std::ignore = sync_to_disk({file});
+  }
+  return saved;
+}
+
 }  // namespace
 
 Disk::Disk(Runtime& runtime) : runtime_(runtime), folder_(runtime.options.data_dir / "outcomes") {}
@@ -23,7 +44,7 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
     const std::string level = read_file(runtime_.options.patch_level_file).value_or("");
     promise->set_value({read_outcomes(folder_),
                         migration::printable(level.substr(0, level.find('\n'))),
-                        read_file(runtime_.options.data_dir / kClosedFile).has_value()});
+                        read_mark(runtime_.options.data_dir / kClosedFile)});
   });
   if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
   log_warning("disk_slow");
@@ -33,18 +54,41 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
   return std::nullopt;
 }
 
-void Disk::save_closed(bool closed) {
-  const auto done = std::make_shared<std::promise<void>>();
-  const std::future<void> written = done->get_future();
-  thread_.post([file = runtime_.options.data_dir / kClosedFile, closed, done] {
-    std::error_code ignored;
-    if (!closed) std::filesystem::remove(file, ignored);
-    const Result<> saved =
-        closed ? write_file_durably(file, "", Readers::kOwner) : sync_to_disk({file.parent_path()});
+void Disk::save_closed(const wire::Report& state) {
+  wire::Report mark;
+  mark.set_cell(state.cell());
+  mark.set_closed_by_term(state.closed_by_term());
+  mark.set_closed_by_sequence(state.closed_by_sequence());
+  MutexLock lock(mutex_);
+  // A leader repeats its orders until they are answered, so a long wait for each would never end.
+  const bool was_closed = mark_ && state.stays_closed();
+  mark_ = state.stays_closed() ? std::optional(mark.SerializeAsString()) : std::nullopt;
+  if (!std::exchange(is_marking_, true)) {
+    thread_.post([this] { write_mark(); });
+  } else if (was_closed) {
+    return;
+  }
+  const auto is_done = [this] {
+    mutex_.assert_held();
+    return !is_marking_;
+  };
+  if (!done_.wait_for(lock, was_closed ? kLongestWrite : kLongestSync, is_done)) {
+    log_warning("disk_slow");
+  }
+}
+
+void Disk::write_mark() {
+  MutexLock lock(mutex_);
+  std::optional<std::string> written;
+  do {
+    written = mark_;
+    lock.unlock();
+    const Result<> saved = replace_mark(runtime_.options.data_dir / kClosedFile, written);
     if (!saved) log_error("disk_error", {{"reason", saved.error()}});
-    done->set_value();
-  });
-  if (written.wait_for(kLongestSync) != std::future_status::ready) log_warning("disk_slow");
+    lock.lock();
+  } while (written != mark_);
+  is_marking_ = false;
+  done_.notify_all();
 }
 
 void Disk::write(const std::string& id, std::optional<wire::Outcome> outcome) {

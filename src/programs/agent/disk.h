@@ -18,7 +18,7 @@ class Disk {
   struct Contents {
     std::vector<wire::Outcome> outcomes;
     std::string patch_level;
-    bool closed = false;
+    std::optional<wire::Report> closed;  // with its cell and closed_by_*, if they are known
   };
 
   explicit Disk(Runtime& runtime);
@@ -29,14 +29,16 @@ class Disk {
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
   void save(const wire::Outcome& outcome) { write(outcome.id(), outcome); }
   void erase(const std::string& id) { write(id, std::nullopt); }
-  // Waits some seconds for the disk, so call it only while the host has no guest.
-  void save_closed(bool closed);
+  // Waits some seconds for the disk, so call it only while the host has no guest. If the host was
+  // closed already, it waits as save() does.
+  void save_closed(const wire::Report& state);
 
  private:
   using Changes = std::map<std::string, std::optional<wire::Outcome>>;
 
   void write(const std::string& id, std::optional<wire::Outcome> outcome);
   void write_changes();
+  void write_mark();
 
   Runtime& runtime_;
   const std::filesystem::path folder_;
@@ -44,6 +46,9 @@ class Disk {
   std::condition_variable_any done_;
   Changes unwritten_ FERRY_GUARDED_BY(mutex_);
   bool writing_ FERRY_GUARDED_BY(mutex_) = false;
+  std::optional<std::string> mark_
+      FERRY_GUARDED_BY(mutex_);  // the latest; none if the host is open
+  bool is_marking_ FERRY_GUARDED_BY(mutex_) = false;
   net::Reactor thread_{"disk"};
 };
 

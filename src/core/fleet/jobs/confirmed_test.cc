@@ -173,6 +173,31 @@ TEST_F(Confirmed, PatchedOutlastsItsLeader) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST_F(Confirmed, AnUncordonOutlastsItsLeaderAndARebootOfItsHost) {
+  empty_the_host();
+  rig.hosts.power_off(host);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.elect();
+  rig.hosts.power_on(host);
+  rig.run(10s);
+  EXPECT_FALSE(host.self.cordoned());
+}
+
+TEST_F(Confirmed, AnOldUncordonOpensNoHostThatHasForgottenWhatClosedIt) {
+  empty_the_host();
+  rig.command("uncordon_host: 'r0h0'");
+  const Store old = rig.store;
+  rig.run(1s);
+  rig.command("cordon_host { host: 'r0h0' }");
+  ASSERT_TRUE(rig.run_until([&] { return host.self.safe_to_reboot(); }));
+  rig.depose();
+  host.self.clear_closed_by_term();
+  rig.store = old;
+  rig.elect();
+  rig.run(5s);
+  EXPECT_TRUE(host.self.stays_closed());
+}
+
 TEST_F(Confirmed, AnAbortOutlastsItsLeader) {
   rig.submit("hosts: 'r0h0'");
   ASSERT_TRUE(rig.run_until([&] { return host.images.at("vm").outbound.has_value(); }));

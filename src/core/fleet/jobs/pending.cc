@@ -7,23 +7,21 @@ namespace {
 
 using Pending = records::Host::Pending;
 
-void date(const Model& model, const Host& host, Pending& pending) {
-  const HostStatus& status = *host.status;
+void date(const Model& model, Pending& pending) {
   pending.set_store(model.leadership.store);
   pending.set_term(model.leadership.term.value);
-  pending.set_incarnation(status.addressee != 0 ? status.addressee : status.recorded.incarnation);
   pending.set_sequence(model.stamp);
 }
 
 // The store may be old. A host that was never called safe is in no danger. Any other must show that
-// it has had no later order to stay closed, which it remembers only for one boot.
-bool still_holds(const Model& model, const Host& host, const Pending& pending, Stamp void_from) {
+// it has had no later order to stay closed. One that has forgotten its latest gives term 0.
+bool still_holds(const Model& model, const Host& host, const Pending& pending) {
   const wire::Report& report = *host.report;
   if (pending.store() != model.leadership.store) return false;
   if (!report.stays_closed()) return true;
-  return report.incarnation() == pending.incarnation() &&
+  return report.closed_by_term() != 0 &&
          std::pair(report.closed_by_term(), report.closed_by_sequence()) <
-             std::pair(pending.term(), void_from);
+             std::pair(pending.term(), pending.sequence());
 }
 
 }  // namespace
@@ -32,7 +30,7 @@ void record_reopening(Model& model, const Host& host) {
   HostIntent& intent = model.edit(host);
   // One that has been carried out must not lend the next an operator's authority.
   if (host.status->as_of > 0 && !host.status->reopening) intent.record.clear_reopening();
-  date(model, host, *intent.record.mutable_reopening());
+  date(model, *intent.record.mutable_reopening());
 }
 
 void cancel_reopening(HostIntent& intent) {
@@ -41,24 +39,19 @@ void cancel_reopening(HostIntent& intent) {
 }
 
 void record_vouching(Model& model, const Host& host) {
-  date(model, host, *model.edit(host).record.mutable_vouched());
+  date(model, *model.edit(host).record.mutable_vouched());
 }
 
 void resume_pending(Model& model, const Host& host) {
   const records::Host& record = host.intent->record;
-  if (record.has_vouched() && record.vouched().term() != model.leadership.term.value) {
-    // A host is rightly kept closed during its health check.
-    const bool is_checked = host.phase() == Phase::CHECKING;
-    const Pending& vouched = record.vouched();
-    if (!still_holds(model, host, vouched, is_checked ? ~Stamp{0} : vouched.sequence())) {
-      model.edit(host).record.clear_vouched();
-    }
+  if (record.has_vouched() && record.vouched().term() != model.leadership.term.value &&
+      !still_holds(model, host, record.vouched())) {
+    model.edit(host).record.clear_vouched();
   }
   if (!record.has_reopening() || host.intent->reopen) return;
   const Pending pending = record.reopening();
   // Only an operator reopens a host that may have been called safe.
-  if ((pending.by_operator() || !may_be_in_patch(host)) &&
-      still_holds(model, host, pending, pending.sequence())) {
+  if ((pending.by_operator() || !may_be_in_patch(host)) && still_holds(model, host, pending)) {
     return_to_service(model, host);
   } else if (pending.by_operator() && host.report->cordoned()) {
     const std::string news = " stays closed: an earlier leader's uncordon may be out of date";

@@ -78,6 +78,8 @@ class Rig : public testing::Test, public Machine {
   void start_agent() {
     ++life;
     wire::Report description;
+    description.set_closed_by_term(saved_closed_by.first);
+    description.set_closed_by_sequence(saved_closed_by.second);
     description.set_host("here");
     description.set_memory_pages(2 * kGuestPages);
     description.set_stays_closed(saved_closed);
@@ -165,7 +167,10 @@ class Rig : public testing::Test, public Machine {
     if (!disk_is_full) saved_state = state;
     return !disk_is_full;
   }
-  void save_closed(bool closed) override { saved_closed = closed; }
+  void save_closed(const wire::Report& state) override {
+    saved_closed = state.stays_closed();
+    saved_closed_by = {state.closed_by_term(), state.closed_by_sequence()};
+  }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
     actions.push_back("outcome");
@@ -187,6 +192,7 @@ class Rig : public testing::Test, public Machine {
   int published = 0;
   bool disk_is_full = false;
   bool saved_closed = false;
+  std::pair<uint64_t, uint64_t> saved_closed_by;
   std::optional<wire::Report> saved_state;
   std::map<std::string, wire::Outcome> saved_outcomes;
   std::shared_ptr<FakeGuest> newest;
