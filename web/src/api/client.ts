@@ -38,6 +38,21 @@ async function request<Answer>(path: string, init: RequestInit): Promise<Answer>
 
 export const get = <Answer>(path: string) => request<Answer>(path, {});
 
+/** Lets the controller refuse a change that a proxy holds until it has been overtaken. */
+async function dated(): Promise<Record<string, string>> {
+  let clock;
+  try {
+    const init = { signal: AbortSignal.timeout(PATIENCE_MS), cache: "no-store" } as const;
+    const response = await fetch("/healthz", init);
+    await response.arrayBuffer();
+    clock = response.headers.get("Ferry-Clock");
+  } catch {
+    throw new ApiError(0, "the controller does not answer");
+  }
+  if (!clock) throw new ApiError(502, "no controller answers /healthz with its Ferry-Clock header");
+  return { "Ferry-Sent-After": clock };
+}
+
 /**
  * A request on a connection that was idle while its subject changed looks like a late one, and is
  * refused. We are still waiting for it, so it is sent again.
@@ -48,7 +63,7 @@ export async function post<Answer>(path: string, body = {}, headers = {}) {
       return await request<Answer>(path, {
         method: "POST",
         body: JSON.stringify(body),
-        headers: { "Content-Type": "application/json", ...headers },
+        headers: { "Content-Type": "application/json", ...(await dated()), ...headers },
       });
     } catch (error) {
       const overtaken = error instanceof ApiError && error.message.includes("overtaken this one");

@@ -1,0 +1,35 @@
+import { afterEach, expect, test, vi } from "vitest";
+import { post } from "../src/api/client";
+
+vi.mock("../src/api/token", () => ({ token: () => "token" }));
+vi.setConfig({ testTimeout: 90_000 });
+afterEach(() => void vi.unstubAllGlobals());
+
+/** A controller whose clock ticks at each /healthz. Returns the dates that changes came with. */
+function controller(hasClock: boolean, refusals = 0) {
+  const dates: (string | null)[] = [];
+  let clock = 100;
+  vi.stubGlobal("fetch", async (path: string, init: RequestInit) => {
+    if (path === "/healthz") {
+      return new Response("ok", { headers: hasClock ? { "Ferry-Clock": `${++clock}` } : {} });
+    }
+    dates.push(new Headers(init.headers).get("Ferry-Sent-After"));
+    const error = "a later request may have overtaken this one";
+    return refusals-- > 0
+      ? new Response(JSON.stringify({ error }), { status: 503 })
+      : new Response("{}");
+  });
+  return dates;
+}
+
+test("each try at a change is dated by the controller's own clock", async () => {
+  const dates = controller(true, 1);
+  await post("/jobs/job/resume");
+  expect(dates).toEqual(["101", "102"]);
+});
+
+test("a change that can't be dated is not sent", async () => {
+  const dates = controller(false);
+  await expect(post("/jobs/job/resume")).rejects.toThrow(/Ferry-Clock/);
+  expect(dates).toEqual([]);
+});
