@@ -50,6 +50,8 @@ struct Effects {
   // The events that wait for those writes, to be stored with them. They come again in `events`,
   // with the same nonces, once the writes are confirmed.
   std::vector<api::Event> events_to_store;
+  // The moves that those writes drop from the list, with no end on record and so no event.
+  std::vector<api::Migration> dropped_moves;
 
   std::vector<std::pair<HostId, wire::Orders>> orders;  // may be dropped; they are repeated
   std::vector<std::pair<CommandId, api::Reply>> replies;

@@ -120,5 +120,21 @@ TEST_F(HostGuests, OneThatIsBeingVerifiedStaysWhereItIs) {
   EXPECT_EQ(saved_outcomes.at("v").result(), wire::Outcome::VERIFIED);
 }
 
+TEST_F(HostGuests, AVerificationWhoseResultAnOldStoreForgotIsDoneAgain) {
+  const auto guest = create("vm");
+  wire::Orders orders, acknowledgement;
+  orders.add_verify()->set_id("v");
+  orders.mutable_verify(0)->set_vm("vm");
+  acknowledgement.add_acknowledged_outcomes("v");
+  host->obey(orders);
+  std::exchange(guest->on_verified, nullptr)(wire::Outcome::VERIFIED, "");
+  host->obey(orders);
+  EXPECT_FALSE(guest->on_verified);
+  host->obey(acknowledgement);
+  host->obey(orders);
+  EXPECT_TRUE(guest->on_verified);
+  guest->on_verified = nullptr;
+}
+
 }  // namespace
 }  // namespace ferry::host

@@ -198,6 +198,40 @@ TEST_F(Confirmed, AnOldUncordonOpensNoHostThatHasForgottenWhatClosedIt) {
   EXPECT_TRUE(host.self.stays_closed());
 }
 
+TEST_F(Confirmed, AVerificationAndItsResultOutlastTheirLeader) {
+  host.cut = true;
+  ASSERT_TRUE(rig.command("verify_vm: 'vm'").has_vm());
+  rig.elect();
+  rig.run(3s);
+  host.cut = false;
+  rig.run(2s);
+  EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::verified);
+  host.cut = true;
+  rig.elect();
+  EXPECT_EQ(rig.vm("vm").verification().result(), api::Verification::verified);
+}
+
+// The after-move command is noted from the move's view, as the event of its end is stored.
+TEST_F(Confirmed, AMoveIsKeptUntilItsEndIsStored) {
+  Rig small{1, 6, 2048, {.ended_migrations_kept = 1}};
+  for (const std::string name : {"r0h0", "r0h1", "r0h2"}) small.create("on-" + name, name, 2048);
+  small.submit("hosts: ['r0h0', 'r0h1', 'r0h2']");
+  small.hosts.pages_per_step = 0;
+  small.run(3s);
+  ASSERT_EQ(small.cell->migrations({.states = {"postcopy"}}).size(), 3u);
+  small.store_answers = false;
+  api::Command cordon;  // its write holds up the next
+  cordon.mutable_cordon_host()->set_host("r0h0");
+  small.cell->handle_command(CommandId(2), cordon, small.now);
+  small.step();
+  small.hosts.pages_per_step = 1 << 20;
+  small.run(2s);
+  EXPECT_EQ(small.cell->migrations({.states = {"completed"}}).size(), 3u);
+  small.store_answers = true;
+  small.run(2s);
+  EXPECT_EQ(small.cell->migrations().size(), 1u);
+}
+
 TEST_F(Confirmed, AnAbortOutlastsItsLeader) {
   rig.submit("hosts: 'r0h0'");
   ASSERT_TRUE(rig.run_until([&] { return host.images.at("vm").outbound.has_value(); }));

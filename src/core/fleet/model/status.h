@@ -71,6 +71,8 @@ struct VmStatus {
     Table<uint64_t> claims;            // see VmObserved
     bool vanished = false;  // it is LOST with no sign of a death, so it is only presumed lost
     uint64_t store = 0;     // the id of the store whose leader last had word of it
+    Table<uint64_t> settled_against;
+    bool is_confirmed = false;  // an operator has said that it is on `host`
 
     bool operator==(const Recorded&) const = default;
   };

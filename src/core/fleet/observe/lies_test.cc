@@ -142,6 +142,33 @@ TEST_F(Lies, EvenAfterTheLiarHasDroppedTheGuest) {
   EXPECT_EQ(settle_for("r0h0").vm().state(), api::Vm::running);
 }
 
+TEST_F(Lies, ASettlementOutlastsItsLeaderAndCanStillBeCorrected) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  settle_for("r0h0");
+  for (int term = 0; term < 2; ++term) {
+    elect_without_owner();
+    rig.run(5s);
+    EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+    let_owner_answer();
+    EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+    EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+  }
+  EXPECT_EQ(settle_for("r0h2").vm().host(), "r0h2");
+}
+
+TEST_F(Lies, AnOldSettlementLosesNoGuestThatItsLoserRuns) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  settle_for("r0h0");
+  rig.depose();
+  owner.images.clear();
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::conflict);
+  EXPECT_EQ(std::ranges::count(rig.events, "lost", &api::Event::state), 0);
+}
+
 TEST_F(Lies, SoIsTheTrueClaimAfterALiarsWhichIsThenWithdrawn) {
   elect_without_owner();
   claim(Guest::RUNNING, 9);

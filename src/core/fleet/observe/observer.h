@@ -73,6 +73,7 @@ class Observer {
   void absorb_image(const Host& host, int index);
   static void put(const Vm& vm, Place place);
   void note_started(const Vm& vm, Place place);
+  static bool was_settled(const Vm& vm, const Host& loser);
   static void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
 

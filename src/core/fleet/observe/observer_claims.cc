@@ -41,6 +41,7 @@ bool Observer::is_party(const Host& host, const Vm& vm) {
 // The store may be old, and the hosts that it names dead, so we can't wait for those alone.
 bool Observer::believes(const Host& host, const Vm& vm) {
   const bool may_have_moved = !observed(vm).is_tracked && observed(vm).claims.empty();
+  if (observed(vm).settled_against.contains(host.id)) return is_party(host, vm);
   return is_party(host, vm) || (may_have_moved && observed(host).may_have.contains(vm.spec->vm()));
 }
 
@@ -71,6 +72,7 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
   for (const Migration* migration : *host.migrations) model_.touch(*migration);
   for (const Vm* vm : *host.vms) {
     VmObserved& seen = observed(*vm);
+    if (!seen.settled_against.empty() && !seen.is_tracked) note_claims(*vm);
     // The order to create it may have been repeated, and be on its way to an agent that has since
     // restarted and forgotten the first. So only an answer to later orders shows that it failed.
     if (seen.offered_at > 0 && observed(host).as_of >= seen.offered_at) {
@@ -124,7 +126,12 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     }
     if (vm == nullptr) continue;
     if (is_party(host, *vm) || !observed(*vm).is_vouched_for) may_have.insert(id);
-    observed(*vm).copies.push_back(copy_of(host, index));
+    const Copy& copy = observed(*vm).copies.emplace_back(copy_of(host, index));
+    // A settlement is about one claim. The guest may really have come here since.
+    const uint64_t* denied = find(observed(*vm).settled_against, host.id);
+    if (denied && (*denied != copy.generation || !copy.is_live || is_party(host, *vm))) {
+      observed(*vm).settled_against.erase(host.name());
+    }
     model_.touch(*vm);
     images[index] = vm;
     changed.push_back(index);
@@ -208,12 +215,21 @@ void Observer::note_started(const Vm& vm, Place place) {
   }
 }
 
+// A settlement may come from an old store, so it is in doubt again if the guest is not in its
+// place.
+bool Observer::was_settled(const Vm& vm, const Host& loser) {
+  const VmObserved& seen = observed(vm);
+  return seen.settled_against.contains(loser.id) &&
+         (seen.is_tracked || !vm.migrations->empty() ||
+          is<Unheard, RememberedDead>(observed(*seen.place.host).liveness));
+}
+
 // A guest leaves a host only by a move that the host lists. So no delay can explain a live image
 // anywhere but in the guest's place: somebody lies, or was cloned, and we don't guess who.
 void Observer::note_claims(const Vm& vm) {
   VmObserved& seen = observed(vm);
   for (const Copy& copy : seen.copies) {
-    if (!copy.is_live || copy.host == seen.place.host) continue;
+    if (!copy.is_live || copy.host == seen.place.host || was_settled(vm, *copy.host)) continue;
     if (!observed(*copy.host).may_have.contains(vm.spec->vm())) continue;
     seen.claims[copy.host->name()] = copy.generation;
   }
@@ -227,6 +243,7 @@ bool Observer::settle(const Vm& vm, const Host& host) {
     const auto runs_there = [&](const Copy& copy) { return copy.host == &host && copy.is_live; };
     if (vm.migrations->empty() && std::ranges::any_of(seen.copies, runs_there)) {
       observed(host).may_have.insert(vm.spec->vm());
+      seen.settled_against.erase(host.name());
       note_claims(vm);
     }
     if (!seen.claims.contains(host.name())) return false;
@@ -235,9 +252,11 @@ bool Observer::settle(const Vm& vm, const Host& host) {
   seen.is_vouched_for = true;
   seen.confirmed_on = &host;
   seen.claims.erase(host.name());
+  seen.settled_against.erase(host.name());
   for (const auto& [name, generation] : std::exchange(seen.claims, {})) {
     const Host& loser = host_named(name);
     observed(loser).may_have.erase(vm.spec->vm());
+    seen.settled_against[name] = generation;
     for (const Migration* move : *vm.migrations) {
       // A move that a leader ordered is real, and its source may be among the claims.
       if (move->intent->ours() || observed(*move).ordered_before) continue;
