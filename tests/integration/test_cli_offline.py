@@ -83,6 +83,14 @@ def test_undoing_a_revocation_spares_only_the_present_key(fleet):
     assert revoked() == stolen
 
 
+@pytest.mark.parametrize("server", ["c0", "s0"])
+def test_revoking_a_servers_key_is_refused_and_names_the_remedy(fleet, server):
+    before = (fleet / "revoked.txt").read_text()
+    refusal = ferry("keys", "revoke", fleet, server, code=1)
+    assert "ferry keys rotate" in refusal.stderr and not refusal.stdout
+    assert (fleet / "revoked.txt").read_text() == before
+
+
 def test_init_never_replaces_an_authority_that_was_put_away(fleet):
     (fleet / "authority").rename(fleet / "offline")
     assert "authority" in ferry("init", fleet, "--store", "s1=10.0.0.8", code=1).stderr

@@ -106,11 +106,16 @@ class StoreCluster:
         except http.client.HTTPException as error:
             raise ConnectionError("the member died in mid-answer") from error
 
-    def try_write(self, name) -> bool:
-        key = encoded(f"k{next(self.keys)}")
+    def try_put(self, name, key) -> bool:
         try:
             self.call(name, "kv/put", {"key": key})
         except OSError:
+            return False
+        return True
+
+    def try_write(self, name) -> bool:
+        key = encoded(f"k{next(self.keys)}")
+        if not self.try_put(name, key):
             return False
         self.confirmed.add(key)
         return True

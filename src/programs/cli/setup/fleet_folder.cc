@@ -24,6 +24,7 @@ using net::Subject;
 constexpr size_t kTokenBytes = 32;
 constexpr const char* kRevoked = "revoked.txt";
 constexpr const char* kFormerKeys = "former-keys.txt";
+const std::string kMemberNote = "member-";
 
 struct FirstToken {
   std::string name;  // also of its files
@@ -78,6 +79,20 @@ void write_client_files(const fs::path& folder) {
   }
 }
 
+// Tells each member of the store of every one. The names end in .pem, so that the notes are
+// installed with the keys.
+void note_store_members(const fs::path& store) {
+  std::error_code none_yet;
+  for (const auto& member : fs::directory_iterator(store, none_yet)) {
+    for (const auto& other : fs::directory_iterator(store)) {
+      if (!member.is_directory() || !other.is_directory()) continue;
+      const std::string name = other.path().filename();
+      must(write_file(member.path() / (kMemberNote + name + ".pem"),
+                      name + " is a member of this fleet's store.\n", Readers::kEveryone));
+    }
+  }
+}
+
 // Gives a member's folder, such as hosts/h1, all that follows from the authorities. With a
 // `certificate` it replaces the member's own.
 void equip(const fs::path& member, const Authorities& authorities,
@@ -113,6 +128,21 @@ Result<std::string> key_of(const fs::path& member) {
   const auto chain = Certificate::read_all(member / "cert.pem");
   if (chain.empty()) return fail("there is no certificate in " + member.string());
   return chain[0].key_id();
+}
+
+// The list reaches agents from their leaders, and etcd never sees it. So whoever holds a server's
+// key could get round it.
+void refuse_if_server(const fs::path& folder, const std::string& name) {
+  if (key_of(folder / "hosts" / name)) return;
+  for (const auto& [kind, role] :
+       {std::pair{"controllers", "controller"}, std::pair{"store", "member of the store"}}) {
+    if (!fs::exists(folder / kind / name)) continue;
+    throw CommandError{
+        Exit::kFailed,
+        fmt::format("{} is a {}, and only hosts' keys can be listed; to end its key's "
+                    "power, run the three steps of 'ferry keys rotate'",
+                    name, role)};
+  }
 }
 
 // The file's name says which host it is for, so no host can ask for another's certificate.
@@ -157,8 +187,19 @@ size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
   for (const Server& one : members.store_members) {
     issued += add_server(folder / "store" / one.name, "store", one, members, authorities);
   }
+  note_store_members(folder / "store");
   write_client_files(folder);
   return issued;
+}
+
+std::set<std::string> store_members_noted_in(const fs::path& tls_dir) {
+  std::set<std::string> names;
+  std::error_code none;
+  for (const auto& file : fs::directory_iterator(tls_dir, none)) {
+    const std::string stem = file.path().stem();
+    if (stem.starts_with(kMemberNote)) names.insert(stem.substr(kMemberNote.size()));
+  }
+  return names;
 }
 
 void sign_hosts(const fs::path& folder, const std::vector<std::string>& requests,
@@ -197,6 +238,7 @@ void rotate_fleet_folder(const fs::path& folder, RotationStep step) {
 
 size_t revoke_host(const fs::path& folder, const std::string& host) {
   const Fd lock = lock_existing(folder);
+  refuse_if_server(folder, host);
   const std::string held = must(key_of(folder / "hosts" / host));
   const std::string listed = read_file(folder / kRevoked).value_or("");
   std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") + held);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct FleetMembers {
 // Makes whatever `folder` lacks: authorities, tokens, the members' certificates and the client
 // files, laid out as in docs/reference/cli.md. Returns how many members got a new certificate.
 size_t fill_fleet_folder(const std::filesystem::path& folder, const FleetMembers& members);
+
+// Whom a store member's folder names as the store's members. None if an older release made it.
+std::set<std::string> store_members_noted_in(const std::filesystem::path& tls_dir);
 
 // Signs each HOST.csr, and puts the certificate and the authorities in hosts/HOST.
 void sign_hosts(const std::filesystem::path& folder, const std::vector<std::string>& requests,
