@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** A bit that flips inside a value in etcd's database goes unnoticed if no other member holds that record, as in a store of one, or if it flips while the member runs.
+**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can skip the transaction and answer without it until it is restarted.
 
 **How it showed.** One flipped bit in a record's length ended a log early, and members gave different answers. A member served a database with a flipped bit. A database that was cut short kept two sound members down.
 
@@ -10,14 +10,26 @@
 Records never change, so the members can compare those that they share, however far each has got. The version that a log holds wins, and otherwise the most common. A disk that fails any check, or from which etcd exits three times,
 counts as empty and is set aside. The others wait only if too few are sound, or if the damaged disk has entries that they lack.
 
-**What was tried.** etcd's own two checks compare one hash of the whole database, so they can't say which of two members is wrong: one stops whichever member starts, and the other stops all writes. They were judged from their design, and not run.
-A member's own log can't vouch for a record that is older than the log, so a lone member would need checksums that Ferry keeps itself. There was no time to build those.
+That left a record which no other member holds, or which changes while its member runs: a controller then showed, and would have run, a job with another patch level. So each value now has a seal,
+a CRC-32 of its key and itself between two marks. Either mark shows that there is a seal, so one flip can't make it pass for a value of 0.2, which has none and is still read. A controller checks every value that it reads, and asks
+the next member if the seal is broken. A member checks every record at its start, since a changed key would hide a record from readers, and reads them over and over while it runs. `backup` and `recover` check too.
+Two more checks at a start cover records with no seal: a recent deletion must be of a key that was there, and a log that reaches back to the store's beginning must have every record.
+
+**What was tried.** The seals were meant to close this bug, and do so for what is read. But each member judges a transaction's conditions by its own database, and checks no seal then. If the record's revision has changed, no seal shows it.
+If its value has, the member stops within one pass, unless the record is overwritten first. Such a member has skipped a write that the others made. Restarting it mends that.
+Two smaller cases are left as well: a record that 0.2 wrote and nobody has written since, and, in a store of one, a deletion of the last minute whose key turns into that of another record.
+etcd's own two checks compare one hash of the whole database, so they can't say which of two members is wrong: one stops whichever member starts, and the other stops all writes. They were judged from their design, and not run.
+Not yet tried: a running member could compare each page that it reads with two others' at the same revision, which would bound the time. Only reading from two members would end it, at a cost in availability.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
-Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key. `lone_damaged_database_is_served` shows what is left, and is expected to fail.
+Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
+`lone_damaged_database_is_served` failed before the seals and passes unchanged; as its records have no seal, it is the log that shows the damage there. `test_store_records.py` damages a real controller's records, and `seal_test.cc` flips every bit.
+`running_member_skips_a_write` shows what is left, and is expected to fail.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
+Each value is 20 bytes longer, and 0.2 can't read it. A running member spends up to a twentieth of its time reading its records. One damaged record keeps a store of one down until it is restored or emptied,
+and stops a member even if that costs the majority.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

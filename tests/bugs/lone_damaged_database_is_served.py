@@ -1,7 +1,7 @@
 """A store of one member serves a database with a flipped bit, since no other member's contradicts it.
 
 Breaks: never lose what was confirmed as saved.
-Cause: etcd's database has no checksums of its contents. store_member/restart.cc can only compare members' databases.
+Cause: etcd's database has no checksums of its contents. store_member/restart.cc could only compare members' databases.
 CONTROL=1 flips nothing.
 """
 
