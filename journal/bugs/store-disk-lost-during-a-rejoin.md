@@ -7,4 +7,4 @@ That breaks P17. `ferry-store status` named the member to recover, but said that
 
 **Cause.** [A member that restarts gives up its disk](../store-restart.md), since it can't know whether that is old, and joins as a learner. Until it votes there are two voters, and the loss of one is the loss of the majority.
 
-**Test.** `disk_lost_while_a_member_catches_up`, which failed in 3 runs of 3. It also shows that `recover` brings back every write.
+**Test.** `disk_lost_while_a_member_catches_up`, which failed in 5 runs of 5. It also shows that `recover` brings back every write.
