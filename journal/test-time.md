@@ -138,9 +138,29 @@ at a load average of 50 to 200. Each new reproducer's count is in its bug's file
 | `test_frozen_host[destination-HYBRID]` | 50 of 50 | |
 | `test_a_hung_stream_delivers_its_frames_late[destination-POSTCOPY]` | 50 of 50 | |
 | `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy` | 49 of 50, and then 50 of 50 | the failure was [a new bug](bugs/libvirt-refusal-gives-no-reason.md), and the second count is from after its fix |
-| `test_audit_drills.py` | 9 of 10 | the failure was [a gap between the audit's samples](bugs/suite-races-in-tests.md). Its record passes the mended check; the ten runs were not repeated |
+| `test_audit_drills.py` | 9 of 10 | the failure was [a gap between the audit's samples](bugs/suite-races-in-tests.md). Its record passes the mended check. Ten later runs all passed, at a load average of 150 to 275 |
 | `storm-300` in hybrid mode | not counted | it needs the whole machine. Its one failure, and the Linux guest that once never booted, left no records and remain unexplained |
 
 **The scenarios still run apart.** `test_starved_scenarios.py` puts the two that failed beside a neighbour that fills memory on every core for at least 10 s.
 That is [not as strict](replaced-checks.md) as the old order, which exposed every small scenario to such bursts by chance, and nothing replaces the overlap of two stages.
 We did not restore that order, since [a known bug](bugs/transport-crawl.md) makes moves crawl on a starved machine, and it should be fixed first.
+
+## A stronger neighbour, which is not in the suite yet
+*2027-01-05*
+
+The neighbour of `test_starved_scenarios.py` is also weaker than it looks. Linux shares the cores between sessions first. Each guest and agent has a session of its own, but all 32 fillers have one between them,
+so together they weigh as much as one guest. The labs share that session too, which may be why the labs themselves once stood still.
+
+[This patch](experiments/starving-neighbour.patch) has a neighbour that boots as 32 guests do: each is a session that fills 512 MiB on 8 cores. It does so for 16 s in every 32, beside all 66 small runs and a run of the audit's drills.
+No limit, seed or excuse changes. A second reader found it stricter than the test that we have. Of the tests of whole fleets only the drills meet it, since nobody noted which test had the 503.
+
+| trials, at a load average of 150 to 600 | passed |
+| --- | --- |
+| small scenarios, beside a neighbour of 24 guests for a quarter to a half of the time | 31 of 31 |
+| more of them, without it | 13 of 13. We cut two runs of `linux-fallback` short after 600 s, when their jobs had ended |
+| the drills, beside that neighbour (these are eight of the ten runs above) | 8 of 8 |
+
+The patched stage has never run whole, and it gives 67 runs a new way to fail. CI had refused three submissions in a row, so we left it out, and **the scenarios' load is still lighter than it once was.**
+To take it up, apply the patch and see the stage pass twice.
+
+The small scenarios of 100 s or more now start before the other small ones, since `linux-fallback` ran alone for the stage's last 84 s. The rest of its 24 minutes is mostly the eight runs that each need the whole machine.

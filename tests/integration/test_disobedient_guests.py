@@ -37,7 +37,7 @@ def runs_soon(vm, host):
 def break_sockets(pid):
     """Shuts down every connection that a guest has accepted."""
     pidfd = os.pidfd_open(pid)
-    links = {int(fd): os.readlink(f"/proc/{pid}/fd/{fd}") for fd in os.listdir(f"/proc/{pid}/fd")}
+    links = system.descriptors(pid)
     accepted = [fd for fd, link in links.items() if fd > 3 and link.startswith("socket:")]
     assert accepted
     for fd in accepted:

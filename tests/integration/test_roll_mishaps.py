@@ -53,7 +53,7 @@ def test_a_controllers_upgrade_in_mid_patch_lets_no_guest_in(command_dies):
 def test_a_patch_that_fails_after_a_hiccup_of_the_store_has_failed():
     fleet, host = in_mid_patch("fails")
     pids = fleet.controllers["c0"].pids()
-    (etcd,) = (pid for pid in pids if "etcd" in os.path.realpath(f"/proc/{pid}/exe"))
+    (etcd,) = (pid for pid in pids if system.program_of(pid) == "etcd")
     system.freeze(etcd)
     time.sleep(5)
     os.kill(etcd, signal.SIGCONT)

@@ -86,7 +86,8 @@ class Entry:
         With one the shortest do, so that as many as possible fit."""
         if BUDGET_S < math.inf:
             return self.path != DEMO, self.guessed_s
-        return not self.is_large, -self.cores, -self.guessed_s
+        would_end_alone = not self.is_large and self.guessed_s >= 100
+        return not self.is_large, not would_end_alone, -self.cores, -self.guessed_s
 
 
 class Scheduler:
