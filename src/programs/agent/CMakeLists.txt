@@ -9,6 +9,6 @@ ferry_program(ferry-agent
   line_socket.cc machine.cc main.cc migration.cc options.cc outbound.cc probes.cc process.cc
   retired_lanes.cc runtime.cc state_file.cc write_watch.cc
   LINKS ferry_fast_gcm ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_qemu_settings CLI11::CLI11
-        prometheus-cpp::core)
+        prometheus-cpp::core seccomp)
 
 ferry_test(cpu_budget_test cpu_budget_test.cc cpu_budget.cc LINKS ferry_base)

@@ -2,10 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/landlock.h>
+#include <linux/sockios.h>
+#include <seccomp.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <memory>
 #include <set>
 
 namespace ferry::agent {
@@ -18,6 +22,10 @@ constexpr uint64_t kTruncate = 1 << 14;
 constexpr uint64_t kConnectToSocket = 1 << 16;
 constexpr uint64_t kScopeSignals = 1 << 1;
 
+// System calls that are newer than Debian 12. They have these numbers on every architecture.
+constexpr int kFchmodat2 = 452;
+constexpr int kSetxattrat = 463;
+
 struct Ruleset {
   uint64_t files;
   uint64_t network;
@@ -26,6 +34,10 @@ struct Ruleset {
 
 constexpr uint64_t kRightsToAFile =
     LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_WRITE_FILE | kTruncate | kConnectToSocket;
+
+long landlock_version() {
+  return ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
+}
 
 Ruleset ruleset_for(long version) {
   // Every right of version 1, but those to run a program and to list a folder.
@@ -61,8 +73,7 @@ fs::path real_path(const fs::path& path) {
 // Landlock has only rules that allow. So this allows all that lies beside the way to the agent's
 // folders.
 Result<Fd> make_confinement(const Options& options) {
-  const long version =
-      ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
+  const long version = landlock_version();
   if (version < 1) return Fd();
   const Ruleset rules = ruleset_for(version);
   Fd ruleset(static_cast<int>(::syscall(SYS_landlock_create_ruleset, &rules, sizeof rules, 0)));
@@ -98,6 +109,52 @@ Result<Fd> make_confinement(const Options& options) {
   }
   if (!complete) return fail("can't confine the guest: too many open files");
   return ruleset;
+}
+
+Result<std::vector<sock_filter>> make_outer_filter() {
+  const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ALLOW),
+                                                      seccomp_release);
+  bool complete = filter != nullptr;
+  const auto refuse = [&](std::initializer_list<int> calls,
+                          std::initializer_list<scmp_arg_cmp> conditions = {}) {
+    for (const int call : calls) {
+      complete = complete && seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(EPERM), call,
+                                                    conditions.size(), conditions.begin()) == 0;
+    }
+  };
+  // The kernel reads only the low half of a command.
+  const auto command_is = [](scmp_datum_t command) {
+    return scmp_arg_cmp{1, SCMP_CMP_MASKED_EQ, UINT32_MAX, command};
+  };
+
+  // An attribute can set a file's mode too, and a ring can make calls that no filter sees.
+  refuse({SCMP_SYS(chmod), SCMP_SYS(fchmodat), kFchmodat2, SCMP_SYS(setxattr), SCMP_SYS(lsetxattr),
+          kSetxattrat, SCMP_SYS(io_uring_setup), SCMP_SYS(setpriority), SCMP_SYS(ioprio_set)});
+  refuse({SCMP_SYS(prlimit64), SCMP_SYS(sched_setaffinity), SCMP_SYS(sched_setattr),
+          SCMP_SYS(sched_setparam), SCMP_SYS(sched_setscheduler)},
+         {{0, SCMP_CMP_NE, 0, 0}});
+  const Ruleset covered = ruleset_for(landlock_version());
+  if ((covered.files & kTruncate) == 0) refuse({SCMP_SYS(truncate)});
+  if ((covered.files & kConnectToSocket) == 0) refuse({SCMP_SYS(connect)});
+  if ((covered.scopes & kScopeSignals) == 0) {
+    refuse({SCMP_SYS(kill), SCMP_SYS(tkill), SCMP_SYS(tgkill), SCMP_SYS(rt_sigqueueinfo),
+            SCMP_SYS(rt_tgsigqueueinfo), SCMP_SYS(pidfd_send_signal)});
+    for (const int command : {F_SETOWN, F_SETOWN_EX})
+      refuse({SCMP_SYS(fcntl)}, {command_is(command)});
+    for (const int command : {FIOSETOWN, SIOCSPGRP})
+      refuse({SCMP_SYS(ioctl)}, {command_is(command)});
+  }
+
+  const Fd file(::memfd_create("ferry-filter", MFD_CLOEXEC));
+  if (!file) return fail_with_errno("can't confine the guest");
+  std::vector<sock_filter> program(BPF_MAXINSNS);
+  const ssize_t bytes =
+      complete && seccomp_export_bpf(filter.get(), file.get()) == 0
+          ? ::pread(file.get(), program.data(), program.size() * sizeof program[0], 0)
+          : 0;
+  if (bytes <= 0) return fail("can't make the guest's seccomp filter");
+  program.resize(bytes / sizeof program[0]);
+  return program;
 }
 
 }  // namespace ferry::agent

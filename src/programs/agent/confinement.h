@@ -1,5 +1,9 @@
 #pragma once
 
+#include <linux/filter.h>
+
+#include <vector>
+
 #include "base/fd.h"
 #include "base/result.h"
 #include "programs/agent/options.h"
@@ -11,5 +15,9 @@ namespace ferry::agent {
 // kernels also keep it from truncating those files, sending signals and using the agent's sockets.
 // There is no descriptor if the kernel lacks Landlock.
 Result<Fd> make_confinement(const Options& options);
+
+// A seccomp filter for the same guest. It refuses the calls by which a process can harm another of
+// its user, and which this kernel's Landlock does not cover.
+Result<std::vector<sock_filter>> make_outer_filter();
 
 }  // namespace ferry::agent

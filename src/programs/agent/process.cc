@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -51,6 +52,13 @@ int become(void* pointer) {
   if (command.confinement >= 0) {
     ready = ready && ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
             ::syscall(SYS_landlock_restrict_self, command.confinement, 0) == 0;
+  }
+
+  if (!command.filter.empty()) {
+    const sock_fprog program{static_cast<uint16_t>(command.filter.size()),
+                             const_cast<sock_filter*>(command.filter.data())};
+    ready = ready && ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+            ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program) == 0;
   }
 
   // First copy to a higher number any descriptor that has the number that another is to get.
