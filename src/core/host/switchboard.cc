@@ -10,11 +10,12 @@ Switchboard::Route Switchboard::route(const wire::Hello& hello) const {
   if (found != sources_.end()) return {.source = found->second};
   // Only the boot that held the image can say that it is gone. We may be a clone of that host, and
   // can't tell. A destination that has finished destroys nothing on hearing it.
-  if (hello.source_incarnation() != 0 && hello.source_incarnation() != incarnation_ &&
-      hello.status().phase() != wire::PHASE_FINISHED) {
-    return {.for_another_boot = true};
-  }
-  return {.source_gone = !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end()};
+  const bool for_another_boot =
+      hello.source_incarnation() != 0 && hello.source_incarnation() != incarnation_;
+  const bool may_say = !for_another_boot || hello.status().phase() == wire::PHASE_FINISHED;
+  return {
+      .source_gone = may_say && !withheld_.contains(VmId(hello.vm())) && kept == kept_for_.end(),
+      .for_another_boot = for_another_boot};
 }
 
 void Switchboard::add(const MigrationPtr& source) {

@@ -39,14 +39,14 @@ void LaneRouter::on_hello(net::Reactor& reactor, const std::shared_ptr<net::Lane
   const auto [source, source_gone, for_another_boot] = switchboard_.route(hello);
   if (source) return static_cast<Outbound&>(*source).take_lane(lane, frame.epoch, hello);
   // This is not logged, because an orphan dials several times a second until it is deleted.
-  if (for_another_boot) runtime_.counters.add(Counter::kRefusedConnections);
+  if (for_another_boot && !source_gone) runtime_.counters.add(Counter::kRefusedConnections);
   if (!source_gone) return lane->close();
   // We may be a clone of the source, which then still has the image.
   if (hello.source_mac_address() != 0 && hello.source_mac_address() != mac_address_) {
     return refuse("a hello for another machine with our key and address");
   }
   runtime_.refuse_connection("a hello for no migration of ours");
-  say_source_gone(runtime_, reactor, lane, frame.epoch);
+  say_source_gone(runtime_, reactor, lane, frame.epoch, for_another_boot);
 }
 
 }  // namespace ferry::agent
