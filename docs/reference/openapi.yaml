@@ -510,7 +510,7 @@ components:
         destination_rack: {type: string}
         mode: {type: string, enum: [postcopy, hybrid]}
         why_not_hybrid: {type: string, description: "Why a move that named no mode is pure post-copy, though the default is hybrid"}
-        state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost]}
+        state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost, ran_twice], description: "`ran_twice`: the guest has arrived whole, but something also resumed it on its source. A move that is `completed` changes to this if its source says so later"}
         presumed_lost: {type: boolean}
         reason: {type: string}
         started_at: {type: number}

@@ -60,6 +60,11 @@ def check_late():
         return "the guest ran on both hosts, and no event says so"
     if "strict" in sys.argv and fleet.get("migrations?vm=vm")["items"][0]["state"] == "completed":
         return "the guest ran on both hosts, and its move is still called completed"
+    if "strict" in sys.argv:
+        fleet.controllers["c0"].crash()()
+        listed = lambda state: fleet.get(f"migrations?state={state}")["items"]
+        assert len(listed("ran_twice")) == 1 and not listed("completed")
+        assert state_of(fleet, "vm") != "lost"
 
 
 def check():

@@ -105,6 +105,7 @@ export interface Migration {
     | "paused"
     | "reconciling"
     | "completed"
+    | "ran_twice"
     | "aborted"
     | "lost";
   presumed_lost?: boolean;

@@ -34,6 +34,7 @@ function storyOf(m: Migration) {
     reconciling:
       "The hosts have found each other again, and are agreeing on which pages are missing.",
     completed: `Every page reached ${destination}, and ${source} is no longer needed.`,
+    ran_twice: `Every page reached ${destination}, but ${vm} was also resumed on ${source}. Check its disks.`,
     aborted: `The move was given up, and ${vm} stayed on ${source}.`,
     lost: `${vm} is lost. It will never run on guessed memory.`,
   }[m.state];

@@ -32,6 +32,7 @@ const STATES: Record<Tone, string[]> = {
     "lost",
     "presumed_lost",
     "conflict",
+    "ran_twice",
     "failed",
     "halted",
     "dead",

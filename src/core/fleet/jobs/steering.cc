@@ -135,7 +135,8 @@ Reply abort_move(Model& model, const std::string& id) {
   const MigrationStatus& status = *migration->status;
   if (status.state != api::Migration::aborted) {
     if (status.ended()) {
-      return refuse(Error::conflict, "{} is {}", id, api::Migration::State_Name(status.state));
+      return refuse(Error::conflict, "{} is {}", id,
+                    api::Migration::State_Name(status.shown_state()));
     }
     if (status.committed) {
       return refuse(Error::conflict, "{} has handed its guest over, and can only go on", id);

@@ -124,6 +124,12 @@ struct MigrationStatus {
   bool needs_room = false;  // on its destination, which does not list it yet
   bool one_sided = false;   // one host's claim, which the other denies: it holds nothing up
 
+  // A move whose guest was also resumed on its source has a reason. For all that the leader
+  // decides and stores it is like any completed move, but it is never shown as one.
+  api::Migration::State shown_state() const {
+    return state == api::Migration::completed && !reason.empty() ? api::Migration::ran_twice
+                                                                 : state;
+  }
   bool ended() const { return state >= api::Migration::completed; }
   bool in_flight() const { return listed && !ended(); }
   bool operator==(const MigrationStatus&) const = default;

@@ -230,6 +230,7 @@ api::Vm view_of(const Model& model, const Vm& vm) {
 api::Migration view_of(const Model& model, const Migration& migration, bool in_full) {
   const MigrationStatus& status = *migration.status;
   api::Migration view = summary_of(model, migration);
+  view.set_state(status.shown_state());
   view.set_source_rack(migration.source->rack());
   view.set_destination_rack(migration.destination->rack());
   const wire::MigrationReport* destination = migration.progress->destination;

@@ -39,7 +39,7 @@ void check_migrations(const Model& model) {
     FERRY_CHECK(model.totals->in_flight.find(id) == if_in_flight);
     FERRY_CHECK(migration.source->migrations->find(id) == if_in_flight);
     FERRY_CHECK(migration.destination->migrations->find(id) == if_in_flight);
-    ++counts[status.state];
+    ++counts[status.shown_state()];
   }
   check_counts(model.totals->migrations, counts);
   FERRY_CHECK(model.totals->in_flight.size() + model.totals->history.size() ==

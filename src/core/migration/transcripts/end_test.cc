@@ -47,6 +47,16 @@ TEST_F(TheEnd, AGuestThatRunsOnItsSourceBeforeItsStartIsGivenBack) {
   EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kAborted);
 }
 
+TEST_F(TheEnd, ARunAfterTheLastPageIsNoticedByTheNextAgentToo) {
+  skip_to(says_finished);
+  pair.source_record.phase = SourcePhase::kCompleted;  // and its agent dies before it can report
+  pair.set_run_mark();
+  pair.restart(SOURCE);
+  rest();
+  EXPECT_EQ(pair.source_outcome->result(), wire::Outcome::COMPLETED);
+  EXPECT_NE(pair.source_outcome->reason(), "");
+}
+
 TEST_F(TheEnd, OfTheStreamIsOnlyAPause) {
   skip_to(says_finished);
   lose_the_channel();

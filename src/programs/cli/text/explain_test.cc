@@ -14,7 +14,7 @@ boost::json::object move_in(const char* state) {
 
 TEST(Explain, HasWordsForEveryState) {
   for (const char* state : {"queued", "preparing", "handover", "postcopy", "paused", "reconciling",
-                            "completed", "aborted", "lost"}) {
+                            "completed", "aborted", "lost", "ran_twice"}) {
     EXPECT_THAT(explain(move_in(state)).story, HasSubstr("db")) << state;
   }
 }

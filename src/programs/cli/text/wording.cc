@@ -12,7 +12,7 @@
 namespace ferry::cli {
 
 double fraction_done(const Json& object) {
-  if (text(object, "state") == "completed") return 1;
+  if (text(object, "state") == "completed" || text(object, "state") == "ran_twice") return 1;
   const double total = number(object, "bytes_total");
   // Stop at 99%: the total is only an estimate, and 100% would read as finished.
   return total > 0 ? std::min(number(object, "bytes_done") / total, 0.99) : 0;
