@@ -12,4 +12,4 @@
 
 **Cost.** A VM can't move if a block device of its has no identifier (DRBD and loop devices have none), or if a backing file is a local copy on each host. The offer has a new element, `<block-devices>`, and the marks have changed.
 
-**Review.** A second reader read the marks, the places and the backing chains, and found no way round them. Network disks still go by their names.
+**Review.** A second reader read the marks, the places and the backing chains, and found no way round them. Network disks still go by their names. A third proved three: [a chain that libvirt finds by itself](libvirt-backing-files.md), [a swap in mid-move](libvirt-disks-reopened.md), and [a file that the XML does not name](libvirt-data-file.md).

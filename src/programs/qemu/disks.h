@@ -32,6 +32,10 @@ using OpenedFiles = std::map<std::string, Sighting>;
 Result<std::string> identify_block_devices(const std::string& domain_xml,
                                            const std::string& sysfs = "/sys");
 
+// Fails if QEMU has opened a file that the XML does not name, such as a qcow2 image's data file.
+// Nothing would show that a destination has the same one.
+Result<> check_all_named(const std::string& domain_xml, const OpenedFiles& opened);
+
 // A domain's disks and their backing files, opened apart from QEMU so that its locks show. Network
 // disks have the same names everywhere, and are left out.
 class Disks {
@@ -40,6 +44,9 @@ class Disks {
 
   // Fails if a disk's path no longer leads to what QEMU opened by that path.
   Result<> check_opened(const OpenedFiles& opened) const;
+  // Fails if a disk's path no longer leads to what it did. QEMU opens a disk again by its path
+  // whenever it gives it up or takes it over.
+  Result<> check_paths() const;
   // A source marks each file with a lock of its own, which lasts as long as this object and says
   // which of the VM's disks the file is. The destination looks for those marks, to know that it has
   // opened the very same files, each in its own place.

@@ -83,6 +83,23 @@ std::string under_ferry(const std::string& xml) {
   return to_text(document);
 }
 
+std::string with_backing_chains(const std::string& live, const std::string& local) {
+  const pugi::xml_document document = parse_xml(live);
+  const pugi::xml_document found = parse_xml(local);
+  for (const pugi::xpath_node& chain :
+       found.select_nodes("domain/devices/disk/backingStore[source]")) {
+    const std::string target = select_one(chain.node(), "../target/@dev");
+    for (const pugi::xpath_node& each : document.select_nodes("domain/devices/disk")) {
+      pugi::xml_node disk = each.node();
+      if (select_one(disk, "target/@dev") != target) continue;
+      disk.remove_child("backingStore");
+      pugi::xml_node layer = disk.append_copy(chain.node());
+      for (; layer; layer = layer.child("backingStore")) layer.remove_attribute("index");
+    }
+  }
+  return to_text(document);
+}
+
 bool is_under_ferry(const std::string& xml) {
   return select_one(parse_xml(xml), "domain/devices/emulator") == emulator_path();
 }
