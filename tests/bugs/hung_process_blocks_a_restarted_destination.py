@@ -3,6 +3,7 @@
 By default the hung process is the empty one that waits for the handover. The healthy guest, stopped on its
 source, stays frozen for as long as that lasts. Killing the hung process then loses the guest.
 `split`: the guest has started, and only the thread that answers its agent hangs. Its vCPU stays blocked.
+`split yama`: the new agent is refused pidfd_getfd, as where Yama's ptrace_scope is 3. A filter stands in for Yama.
 `control`: the same hang with no restart. The first form is refused after 5 s, and the second completes.
 
 Admitted in promises.md (promise 4, "Limits"), which speaks only of a resume. Breaks promise 4, protocol.md
@@ -24,6 +25,16 @@ def hang_one_thread(thread):
         assert libc.ptrace(request, thread, None, None) == 0, os.strerror(ctypes.get_errno())
 
 
+def forbid_taking_descriptors():
+    """For every process that this thread starts from now on."""
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    allow, refuse, pidfd_getfd = 0x7FFF0000, 0x50001, 438
+    rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
+    assert seccomp.seccomp_rule_add(rules, refuse, pidfd_getfd, 0) == 0
+    assert seccomp.seccomp_load(rules) == 0
+
+
 def check_split():
     fleet = HeldFleet(["half" if MODE == "postcopy" else "postcopy"])
     fleet.start()
@@ -34,6 +45,8 @@ def check_split():
     time.sleep(1)  # for its answer to Run
     hang_one_thread(pid_of(fleet, "r1h0", "vm"))
     assert runs_on(fleet, "r1h0", "vm")
+    if "yama" in sys.argv:
+        forbid_taking_descriptors()
     if not CONTROL:
         crash_agent(fleet, "r1h0")
     fleet.release()
