@@ -643,7 +643,7 @@ components:
             waiting: {type: integer}
             moving: {type: integer}
             paused: {type: integer, description: Of those moving}
-            moved: {type: integer, description: "Even if deleted since; but not one that was then lost, or that the job must move again"}
+            moved: {type: integer, description: "At least once, so it never falls. Such a guest may also be lost, waiting or moving, and is only once in the total"}
             lost: {type: integer, description: "While it was unfinished: on its hosts, in its moves, or after them"}
             sick: {type: integer, description: "Of the same guests, those that are stopped, unresponsive or presumed lost"}
         hosts:

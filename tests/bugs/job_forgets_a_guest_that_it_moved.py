@@ -3,7 +3,7 @@
 An evacuation has moved one guest of two, and is slowly moving the other. The first is deleted. The job then says that it has moved none.
 
 Breaks P18 of tests/promises/README.md. Cause: `count_guests` counts the guests that still exist.
-With `lost` as an argument the guest dies instead, and the job then counts it as lost only.
+With `lost` as an argument the guest dies instead, and the job must count it both as moved and as lost.
 """
 
 from fleet import *

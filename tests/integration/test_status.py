@@ -89,7 +89,7 @@ def test_a_job_counts_a_guest_that_dies_after_its_move():
     evacuate_slowly(fleet)
     signal_the_first_to_move(fleet, signal.SIGKILL)
     assert fleet.ferry(f"job watch {fleet.job_id}").returncode == 1
-    assert fleet.must("jobs").splitlines()[1].split()[1:4] == ["failed", "2/3", "1"]
+    assert fleet.must("jobs").splitlines()[1].split()[1:4] == ["failed", "3/3", "1"]
 
 
 @sandboxed

@@ -40,6 +40,7 @@ struct Patch {
     kCheckHealth,  // the host is back from its patch: run the health command instead
   };
   Step step = Step::kPatch;
+  uint32_t attempt = 0;  // the same for every leader, until the host fails
 };
 
 // All but `writes` depend only on what is already recorded, and may be acted on at once.

@@ -116,7 +116,7 @@ function Failures({ job, onProblem }: { job: Job; onProblem?: (text: string) => 
 export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
   const [problem, setProblem] = useState("");
   const steerable = mayChange && ["running", "paused", "halted"].includes(job.state);
-  const touched = job.vms.moved + job.vms.moving + job.vms.lost;
+  const touched = job.vms.total - job.vms.waiting;
   return (
     <Panel
       title={

@@ -257,7 +257,7 @@ TEST(Jobs, ASignalEndsAPatchAndAFailureHaltsTheRoll) {
   EXPECT_EQ(rig.host("r0h2").state(), api::in_service);
 }
 
-TEST(Jobs, AGuestThatDiesAfterItsMoveIsLostAndNotMovedEvenForTheNextLeader) {
+TEST(Jobs, AGuestThatDiesAfterItsMoveIsLostAndStillMovedEvenForTheNextLeader) {
   for (const std::string request : {"hosts: 'r0h0'", "kind: rolling hosts: ['r0h0', 'r0h1']"}) {
     Rig rig(1, 3, 2048);
     populate(rig, "r0h0", 3);
@@ -270,13 +270,57 @@ TEST(Jobs, AGuestThatDiesAfterItsMoveIsLostAndNotMovedEvenForTheNextLeader) {
     const api::Job::Vms before = rig.job().vms();
     rig.hosts.kill_guest(rig.hosts[rig.vm("r0h0-0").host()], "r0h0-0");
     rig.run(1s);
-    EXPECT_EQ(rig.job().vms().moved(), before.moved() - 1);
-    EXPECT_EQ(rig.job().vms().total(), before.total());
+    const auto expect_counts = [&] {
+      EXPECT_EQ(rig.job().vms().moved(), before.moved());
+      EXPECT_EQ(rig.job().vms().lost(), 1u);
+      EXPECT_EQ(rig.job().vms().total(), before.total());
+    };
+    expect_counts();
+    rig.elect();
+    rig.run(3s);
+    expect_counts();
     rig.command("resume_job: 'job'");
     const api::Job job = rig.finish();
     EXPECT_EQ(job.state(), api::Job::failed);
     EXPECT_EQ(job.reason(), "1 guest lost");
   }
+}
+
+TEST(Jobs, AMovedGuestThatIsLostAndThenDeletedIsCountedOnce) {
+  Rig rig(1, 3, 2048);
+  populate(rig, "r0h0", 3);
+  rig.submit("hosts: 'r0h0' max_in_flight: 1");
+  rig.run_until([&] { return rig.job().vms().moved() == 1; });
+  rig.command("pause_job: 'job'");
+  rig.run(10s);
+  rig.hosts.kill_guest(rig.hosts[rig.vm("r0h0-0").host()], "r0h0-0");
+  rig.run(1s);
+  rig.command("delete_vm: 'r0h0-0'");
+  rig.run(3s);
+  ASSERT_FALSE(rig.cell->vm(VmId("r0h0-0")));
+  rig.elect();
+  rig.run(3s);
+  rig.command("resume_job: 'job'");
+  const api::Job::Vms counts = rig.finish().vms();
+  EXPECT_EQ(counts.moved(), 3u);
+  EXPECT_EQ(counts.lost(), 1u);
+  EXPECT_EQ(counts.total(), 3u);
+}
+
+TEST(Jobs, AGuestThatMustMoveAgainStaysCountedAsMoved) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 2);
+  populate(rig, "r0h1", 2);
+  rig.submit("kind: rolling hosts: 'all' max_in_flight: 1");
+  uint32_t most = 0;
+  rig.run_until([&] {
+    const api::Job job = rig.job();
+    EXPECT_GE(job.vms().moved(), most);
+    EXPECT_LE(job.vms().total(), 4u);
+    most = job.vms().moved();
+    return job.ended_at() > 0;
+  });
+  EXPECT_EQ(most, 4u);
 }
 
 // Returns the condition of a guest that hangs once it has been moved.

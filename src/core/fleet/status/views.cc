@@ -55,17 +55,21 @@ void count_flights(const Model& model, const Job& job, api::Job& view) {
   }
 }
 
-// A job's guests are those on its hosts, and those that it has moved. One that it must move again
-// does not count as moved.
+// A job's guests are those on its hosts, and those that it has moved. One that it has moved stays
+// counted as moved, even if it is then lost or must move again, but is only once in the total.
 void count_guests(const Model& model, const Job& job, api::Job::Vms& counts) {
   const auto is_its_flight = [&](const Migration* move) { return model.job_of(*move) == &job; };
-  counts.set_moved(counts.moved() + std::ranges::count_if(job.status->moved, [&](const Vm* vm) {
-                     const HostStatus& host = *vm->host().status;
-                     return vm->status->moving
-                                ? std::ranges::none_of(*vm->migrations, is_its_flight)
-                                : host.job != &job || host.waiting_guests == 0 ||
-                                      !vm->status->is_alive();
-                   }));
+  const auto is_only_moved = [&](const Vm* vm) {
+    if (contains(vm->status->recorded.lost_by, std::string(job.id))) return false;
+    const HostStatus& host = *vm->host().status;
+    return vm->status->moving
+               ? std::ranges::none_of(*vm->migrations, is_its_flight)
+               : host.job != &job || host.waiting_guests == 0 || !vm->status->is_alive();
+  };
+  const uint32_t only_moved = counts.moved() - job.record->deleted_after_loss() +
+                              std::ranges::count_if(job.status->moved, is_only_moved);
+  counts.set_total(counts.waiting() + counts.moving() + counts.lost() + only_moved);
+  counts.set_moved(counts.moved() + job.status->moved.size());
   counts.set_sick(std::ranges::count_if(model.totals->troubled, [&](const Vm* vm) {
     return vm->status->is_sick() &&
            (vm->host().status->job == &job || job.status->moved.find(vm->id));
@@ -277,7 +281,6 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   view.set_bytes_total(view.bytes_done() + to_bytes(job.status->waiting_pages));
   count_flights(model, job, view);
   api::Job::Vms& vms = *view.mutable_vms();
-  count_guests(model, job, vms);
   vms.set_waiting(job.status->waiting_guests);
   if (job.is(api::JobRequest::migrate)) {
     for (const Vm* vm : waiting_guests(model, job)) {
@@ -285,7 +288,7 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
       view.set_bytes_total(view.bytes_total() + to_bytes(vm->spec->pages()));
     }
   }
-  vms.set_total(vms.waiting() + vms.moving() + vms.moved() + vms.lost());
+  count_guests(model, job, vms);
   view.mutable_hosts()->set_total(job.status->hosts.size());
   view.mutable_hosts()->set_done(job.status->hosts_done);
   add_outlook(model, job, view);

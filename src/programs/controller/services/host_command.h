@@ -15,6 +15,22 @@ namespace ferry::controller {
 // An operator's shell command that takes a host's name, such as the power probe. Thread-safe.
 class HostCommand {
  public:
+  // Holds back a run whose process exists. If it is dropped unopened, so is the run, which then has
+  // no result.
+  class Gate {
+   public:
+    explicit Gate(std::shared_ptr<const Fd> socket) : socket_(std::move(socket)) {}
+    Gate(const Gate&) = delete;
+    ~Gate();
+    // The process itself looks at the clock, and fails with kTooLate after the deadline. So the
+    // command can't start late, wherever the controller may freeze.
+    void open(Time deadline) const;
+
+   private:
+    std::shared_ptr<const Fd> socket_;
+  };
+  static constexpr std::string_view kTooLate = "it was too late to start";
+
   struct Target {
     HostId host;
     RackId rack;
@@ -23,9 +39,12 @@ class HostCommand {
     // For a command about a move: the guest takes the host's place as its argument.
     std::string vm;
     std::vector<std::string> environment;
-    // If there is one, it is asked on this object's thread just before the run would start. If it
-    // says no, the run is dropped, and has no result.
-    std::function<bool()> may_start;
+    // If there is one, it is called on this object's thread once the run waits at its gate.
+    std::function<void(std::shared_ptr<const Gate>)> on_ready;
+    // If a run with a gate exits with a failure, it makes this file, even if the controller has
+    // gone. The file has the heading, a space and the reason.
+    std::string failure_file;
+    std::string failure_heading;
 
     const std::string& subject() const { return vm.empty() ? host.value : vm; }
   };

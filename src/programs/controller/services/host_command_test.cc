@@ -5,6 +5,9 @@
 
 #include <future>
 
+#include "base/clock.h"
+#include "base/files.h"
+
 namespace ferry::controller {
 namespace {
 
@@ -31,11 +34,42 @@ TEST(HostCommand, DropsARunThatIsNoLongerWantedWhenItsTurnComes) {
   std::string ran;
   HostCommand command("sleep 0.1; echo", 1, 60s);
   command.run({HostId("a")}, [&](auto line) { ran += *line, wanted = false; });
-  command.run({.host = HostId("b"), .may_start = [&] { return wanted; }},
+  command.run({.host = HostId("b"),
+               .on_ready =
+                   [&](auto gate) {
+                     if (wanted) gate->open(now() + 60s);
+                   }},
               [&](auto line) { ran += *line; });
   command.run({HostId("c")}, [&](auto line) { ran += *line, last.set_value(); });
   last.get_future().wait();
   EXPECT_EQ(ran, "ac");
+}
+
+Result<std::string> run_until(Time deadline, const std::string& line, const std::string& file) {
+  std::promise<Result<std::string>> printed;
+  HostCommand command(line, 1, 60s);
+  command.run({.host = HostId("h1"),
+               .on_ready = [&](auto gate) { gate->open(deadline); },
+               .failure_file = file,
+               .failure_heading = "heading"},
+              [&](auto result) { printed.set_value(result); });
+  return printed.get_future().get();
+}
+
+TEST(HostCommand, ARunStartsOnlyBeforeItsDeadline) {
+  const std::string file = testing::TempDir() + "ferry-ran-" + std::to_string(getpid());
+  EXPECT_EQ(run_until(now(), "touch " + file + " #", file),
+            fail(std::string(HostCommand::kTooLate)));
+  EXPECT_FALSE(std::filesystem::remove(file));
+  EXPECT_EQ(run_until(now() + 60s, "cat; echo", file), "h1");
+  EXPECT_FALSE(std::filesystem::remove(file));
+}
+
+TEST(HostCommand, ARunLeavesWordOfItsFailure) {
+  const std::string file = testing::TempDir() + "ferry-failed-" + std::to_string(getpid());
+  EXPECT_EQ(run_until(now() + 60s, "echo bad; exit 3 #", file), fail("it exited with 3: bad"));
+  EXPECT_EQ(read_file(file), "heading it exited with 3");
+  std::filesystem::remove(file);
 }
 
 }  // namespace

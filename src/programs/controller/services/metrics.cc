@@ -51,10 +51,12 @@ void show_job(Registry& registry, const std::string& cell, const api::Job& job) 
     family<Gauge>(registry, std::string("job_") + name, help).Add(labels).Set(value);
   };
   const api::Job::Vms& vms = job.vms();
+  // Each guest is in one state here, so one that was moved and is now in another is left out.
+  const uint32_t moved = vms.total() - vms.waiting() - vms.moving() - vms.lost();
   for (const auto& [state, count] : {std::pair{"waiting", vms.waiting()},
                                      {"moving", vms.moving() - vms.paused()},
                                      {"paused", vms.paused()},
-                                     {"moved", vms.moved()},
+                                     {"moved", moved},
                                      {"lost", vms.lost()}}) {
     show("guests", "An active job's guests.", count, state);
   }

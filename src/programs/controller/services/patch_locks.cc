@@ -1,9 +1,13 @@
 #include "programs/controller/services/patch_locks.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
+#include <span>
+
 #include "base/clock.h"
+#include "base/files.h"
 #include "base/log.h"
 #include "io/store/keys.h"
 #include "programs/controller/crypto.h"
@@ -14,6 +18,15 @@ namespace {
 constexpr Duration kInterval = 500ms;
 // Covers the time between writing a key and starting the run.
 constexpr Duration kStartAllowance = 10s;
+constexpr Duration kFailureKept = 1h;
+
+// Anybody may make a file in that folder, so only our own are believed.
+std::string read_own_file(const std::string& path) {
+  struct stat file{};
+  const bool is_ours =
+      ::lstat(path.c_str(), &file) == 0 && S_ISREG(file.st_mode) && file.st_uid == ::geteuid();
+  return is_ours ? read_file(path).value_or("") : "";
+}
 
 }  // namespace
 
@@ -38,6 +51,19 @@ bool PatchLocks::is_held(const HostId& host) const {
   return held_.contains(host);
 }
 
+// Like the local lock, the name belongs to one network namespace, and lasts until a reboot.
+std::string PatchLocks::failure_file(const HostId& host) const {
+  struct stat network{};
+  std::ignore = ::stat("/proc/self/ns/net", &network);
+  return "/dev/shm/ferry-patch-failed-" +
+         sha256(std::to_string(network.st_ino) + " " + owner_ + " " + host.value);
+}
+
+std::shared_ptr<const PatchLocks::Runs> PatchLocks::runs() const {
+  const MutexLock lock(mutex_);
+  return runs_;
+}
+
 // The local lock is an abstract Unix socket. It needs no folder, and its name is taken for exactly
 // as long as some process has it open.
 PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
@@ -59,6 +85,7 @@ Result<> PatchLocks::take_turn() {
   std::map<HostId, Sighting> keys;
   std::vector<Claim> claims;
   for (const store::Entry& entry : *entries) {
+    if (entry.key.starts_with(store::keys::kFailedPatches)) continue;
     const HostId host(entry.key.substr(prefix_.size()));
     Sighting& sighting = keys[host] = keys_[host];
     if (sighting.written_at != entry.written_at)
@@ -76,21 +103,70 @@ Result<> PatchLocks::take_turn() {
     keys[host] = sighting;
   }
   keys_ = std::move(keys);
+  for (const auto& [host, on_locked] : waiting_) {
+    if (keys_.contains(host)) continue;
+    if (Lock lock = lock_here(host)) claims.push_back({host, 0, std::move(lock)});
+  }
+  const Result<> shared =
+      prefix_ == store::keys::kPatches ? share_runs(*entries, claims) : Result<>();
   {
     const MutexLock lock(mutex_);
     held_.clear();
     for (const auto& [host, sighting] : keys_) held_.insert(host);
     for (const auto& [host, on_locked] : waiting_) held_.insert(host);
   }
-  for (const auto& [host, on_locked] : waiting_) {
-    if (keys_.contains(host)) continue;
-    if (Lock lock = lock_here(host)) claims.push_back({host, 0, std::move(lock)});
-  }
+  if (!shared) return shared;
 
   while (!claims.empty()) {
     const auto batch = claims.end() - std::min(claims.size(), store::Transaction::kMaxSteps);
     if (const Result<> claimed = claim({batch, claims.end()}); !claimed) return claimed;
     claims.erase(batch, claims.end());
+  }
+  return {};
+}
+
+// Renews runs(), stores the failures of the runs that have ended here, and erases an old one.
+Result<> PatchLocks::share_runs(const std::vector<store::Entry>& stored,
+                                const std::vector<Claim>& claims) {
+  const std::string& prefix = store::keys::kFailedPatches;
+  const auto runs = std::make_shared<Runs>();
+  std::map<store::Revision, Time> seen_at;
+  const store::Entry* old = nullptr;
+  for (const store::Entry& entry : stored) {
+    if (!entry.key.starts_with(prefix)) {
+      if (entry.value != owner_)
+        runs->elsewhere[HostId(entry.key.substr(prefix_.size()))] = entry.value;
+      continue;
+    }
+    runs->failures[HostId(entry.key.substr(prefix.size()))] = entry.value;
+    const Time since = failures_seen_at_.try_emplace(entry.written_at, now()).first->second;
+    seen_at[entry.written_at] = since;
+    if (now() - since > kFailureKept) old = &entry;
+  }
+  failures_seen_at_ = std::move(seen_at);
+
+  std::vector<HostId> fresh;
+  for (const Claim& claim : claims) {
+    std::string text = read_own_file(failure_file(claim.host));
+    if (text.empty()) continue;
+    runs->failures[claim.host] = std::move(text);
+    fresh.push_back(claim.host);
+  }
+  {
+    const MutexLock lock(mutex_);
+    runs_ = runs;
+  }
+  while (!fresh.empty()) {
+    const auto batch = std::span(fresh).last(std::min(fresh.size(), store::Transaction::kMaxSteps));
+    store::Transaction transaction;
+    for (const HostId& host : batch) transaction.put(prefix + host.value, runs->failures.at(host));
+    if (const auto put = store_.commit(transaction); !put) return fail(put.error());
+    for (const HostId& host : batch) ::unlink(failure_file(host).c_str());
+    fresh.resize(fresh.size() - batch.size());
+  }
+  if (old != nullptr) {
+    std::ignore = store_.commit(
+        store::Transaction().if_written_at(old->key, old->written_at).erase({old->key}));
   }
   return {};
 }

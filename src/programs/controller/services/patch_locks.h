@@ -20,7 +20,9 @@ namespace ferry::controller {
 // that started it, since firmware must not be left half written. So the lock has two parts.
 // On this machine it is a descriptor that the run inherits, and the kernel frees when the run ends.
 // For other controllers it is a key in the store, which its owner erases once the descriptor is
-// free. If the owner is down, the others wait until the run's time limit has passed. Thread-safe.
+// free. If the owner is down, the others wait until the run's time limit has passed.
+// A run that fails leaves a file on this machine. Its text goes into the store before the key is
+// erased, so whoever gets the lock next knows of the failure. Thread-safe.
 class PatchLocks {
  public:
   using Lock = std::shared_ptr<const Fd>;
@@ -36,6 +38,15 @@ class PatchLocks {
   // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
   bool is_held(const HostId& host) const;
 
+  // Where to write why a run has failed, while its lock is still held.
+  std::string failure_file(const HostId& host) const;
+  struct Runs {
+    // What was last written there for each host, on any controller, within about an hour.
+    std::map<HostId, std::string> failures;
+    std::map<HostId, std::string> elsewhere;  // the owner of each lock that another one holds
+  };
+  std::shared_ptr<const Runs> runs() const;  // a new one at each look at the store
+
  private:
   struct Sighting {
     store::Revision written_at = 0;
@@ -49,6 +60,7 @@ class PatchLocks {
   };
 
   Result<> take_turn();
+  Result<> share_runs(const std::vector<store::Entry>& stored, const std::vector<Claim>& claims);
   Result<> claim(const std::vector<Claim>& claims);
   Lock lock_here(const HostId& host) const;  // null while a run on this machine has it
 
@@ -61,7 +73,9 @@ class PatchLocks {
   net::Timer soon_{loop_};
   std::map<HostId, OnLocked> waiting_;
   std::map<HostId, Sighting> keys_;
+  std::map<store::Revision, Time> failures_seen_at_;
   mutable Mutex mutex_;
+  std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
   std::set<HostId> held_ FERRY_GUARDED_BY(mutex_);
 };
 
