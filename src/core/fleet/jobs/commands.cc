@@ -124,6 +124,7 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   *view.mutable_cells() = command.cells();
   view.set_after_cell(command.after_cell());
   record.set_takes_turns(command.takes_turns());
+  record.set_awaits_news(command.is_late());
   record.set_store(model.leadership.store);
   if (request.kind() == Request::rolling) excuse_earlier_harm(model, record);
   const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };

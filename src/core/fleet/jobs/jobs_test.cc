@@ -461,6 +461,28 @@ TEST(Jobs, OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead) {
   EXPECT_TRUE(is_kept("last"));
 }
 
+TEST(Jobs, ALatePartStartsNothingUntilItHearsThatTheOthersRun) {
+  for (const auto& [other, outcome] : {std::pair{"cancelled", api::Job::cancelled},
+                                       {"cancelling", api::Job::cancelled},
+                                       {"paused", api::Job::paused},
+                                       {"running", api::Job::completed}}) {
+    Rig rig(1, 2, 2048);
+    populate(rig, "r0h0", 1);
+    rig.command(
+        "submit_job { id: 'job' cells: 'cell' cells: 'other' is_late: true request { hosts: 'r0h0' "
+        "} }");
+    rig.run(5s);
+    rig.elect();
+    rig.run(10s);
+    EXPECT_EQ(rig.vm("r0h0-0").host(), "r0h0");
+    rig.command(std::string("job_news { job: 'job' parts { key: 'other' value { state: ") + other +
+                " } } }");
+    rig.run(60s);
+    EXPECT_EQ(rig.job().state(), outcome) << other;
+    EXPECT_EQ(rig.vm("r0h0-0").host(), outcome == api::Job::completed ? "r0h1" : "r0h0");
+  }
+}
+
 TEST(Jobs, APreparedMoveIsNotLetGoUnderALowerCeiling) {
   Rig rig(2, 2, 8192);
   rig.hosts.pages_per_step = 1024;

@@ -1,5 +1,7 @@
 #include "core/fleet/jobs/steering.h"
 
+#include <ranges>
+
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/replies.h"
@@ -15,6 +17,10 @@ Reply refuse_in_its_state(const Job& job) {
   return refuse(Error::conflict, "job {} is {}", job.id, api::Job::State_Name(job.state()));
 }
 
+bool is_called_off(const api::Job& part) {
+  return part.state() == api::Job::cancelling || part.state() == api::Job::cancelled;
+}
+
 const Job* roll_of(const Host& host) {
   const Job* job = host.status->job;
   return job && job->is(api::JobRequest::rolling) ? job : nullptr;
@@ -23,6 +29,7 @@ const Job* roll_of(const Host& host) {
 }  // namespace
 
 Reply steer(Model& model, const Job& job, api::Job::State state) {
+  if (job.record->awaits_news()) model.edit(job).clear_awaits_news();  // this is later news
   const bool already =
       job.state() == state || (state == api::Job::cancelling && job.state() == api::Job::cancelled);
   if (already) return show(model, job);
@@ -171,6 +178,17 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
   job.watch.other_parts.erase(model.leadership.cell.value);
   job.watch.other_rolls_doubt = news.other_rolls_doubt();
   job.watch.news_at = model.now();
+  // This part may have missed a command. A cancellation is for good, but a pause may be ending.
+  const auto others = job.watch.other_parts | std::views::values;
+  if (std::ranges::any_of(others, is_called_off)) {
+    steer(model, job, api::Job::cancelling);
+  } else if (job.record->awaits_news()) {
+    const auto is_paused = [](const api::Job& part) {
+      return part.state() == api::Job::paused && !part.halted();
+    };
+    model.edit(job).clear_awaits_news();
+    if (std::ranges::any_of(others, is_paused)) steer(model, job, api::Job::paused);
+  }
   model.plan_due = true;
   return {};
 }

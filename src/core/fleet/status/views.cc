@@ -122,6 +122,7 @@ std::string why_waiting(const Job& job, const Vm& vm) {
   if (view.turn_has_passed()) return "its job waits for its other cells, which have its ceilings";
   if (!job.record->gave_up().empty()) return "its job has given up, as " + job.record->gave_up();
   if (!job.watch.halted_in.empty()) return "its job has halted in cell " + job.watch.halted_in;
+  if (job.record->awaits_news()) return "its job waits to hear from its other cells";
   if (job.watch.too_early) return "its job's window has yet to open";
   if (!view.held().empty()) return "its job is held, as " + view.held();
   return describe(vm.plan.wait, vm.plan.misfit);

@@ -36,14 +36,22 @@ void find_job(const CallPtr& call, OnParts on_parts) {
 using CommandFor = std::function<api::Command(const std::string& cell)>;
 
 void command_parts(const CallPtr& call, const std::vector<Answer>& found, const api::Job& job,
-                   const CommandFor& command_for) {
+                   const CommandFor& command_for, bool tells_missing_parts = false) {
   std::vector<Question> commands;
   for (const Answer& answer : found) {
     // A part that has ended would refuse the command, so skip it unless the whole job has ended.
-    if (answer.jobs().empty() || (has_ended(answer.jobs(0)) && !has_ended(job))) continue;
+    // A cell whose part may be on its way is told too, so that its fence keeps that part out.
+    const bool is_skipped =
+        answer.jobs().empty()
+            ? !tells_missing_parts || std::ranges::count(job.cells(), answer.cell()) == 0
+            : has_ended(answer.jobs(0)) && !has_ended(job);
+    if (is_skipped) continue;
     commands.emplace_back(call->question_for(command_for(answer.cell()))).set_cell(answer.cell());
   }
-  call->parts.leaders.ask_each(std::move(commands), [call](const std::vector<Answer>& answers) {
+  call->parts.leaders.ask_each(std::move(commands), [call](std::vector<Answer> answers) {
+    std::erase_if(answers, [](const Answer& answer) {
+      return answer.has_error() && answer.error().code() == api::Reply::Error::not_found;
+    });
     const auto unsure = std::ranges::find_if(answers, is_unavailable);
     if (unsure != answers.end() && call->failed(*unsure)) return;
     if (job_parts_in(answers).empty() && call->failed(answers)) return;
@@ -59,7 +67,9 @@ void steer_job(api::Command::CommandCase kind, const CallPtr& call) {
     if (command.has_resume_job() && !job.resume_after().empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
     }
-    command_parts(call, found, job, [&](const std::string&) { return command; });
+    command_parts(
+        call, found, job, [&](const std::string&) { return command; },
+        /*tells_missing_parts=*/true);
   });
 }
 

@@ -106,6 +106,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
     for (size_t index = 0; api::Command::SubmitJob & part : split_job(whole_, cells)) {
       Question& question = parts_.emplace_back(call_->question_for({}));
       question.set_cell(cells[index++].cell);
+      part.set_is_late(!had_it_.empty());
       *question.mutable_command()->mutable_submit_job() = std::move(part);
     }
     request.dry_run() || request.must_fit() || parts_.size() > 1 ? rehearse() : submit();
@@ -159,10 +160,14 @@ class Submission : public std::enable_shared_from_this<Submission> {
       }
       return withdraw(cells, *no);
     }
-    // A job that some cell has accepted needs all its parts, whatever has been asked since.
+    // A job that some cell has accepted needs all its parts, whatever has been asked since. If
+    // that was to stop it, a late part learns so from the others before it starts anything.
     const bool has_begun = !job_parts_in(answers).empty();
     if (has_begun) {
-      for (Question& part : parts_) part.mutable_command()->clear_fence();
+      for (Question& part : parts_) {
+        part.mutable_command()->clear_fence();
+        part.mutable_command()->mutable_submit_job()->set_is_late(true);
+      }
     }
     if (std::ranges::any_of(answers, is_unavailable) && now() < give_up_at_ &&
         (has_begun || std::ranges::none_of(answers, is_overtaken))) {
