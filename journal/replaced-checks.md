@@ -189,3 +189,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `store: members_wait_for_an_operator_when_a_log_is_damaged` | it demanded that one damaged log keep two sound members down, which is [B13](bugs/B13-damaged-disk-passes-for-sound.md) | one test demands that they go on with every write and that the disk is kept; another keeps the old demand where the damaged disk has writes that they lack | as strict: both also end by checking every confirmed write |
 | Tests that ran `ferry-store recover` while other members were stopped | it is now refused then ([B10](bugs/B10-higher-number-wipes-the-store.md)) | they pass `--others-are-gone`, and one also checks the refusal | as strict: those members really are stopped |
 | The reproducers of [B54](bugs/B54-host-misses-a-rotation.md) and B21 | `ferry keys rotate` now refuses a step that a host is not ready for, so they could not set their scenes | those of B54 pass `--force`, and one now demands both that the host is listed and that its move resumes; that of B21 waits until each step is allowed | as strict or stricter |
+| `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMoved…` and `test_a_job_counts_a_guest_that_dies_after_its_move` | they demanded that the count of moved guests fall, which breaks [P18](bugs/jobs-moved-count.md) | they demand that it stays, with the same loss, total and failure as before; the first also checks the next leader | |
+| `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` | the hook that it used [became a gate](bugs/B09-patches-after-a-cancel.md) | the same scene and demand, through the gate | |

@@ -1,0 +1,17 @@
+# jobs-failed-patch-forgotten: a patch command that failed while its leader changed did not halt the roll
+
+**Fixed.**
+
+**How it showed.** [The check of the promises](../../tests/promises/README.md) had to excuse it (P69). A patch failed while its controller was frozen or restarting. The next leader ran it again, and if that run succeeded the roll went on.
+While that controller was down, the roll also patched other hosts.
+
+**Cause.** Only the leader that began a run was told how it ended.
+
+**Fix.** A run that fails leaves a file on its controller's machine, even if the controller has gone. The controller puts the text in the store before it gives up the host's lock, and every leader reads those texts.
+Each names its job and attempt, so an old failure doesn't count against a retry. While the controller that began a run is down, nobody can learn of a failure, so the roll is held.
+
+**Test.** `failed_patch_is_forgotten` ran the command again with `restart` and `frozen`, and patched another host with `down`. Each then passed 5 runs of 5 under load. `HostCommand.ARunLeavesWordOfItsFailure` tests the file.
+
+**Cost.** A controller that dies in mid-patch holds the roll until it is back, its hosts are skipped, or they fail by the patch deadline, which is an hour. Like any hold, that keeps guests from the patched hosts.
+There is a new kind of key in the store, kept for about an hour, and a new field in a host's record. A run that is killed, or whose machine reboots, while its controller is down leaves no word, and is run again.
+A health command whose result was not seen is still simply run again, since it only asks how the host is now.

@@ -1,0 +1,13 @@
+# jobs-retry-while-away: a host that was retried while it was away was patched beyond the ceiling
+
+**Fixed.**
+
+**How it showed.** A second reader skipped a canary that was away in mid-patch, and retried it while the next was being patched. With `--max-hosts-down 1`, the command then ran on both (P71).
+
+**Cause.** Such a host goes straight to the phase of its patch, and the ceiling was checked only on the way there.
+
+**Fix.** The ceiling is checked again when the command is asked for.
+
+**Test.** `retried_while_away_is_patched_beside_another` ran both commands before the fix, and passed 5 runs of 5 after it.
+
+**Cost.** None. That host is closed while it waits, so one host more than the ceiling may be out of service.
