@@ -36,7 +36,7 @@ def check():
         api.insist("POST", f"{path}/change", {"max_hosts_down": 3})
         if within(5, lambda: len(runs()) > 1):
             return f"the patch of h0 had failed, and the roll went on to {runs()[1:]}"
-        until(lambda: "controller is down" in api.get(path).get("held", ""), "the hold's reason")
+        until(lambda: "controller was down" in api.get(path).get("held", ""), "the hold's reason")
     if "frozen" in sys.argv:
         plane.signal(starter, signal.SIGCONT)
     else:
