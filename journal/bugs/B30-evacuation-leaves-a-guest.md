@@ -15,4 +15,4 @@
 
 **Cost.** Such an evacuation lasts until the host is heard or declared dead. Scripts that took exit 0 for granted after a host's death now see 1.
 
-**Review.** A second reader showed on running processes that a `migrate` job which had given way completed though its guest's new host did not match `--to-hosts` (`booked_move_completes_on_a_wrong_host`). By reading, they found that a host which only the store called dead counted as empty. Both are fixed; the second has no test.
+**Review.** A second reader showed on running processes that a `migrate` job which had given way completed though its guest's new host did not match `--to-hosts` (`booked_move_completes_on_a_wrong_host`). By reading, they found that a host which only the store called dead counted as empty. Both are fixed; `AHostThatOnlyTheStoreCallsDeadIsNotTakenForEmpty` is the test of the second.

@@ -1,6 +1,6 @@
 # status-lost-pages-after-a-restore: a lost move was shown without its missing pages
 
-**Open.** If a split guest's source loses its image while the store is being restored, the guest is reported lost, but its move may be shown without the missing pages.
+**Fixed.**
 
 **How it showed.** A second reader checked the port of [B29's reproducer](B29-loss-dropped-after-a-restore.md), and found that no test had a destination's outcome as the only
 record of the missing pages any more. A form that has one failed in 3 runs of 5, and always if the new leader hears the source first. That breaks P7.
@@ -8,4 +8,8 @@ record of the missing pages any more. A form that has one failed in 3 runs of 5,
 **Cause.** By reading: the source's outcome puts the move on record, but nothing then vouches for that move, so its destination is no party to it and its outcome is acknowledged unread.
 If the backup has the guest and not the move, the move was not listed at all in one run.
 
-**Test.** `loss_is_dropped_after_a_restore told source_first`.
+**Fix.** A source that says that it died in a move, or lost it, vouches for that move, just as one that lists it does.
+
+**Test.** `loss_is_dropped_after_a_restore told source_first` failed before the fix.
+
+**Cost.** None.

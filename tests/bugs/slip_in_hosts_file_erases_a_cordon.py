@@ -27,7 +27,11 @@ def check():
     if "again" in sys.argv:
         for cell in ("cell1", "cell0"):
             give_to(cell, is_moved=True)
-            until(lambda: all_hosts_heard(fleet) and state_of(fleet, "vm") == "running", f"{cell} to hear it", 60)
+            until(
+                lambda: all_hosts_heard(fleet) and state_of(fleet, "vm") == "running",
+                f"{cell} to hear it",
+                60,
+            )
     fleet.post("vms/vm/labels", set=["tier=db"])
     fleet.post("hosts/r0h0/cordon", reason="bad memory")
     give_to("cell1")

@@ -19,4 +19,12 @@ struct Query {
   std::string selector;  // of hosts or guests
 };
 
+// What a cell can say of a guest that it does not list.
+struct Absence {
+  bool was_deleted = false;
+  std::string unheard_host;  // one whose guests this store has never known, if there is any
+  bool has_heard_a_host = false;
+  bool predates_store = false;  // the fleet does, so the store was once lost or restored
+};
+
 }  // namespace ferry::fleet

@@ -1,5 +1,5 @@
 ferry_library(ferry_host
-  guest.cc host.cc host_guests.cc host_migrations.cc outcomes.cc state.cc supervisor.cc
+  guest.cc host.cc host_guests.cc host_migrations.cc outcomes.cc past.cc state.cc supervisor.cc
   switchboard.cc
   LINKS ferry_migration)
 

@@ -23,6 +23,7 @@ Host::Host(Machine& machine, State state, const std::vector<wire::Outcome>& save
 void Host::on_leaders_orders(const wire::Orders& orders) {
   if (const Result<> admitted = state_.admit(orders); admitted) {
     obey(orders);
+    past_.note_orders(orders, state_.cell());
   } else {
     refuse_order(admitted.error());
   }
@@ -53,6 +54,7 @@ void Host::refuse_order(const std::string& reason) {
 
 void Host::add_outcome(const wire::Outcome& outcome) {
   outcomes_.add(outcome);
+  past_.note_outcome(outcome);
   report_soon();
 }
 
@@ -71,6 +73,7 @@ wire::Report Host::report() {
     *(entry.orphaned() ? report.add_orphans() : report.add_migrations()) = std::move(entry);
   }
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
+  past_.add_to(report);
   return report;
 }
 

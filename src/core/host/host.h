@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "core/host/outcomes.h"
+#include "core/host/past.h"
 #include "core/host/state.h"
 #include "core/host/switchboard.h"
 
@@ -24,6 +25,7 @@ class Host {
   void bury(const wire::Outcome& tombstone);
   // Adds a saved outcome that was read late, because the disk was slow when the agent started.
   void recall(const wire::Outcome& outcome);
+  void recall(wire::Past saved) { past_.recall(std::move(saved)); }
 
   // Call once at the start, and then every kTickInterval.
   void tick();
@@ -90,6 +92,7 @@ class Host {
   Machine& machine_;
   State state_;
   Outcomes outcomes_;
+  Past past_{machine_};
   Switchboard switchboard_;
   std::map<Guest::Key, GuestPtr> guests_;
   std::map<MigrationId, MigrationPtr> migrations_;

@@ -29,6 +29,7 @@ class State {
   bool set_hypervisor(const wire::Hypervisor& hypervisor);
 
   const std::string& name() const { return state_.host(); }
+  const std::string& cell() const { return state_.cell(); }
   bool cordoned() const { return state_.cordoned(); }
   const wire::Hypervisor& hypervisor() const { return state_.hypervisor(); }
   uint64_t memory_pages() const { return state_.memory_pages(); }

@@ -11,6 +11,17 @@ namespace {
 constexpr Duration kLongestWrite = 200ms;
 constexpr Duration kLongestSync = 2s;
 constexpr std::string_view kClosedFile = "closed";
+constexpr std::string_view kPastFile = "past";
+
+wire::Past read_past(const std::filesystem::path& file) {
+  wire::Past past;
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(file, ignored) ||
+      !past.ParseFromString(read_file(file).value_or(""))) {
+    past.Clear();
+  }
+  return past;
+}
 
 std::optional<wire::Report> read_mark(const std::filesystem::path& file) {
   const auto text = read_file(file);
@@ -42,7 +53,7 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
   const std::shared_future<Contents> contents = promise->get_future();
   thread_.post([this, promise] {
     const std::string level = read_file(runtime_.options.patch_level_file).value_or("");
-    promise->set_value({read_outcomes(folder_),
+    promise->set_value({read_outcomes(folder_), read_past(runtime_.options.data_dir / kPastFile),
                         migration::printable(level.substr(0, level.find('\n'))),
                         read_mark(runtime_.options.data_dir / kClosedFile)});
   });
@@ -91,9 +102,11 @@ void Disk::write_mark() {
   done_.notify_all();
 }
 
-void Disk::write(const std::string& id, std::optional<wire::Outcome> outcome) {
+void Disk::save(const wire::Past& past) { write(runtime_.options.data_dir / kPastFile, &past); }
+
+void Disk::write(const std::filesystem::path& file, const google::protobuf::MessageLite* contents) {
   MutexLock lock(mutex_);
-  unwritten_[id] = std::move(outcome);
+  unwritten_[file] = contents ? std::optional(contents->SerializeAsString()) : std::nullopt;
   if (std::exchange(writing_, true)) return;
   thread_.post([this] { write_changes(); });
   const auto is_done = [this] {
@@ -109,10 +122,10 @@ void Disk::write_changes() {
     const auto change = unwritten_.extract(unwritten_.begin());
     lock.unlock();
     if (change.mapped()) {
-      runtime_.save(folder_ / change.key(), *change.mapped());
+      runtime_.check_write(write_file(change.key(), *change.mapped(), Readers::kOwner));
     } else {
       std::error_code ignored;
-      std::filesystem::remove(folder_ / change.key(), ignored);
+      std::filesystem::remove(change.key(), ignored);
     }
     lock.lock();
   }

@@ -17,6 +17,7 @@ class Disk {
  public:
   struct Contents {
     std::vector<wire::Outcome> outcomes;
+    wire::Past past;
     std::string patch_level;
     std::optional<wire::Report> closed;  // with its cell and closed_by_*, if they are known
   };
@@ -27,16 +28,17 @@ class Disk {
   // come, on the host's thread.
   std::optional<Contents> read(Duration patience, std::function<void(Contents)> on_late);
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
-  void save(const wire::Outcome& outcome) { write(outcome.id(), outcome); }
-  void erase(const std::string& id) { write(id, std::nullopt); }
+  void save(const wire::Outcome& outcome) { write(folder_ / outcome.id(), &outcome); }
+  void erase(const std::string& id) { write(folder_ / id, nullptr); }
+  void save(const wire::Past& past);
   // Waits some seconds for the disk, so call it only while the host has no guest. If the host was
   // closed already, it waits as save() does.
   void save_closed(const wire::Report& state);
 
  private:
-  using Changes = std::map<std::string, std::optional<wire::Outcome>>;
+  using Changes = std::map<std::filesystem::path, std::optional<std::string>>;
 
-  void write(const std::string& id, std::optional<wire::Outcome> outcome);
+  void write(const std::filesystem::path& file, const google::protobuf::MessageLite* contents);
   void write_changes();
   void write_mark();
 

@@ -40,7 +40,8 @@ struct HostStatus {
   bool keeps_only_lost_images = false;
   bool has_guest_orders = false;  // a guest is to be created, verified or deleted there
   bool has_lied = false;
-  bool retired = false;  // silent, empty and not in the hosts file, so it is no longer shown
+  bool is_unaccounted = false;  // no leader of this store has heard it, so it may have any guest
+  bool retired = false;         // silent, empty and not in the hosts file, so it is no longer shown
   bool has_disobedient_guest = false;
 
   uint64_t addressee = 0;  // the boot that orders go to; 0 while there is no connection

@@ -73,6 +73,7 @@ Result<> admit_report(wire::Report& report) {
     if (outcome.has_last_report()) shorten(*outcome.mutable_last_report());
   }
   for (wire::MigrationReport& side : *report.mutable_migrations()) shorten(side);
+  if (report.past().ends_size() > kLongestList) report.mutable_past()->clear_ends();
   report.clear_term_proof();
   report.clear_counters();
   wire::make_texts_plain(report);

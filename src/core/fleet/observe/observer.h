@@ -76,6 +76,7 @@ class Observer {
   static bool was_settled(const Vm& vm, const Host& loser);
   static void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
+  void absorb(const Host& host, const wire::Past::End& end);
 
   // observer_moves.cc
   const Migration* find_migration(const Host& host, std::string_view id) const;

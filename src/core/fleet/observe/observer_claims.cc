@@ -32,8 +32,10 @@ bool Observer::is_party(const Host& host, const Vm& vm) {
   const Place& place = observed(vm).place;
   return place.host == &host || std::ranges::any_of(*vm.migrations, [&](const Migration* move) {
            const MigrationObserved& seen = observed(*move);
+           const bool source_failed =
+               seen.source.result == Outcome::DIED || seen.source.result == Outcome::LOST;
            const bool is_real = move->intent->ours() || seen.in_store || seen.source.seen ||
-                                move->id == place.arrived_by;
+                                source_failed || move->id == place.arrived_by;
            return is_real && !seen.is_void && (move->source == &host || move->destination == &host);
          });
 }
@@ -67,6 +69,7 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
     note_last_trace(host, outcome, is_first);
     absorb(host, outcome);
   }
+  for (const wire::Past::End& end : report.past().ends()) absorb(host, end);
 
   // The report may also say something by what it leaves out.
   for (const Migration* migration : *host.migrations) model_.touch(*migration);
@@ -288,6 +291,22 @@ void Observer::absorb(const Host& host, const Outcome& outcome) {
     seen.place.generation = seen.whole_generation = outcome.generation();
   }
   seen.is_tracked |= vm->migrations->empty();
+}
+
+// This decides only what a guest is called once no host has it, so any host is believed.
+void Observer::absorb(const Host& host, const wire::Past::End& end) {
+  const Vm* vm = find(model_.vms(), end.vm());
+  if (vm == nullptr) return;
+  VmObserved& seen = observed(*vm);
+  if (!seen.is_from_backup || seen.is_tracked || end.generation() < seen.place.generation) return;
+  model_.touch(*vm);
+  // A shutdown pages nobody, so only the guest's own host is believed about one.
+  if (end.deleted() || (end.shut_down() && seen.place.host != &host)) {
+    seen.was_deleted = true;
+  } else if (seen.death.empty()) {
+    seen.death = host.name() + (end.shut_down() ? " says: it shut down" : " says: it died");
+    seen.shut_down = end.shut_down();
+  }
 }
 
 }  // namespace ferry::fleet

@@ -278,7 +278,8 @@ TEST_F(Verdicts, ADeletedGuestDoesNotComeBackFromAnOldDisk) {
   rig.await("vm", Guest::KEPT);
   const wire::Report disk = source.self;
   ASSERT_GT(disk.outcomes_size(), 0);
-  rig.command("delete_vm: 'vm'");
+  ASSERT_TRUE(becomes(api::Vm::lost));  // a guest that is still moving can't be deleted
+  ASSERT_FALSE(rig.command("delete_vm: 'vm'").has_error());
   rig.run(1s);
   rig.after_step = [&] { EXPECT_TRUE(rig.cell->vms().empty()); };
   for (const char* forgotten : {"nothing", "migration/", "host/"}) {
@@ -414,6 +415,45 @@ TEST_F(Restored, AGuestWhoseHostHasRebootedIsLost) {
   rig.hosts.power_on(source);
   restore(rig.store);
   EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(Restored, AHostThatRemembersADeletionPreventsAFalseLoss) {
+  wire::Past::End& end = *destination.past.add_ends();
+  end.set_vm(rig.vm("vm").uid());
+  end.set_generation(2);
+  end.set_deleted(true);
+  rig.depose();
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  restore(rig.store);
+  EXPECT_TRUE(becomes(api::Vm::presumed_lost));
+  rig.elect();
+  rig.run(5s);
+  EXPECT_FALSE(is_told("lost"));
+}
+
+TEST_F(Verdicts, AHostsMemoryOfADeletionHidesNoLossUnlessTheStoreWasRestored) {
+  wire::Past::End& end = *destination.past.add_ends();
+  end.set_vm(rig.vm("vm").uid());
+  end.set_generation(2);
+  end.set_deleted(true);
+  rig.depose();
+  rig.hosts.power_off(source);
+  rig.elect();
+  EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(VerdictsWithoutProbe, AHostThatOnlyTheStoreCallsDeadIsNotTakenForEmpty) {
+  move_until(Guest::FROZEN);
+  destination.cut = true;
+  rig.run(1s);
+  rig.depose();
+  std::erase_if(rig.store, [](const auto& entry) { return !entry.first.starts_with("host/"); });
+  rig.store.at("host/r0h1").mutable_host()->set_declared_dead(true);
+  rig.elect();
+  rig.submit("hosts: 'r0h1'", "evacuation");
+  rig.run(120s);
+  EXPECT_NE(rig.job("evacuation").state(), api::Job::completed);
 }
 
 TEST_F(Verdicts, ASilentHostIsShownWithItsRecordedGuestsAndLabels) {

@@ -65,6 +65,7 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
   }
   self.set_highest_term(orders.term());
   self.set_orders_sequence(orders.sequence());
+  host.tells_past = orders.wants_past();
   if (orders.service() != wire::Orders::UNCHANGED) {
     self.set_cordoned(orders.service() != wire::Orders::IN_SERVICE);
     host.draining = orders.service() == wire::Orders::DRAINING;
@@ -216,6 +217,7 @@ void ModelHosts::step() {
 
 wire::Report ModelHosts::report(const Host& host) const {
   wire::Report report = host.self;
+  if (host.tells_past) *report.mutable_past() = host.past;
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;
     if (image.inbound) *report.add_migrations() = *image.inbound;

@@ -22,6 +22,8 @@ class ModelHosts {
   struct Host {
     wire::Report self;                    // less its guests and migrations
     std::map<std::string, Image> images;  // by name
+    wire::Past past;                      // for a test to fill in
+    bool tells_past = false;
     bool powered = true;
     bool cut = false;  // from the controller and from other hosts
     bool draining = false;

@@ -43,6 +43,7 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
   }
   const bool needs_every_cell = found.empty() || (by_uid.empty() && call->request.method != "GET");
   if (needs_every_cell && call->failed(answers)) return;
+  if (found.empty() && call->failed(doubt_about_absence(answers))) return;
   found.empty() ? call->refuse(404, "there is no guest " + call->id) : on_found(found[0]);
 }
 

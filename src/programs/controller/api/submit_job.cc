@@ -90,6 +90,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
         cells.push_back({answer.cell(), answer.named_hosts()});
     }
     if (!unknown.empty()) {
+      if (unknown.contains(request.vm()) && call_->failed(doubt_about_absence(answers))) return;
       return withdraw(had_it_, refusal(Error::impossible,
                                        fmt::format("there is no {} {}",
                                                    request.vm().empty() ? "host or rack" : "guest",

@@ -45,11 +45,22 @@ void find_job(const fleet::Cell& cell, const Question& question, Answer& answer)
   answer.mutable_jobs()->Add(std::move(*job));
 }
 
+void note_absence(const fleet::Cell& cell, const std::string& vm, Answer& answer) {
+  const fleet::Absence absence = cell.absence_of(VmId(vm));
+  Answer::Absence& noted = *answer.mutable_absence();
+  noted.set_was_deleted(absence.was_deleted);
+  noted.set_unheard_host(absence.unheard_host);
+  noted.set_has_heard_a_host(absence.has_heard_a_host);
+  noted.set_predates_store(absence.predates_store);
+}
+
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
   const api::JobRequest& request = question.request();
   add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
   if (!request.vm().empty() && !cell.vms({.vm = request.vm()}).empty()) {
     answer.add_known_names(request.vm());
+  } else if (!request.vm().empty()) {
+    note_absence(cell, request.vm(), answer);
   }
   if (request.hosts().empty()) return;
 
@@ -109,6 +120,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::kVm:
       add(answer.mutable_vms(), cell.vms({.vm = question.vm()}));
       stands_alone = !answer.vms().empty();
+      if (!stands_alone) note_absence(cell, question.vm(), answer);
       break;
     case Question::kMigration:
       stands_alone =
@@ -165,6 +177,19 @@ bool is_overtaken(const Answer& answer) { return answer.error().message() == fle
 
 bool has_subject(const Answer& answer) {
   return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0;
+}
+
+// In a new fleet, a host that was never heard has yet to start. Only another host can show whether
+// the fleet is new, and it may be in any cell.
+Answer doubt_about_absence(const std::vector<Answer>& answers) {
+  Answer::Absence all;
+  for (const Answer& answer : answers) all.MergeFrom(answer.absence());
+  const bool is_new_fleet = all.has_heard_a_host() && !all.predates_store();
+  if (all.unheard_host().empty() || all.was_deleted() || is_new_fleet) return {};
+  return unavailable(
+      all.unheard_host() +
+      " has not been heard since the store was made or restored, so it may have that "
+      "guest. Wait for it, declare it dead, or take it out of the hosts file");
 }
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {

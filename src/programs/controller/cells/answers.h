@@ -25,6 +25,10 @@ bool is_overtaken(const Answer& answer);  // see fleet/jobs/fence.h
 // Whether it has a host, a guest or a migration.
 bool has_subject(const Answer& answer);
 
+// Takes every cell's answer about a guest that none of them has. The result has an error if the
+// guest may exist all the same.
+Answer doubt_about_absence(const std::vector<Answer>& answers);
+
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 
 }  // namespace ferry::controller

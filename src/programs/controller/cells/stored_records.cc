@@ -99,7 +99,81 @@ Result<> catch_up_with(store::Client& store, const CellId& cell, const std::stri
   return {};
 }
 
+bool is_closed(const records::Host& host) {
+  return host.cordoned() || host.evacuated() || host.quarantined();
+}
+
+// Adds what keeps the host closed in another cell, unless that stay was earlier.
+void take_over(const records::Host& from, records::Host& to) {
+  if (from.stay() < to.stay()) return;
+  to.set_stay(from.stay());
+  if (from.cordoned()) to.set_cordon_reason(from.cordon_reason());
+  to.set_cordoned(from.cordoned() || to.cordoned());
+  to.set_evacuated(from.evacuated() || to.evacuated());
+  to.set_quarantined(from.quarantined() || to.quarantined());
+  if (is_closed(from)) to.clear_reopening();
+}
+
+// For each of those hosts, the record of its latest stay in any other cell.
+Result<std::map<std::string, records::Host>> stays_elsewhere(store::Client& store,
+                                                             const CellId& cell,
+                                                             const std::set<std::string>& hosts) {
+  std::map<std::string, records::Host> latest;
+  if (hosts.empty()) return latest;
+  // A cell keeps this key when it leaves the hosts file.
+  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
+  if (!cells) return fail(cells.error());
+  for (const store::Entry& leader : *cells) {
+    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
+    if (other == cell) continue;
+    const auto entries = store.list(store::Keys::under(store::keys::records(other) + "host/"));
+    if (!entries) return fail(entries.error());
+    for (const store::Entry& entry : *entries) {
+      records::Record record;
+      if (!record.ParseFromString(entry.value) || !hosts.contains(record.host().name())) continue;
+      records::Host& kept = latest[record.host().name()];
+      if (record.host().stay() > kept.stay()) kept = record.host();
+      take_over(record.host(), kept);
+    }
+  }
+  return latest;
+}
+
+// A host that comes from another cell brings its cordon, or the lifting of it.
+Result<> welcome(store::Client& store, const CellId& cell, const std::set<std::string>& hosts,
+                 Records& all, Changes& changes) {
+  const auto stays = stays_elsewhere(store, cell, hosts);
+  if (!stays) return fail(stays.error());
+  for (const auto& [name, theirs] : *stays) {
+    const std::string key = "host/" + name;
+    records::Host& ours = *all[key].mutable_host();
+    ours.set_name(name);
+    // While the controllers' files differ, this cell may get a cordon that the other never sees.
+    if (theirs.stay() > ours.stay() && theirs.arrived_closed() && !is_closed(theirs)) {
+      ours.clear_cordoned();
+      ours.clear_cordon_reason();
+      ours.clear_evacuated();
+      ours.clear_quarantined();
+    }
+    take_over(theirs, ours);
+    ours.set_arrived_closed(is_closed(ours));
+    ours.set_stay(ours.stay() + 1);
+    changes.push_back({key, all[key].SerializeAsString()});
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<bool> note_arrivals(store::Client& store, store::CellRecords& records, const CellId& cell,
+                           const std::set<std::string>& hosts) {
+  const auto stays = stays_elsewhere(store, cell, hosts);
+  if (!stays) return fail(stays.error());
+  Changes changes;
+  for (const auto& [name, record] : *stays) changes.push_back({kAway + name, cell.value});
+  if (const Result<> applied = records.apply(changes); !applied) return fail(applied.error());
+  return !changes.empty();
+}
 
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
                                         const CellId& cell, const HostsFile& listed) {
@@ -136,6 +210,15 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
       const Result<> caught_up = catch_up_with(store, other, host, all, changes);
       if (!caught_up) return fail(caught_up.error());
     }
+  }
+  std::set<std::string> arrivals;
+  for (const auto& [host, home] : listed.homes) {
+    if (home == cell && (were_away.contains(host) || !all.contains("host/" + host))) {
+      arrivals.insert(host);
+    }
+  }
+  if (auto welcomed = welcome(store, cell, arrivals, all, changes); !welcomed) {
+    return fail(welcomed.error());
   }
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
 

@@ -22,4 +22,9 @@ struct SoundRecords {
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
                                         const CellId& cell, const HostsFile& listed);
 
+// For hosts that the file has just given to this cell. Returns whether another cell has a record of
+// any. The term must then end, so that the next load takes over their cordons.
+Result<bool> note_arrivals(store::Client& store, store::CellRecords& records, const CellId& cell,
+                           const std::set<std::string>& hosts);
+
 }  // namespace ferry::controller
