@@ -8,8 +8,8 @@ record of the missing pages any more. A form that has one failed in 3 runs of 5,
 **Cause.** By reading: the source's outcome puts the move on record, but nothing then vouches for that move, so its destination is no party to it and its outcome is acknowledged unread.
 If the backup has the guest and not the move, the move was not listed at all in one run.
 
-**Fix.** A source that says that it died in a move, or lost it, vouches for that move, just as one that lists it does.
+**Fix.** A source that says that it died in a move, or lost it, vouches for that move, just as one that lists it does. And a destination's first report puts a lost move on record if only a backup names its guest.
 
-**Test.** `loss_is_dropped_after_a_restore told source_first` failed before the fix.
+**Test.** `loss_is_dropped_after_a_restore told source_first` failed before the fix, and so did `told control` in both orders, where the backup has the guest.
 
 **Cost.** None.

@@ -131,7 +131,14 @@ void Observer::note_last_trace(const Host& host, const Outcome& outcome, bool is
     const bool is_its_end = outcome.result() == Outcome::LOST && was_moving &&
                             seen.place.host == &host && seen.copy_on(&host, outcome.generation()) &&
                             !seen.is_tracked;
-    if (const Migration* move = is_its_end ? adopt(host, spec) : nullptr) note_departure(*move);
+    // So too if there is no orphan, and the backup is older than the move.
+    const bool is_newer = outcome.result() == Outcome::LOST && was_moving && is_first &&
+                          outcome.role() == wire::DESTINATION && seen.is_from_backup &&
+                          !seen.is_tracked && spec.generation() >= seen.place.generation;
+    if (const Migration* move = is_its_end || is_newer ? adopt(host, spec) : nullptr) {
+      note_departure(*move);
+      if (is_newer) observed(host).may_have.insert(guest.vm());
+    }
     return;
   }
   const Vm* vm = introduce(host, guest);
