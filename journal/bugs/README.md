@@ -3,40 +3,38 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (2)
+## Open (3)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
+| [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 
-## Partly fixed (9)
+## Partly fixed (4)
 | | |
 | --- | --- |
-| [B2](B02-resumed-source.md) | a guest that was resumed on its source ran on both hosts, and its move completed with wrong pages |
-| [B10](B10-higher-number-wipes-the-store.md) | one store member with a higher number made the working majority discard its disks |
+| [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
+| [B8](B08-second-machine-destroys-a-split-guest.md) | a second machine with a host's key said that an image was gone, and a split guest was destroyed |
 | [B13](B13-damaged-disk-passes-for-sound.md) | a damaged disk passed for a sound one |
-| [B16](B16-uncordon-forgotten.md) | a confirmed uncordon, or "patched", was undone by an election |
 | [B28](B28-former-host-hides-a-loss.md) | a former host's stolen key had a dead guest shown as running |
-| [B29](B29-loss-dropped-after-a-restore.md) | after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost |
-| [B31](B31-silent-cell.md) | after the store was lost, a silent cell did not exist, and "all" left it out |
-| [B32](B32-hosts-file-and-records.md) | records that the hosts file contradicted took commands, judged guests and were awaited |
-| [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 
-## Fixed (92)
+## Fixed (111)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
+| [B2](B02-resumed-source.md) | a guest that was resumed on its source ran on both hosts, and its move completed with wrong pages |
 | [B3](B03-late-request.md) | a request that its client had given up on arrived late, and undid a newer one |
 | [B4](B04-cancel-reopens-a-safe-host.md) | a cancellation reopened a host that had been called safe to reboot |
 | [B5](B05-deletion-by-name.md) | deleting a guest by its name destroyed another guest |
 | [B6](B06-refusal-is-forgotten.md) | an agent's restart erased its refusal, and a guest that had never started was lost |
-| [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
-| [B8](B08-second-machine-destroys-a-split-guest.md) | a second machine with a host's key said that an image was gone, and a split guest was destroyed |
+| [B8](B08-clone-spends-a-proof.md) | a clone left its true host with an image that nothing could free |
 | [B9](B09-patches-after-a-cancel.md) | patch commands started after their roll was cancelled |
+| [B10](B10-higher-number-wipes-the-store.md) | one store member with a higher number made the working majority discard its disks |
 | [B11](B11-founders-old-disk.md) | an old disk with the founder's mark started alone, and the good members joined it |
 | [B12](B12-recover-drops-the-log.md) | a recovery dropped confirmed writes that were in the survivor's log |
 | [B14](B14-missing-log-deletes-the-database.md) | a member whose log was gone deleted its database |
 | [B15](B15-deletion-forgotten.md) | a confirmed deletion was undone by an election |
+| [B16](B16-uncordon-forgotten.md) | a confirmed uncordon, or "patched", was undone by an election |
 | [B17](B17-events-dropped.md) | a controller's restart dropped audit entries and the events of losses |
 | [B18](B18-jobs-forgotten-early.md) | jobs were forgotten too early, so one key acted twice |
 | [B19](B19-backup-not-synced.md) | a backup was called saved before its folder was synced |
@@ -48,7 +46,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B25](B25-revoked-key-stays-connected.md) | a revoked key that sent only heartbeats was never dropped |
 | [B26](B26-strangers-use-up-places.md) | connections with no credentials locked operators out of the API, or kept a member out of the store |
 | [B27](B27-invented-cells.md) | one host's key could invent cells, which took the fleet's ceiling for good |
+| [B29](B29-loss-dropped-after-a-restore.md) | after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost |
 | [B30](B30-evacuation-leaves-a-guest.md) | an evacuation completed while its host had a guest, or the only copy of its pages |
+| [B31](B31-silent-cell.md) | after the store was lost, a silent cell did not exist, and "all" left it out |
+| [B32](B32-hosts-file-and-records.md) | records that the hosts file contradicted took commands, judged guests and were awaited |
 | [B33](B33-refused-job-runs.md) | a job was refused with 409, and ran in one cell |
 | [B34](B34-patched-host-cordoned-again.md) | a patch that needed no reboot left a third of the hosts out of service |
 | [B35](B35-window-ignores-the-clock.md) | a roll patched outside its window after the clock was corrected |
@@ -104,16 +105,30 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [S6](S06-wrong-stall.md) | the reported stall was wrong |
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
+| [jobs-failed-patch-forgotten](jobs-failed-patch-forgotten.md) | a patch command that failed while its leader changed did not halt the roll |
 | [jobs-frozen-hosts](jobs-frozen-hosts.md) | firmware that froze each whole host once reached every host |
 | [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
+| [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
+| [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 | [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
+| [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
+| [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
+| [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
+| [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
+| [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
+| [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
+| [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
 | [status-lost-move-count](status-lost-move-count.md) | a lost move showed no page missing, beside its missing ranges |
+| [status-lost-pages-after-a-restore](status-lost-pages-after-a-restore.md) | a lost move was shown without its missing pages |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
+| [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
