@@ -140,6 +140,10 @@ Exit run_program(int argc, char** argv) {
       add("recover", "Start a new store on this stopped member, when a majority are gone", recover);
   recovery.add("--from FILE", "A backup to use instead of this member's disk")
       ->check(CLI::ExistingFile);
+  // Lets a recovery go on while other members are silent; no gain was measured. Off because they
+  // may only be cut off, and still confirming writes that the new store would lack. Give it once
+  // you have seen that each is stopped or gone. See
+  // journal/bugs/B10-higher-number-wipes-the-store.md.
   recovery.add_flag("--others-are-gone",
                     "Every member that is silent is stopped or gone, not cut off");
   return root.run(argc, argv);

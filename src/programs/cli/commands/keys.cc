@@ -142,6 +142,9 @@ void add_key_commands(Command& program) {
   rotate.add("step", "trust, then switch, then retire")
       ->required()
       ->check(CLI::IsMember(kRotations));
+  // Lets a rotation go on past a member that has missed a step; no gain was measured. Off because
+  // that member may be locked out. Give it when a key is stolen and you can't wait, or the member
+  // is gone. See journal/bugs/B54-host-misses-a-rotation.md.
   rotate.add_flag("--force", "Even if that may lock a member out");
   Command token = add("token", "Add an API token, and print its secret", make_token);
   token.add("name", "Its holder, for the audit trail")->required()->check(valid_name);

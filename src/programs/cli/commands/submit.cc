@@ -73,6 +73,9 @@ Command add_job_command(Command& program, const std::string& name, const std::st
           "hybrid, the usual default, does pre-copy first; postcopy hands over at once")
       ->check(CLI::IsMember({"postcopy", "hybrid"}));
   job.add_count("--bandwidth-mbit", "A cap for each migration");
+  // Gets guests off a host whose main network is down; no gain was measured. Off because a guest
+  // that is split over that thin network stalls for long. Give it when the host must be emptied
+  // before its network is mended. See journal/paths.md.
   job.add_flag("--over-fallback", "Start moves even where only the management network works");
   job.add("--to-hosts SELECTOR", "Move guests only to hosts whose labels match",
           "destination_selector");
@@ -84,10 +87,16 @@ Command add_job_command(Command& program, const std::string& name, const std::st
 void add_hosts_and_ceilings(Command& job) {
   job.add<Words>("HOST", "Hosts, racks, or all", "hosts")->delimiter(',')->required();
   job.add("--selector SELECTOR", "Cover only the hosts whose labels match");
+  // Moves the guests that fit, where the job would be refused; no gain was measured. Off because
+  // such a job can't empty every host. Give it when room will come, or a part is better than none.
+  // It has no journal entry of its own; see journal/bugs/B45-jobs-that-never-end.md.
   job.add_flag("--best-effort", "Start even if some guests would fit nowhere", "must_fit", false);
   job.add_count("--max-in-flight", "A ceiling on the job's migrations");
   job.add_count("--max-per-host", "A ceiling on a host's, out and in");
   job.add_count("--max-per-rack", "The most moves at once on a rack's uplink, each way");
+  // Ends a job at most 3% sooner. Off because guests then stall over four times as long (both
+  // simulated, journal/planner.md). Give it only to load the links on purpose, or when stall does
+  // not matter.
   job.add_flag("--fill", "Start as many moves as the ceilings allow, even if they share links");
 }
 
@@ -101,6 +110,9 @@ void add_submit_commands(Command& program) {
   Command evacuate =
       add_job_command(program, "evacuate", "evacuate", "Empty hosts onto the others");
   add_hosts_and_ceilings(evacuate);
+  // Empties a host without waiting for other jobs; the time saved was not measured. Off because it
+  // takes their hosts and room. Give it for a host that is failing. See
+  // journal/bugs/B45-jobs-that-never-end.md.
   evacuate.add_flag("--urgent", "Go ahead of other jobs, and take these hosts out of any roll");
 
   Command roll =
