@@ -50,7 +50,9 @@ class HollowHost final : public host::Machine {
   void publish(wire::Report report) override { link_->report(std::move(report)); }
   void note(Level, std::string_view, const LogFields&) override {}
   bool save_state(const wire::Report&) override { return true; }
-  void save_closed(bool closed) override { description_.set_stays_closed(closed); }
+  void save_closed(const wire::Report& state) override {
+    description_.set_stays_closed(state.stays_closed());
+  }
   void save_outcome(const wire::Outcome&) override {}
   void erase_outcome(const std::string&) override {}
   Result<host::GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override;
