@@ -40,9 +40,8 @@ long landlock_version() {
 }
 
 Ruleset ruleset_for(long version) {
-  // Every right of version 1, but those to run a program and to list a folder.
-  Ruleset rules{.files = (2 * LANDLOCK_ACCESS_FS_MAKE_SYM - 1) &
-                         ~(LANDLOCK_ACCESS_FS_EXECUTE | LANDLOCK_ACCESS_FS_READ_DIR)};
+  // Every right of version 1, but that to run a program.
+  Ruleset rules{.files = (2 * LANDLOCK_ACCESS_FS_MAKE_SYM - 1) & ~LANDLOCK_ACCESS_FS_EXECUTE};
   if (version >= 2) rules.files |= LANDLOCK_ACCESS_FS_REFER;
   if (version >= 3) rules.files |= kTruncate;
   if (version >= 6) rules.scopes |= kScopeSignals;
@@ -130,6 +129,12 @@ Result<std::vector<sock_filter>> make_outer_filter() {
   // An attribute can set a file's mode too, and a ring can make calls that no filter sees.
   refuse({SCMP_SYS(chmod), SCMP_SYS(fchmodat), kFchmodat2, SCMP_SYS(setxattr), SCMP_SYS(lsetxattr),
           kSetxattrat, SCMP_SYS(io_uring_setup), SCMP_SYS(setpriority), SCMP_SYS(ioprio_set)});
+  refuse({SCMP_SYS(chown), SCMP_SYS(lchown), SCMP_SYS(fchownat)});
+  // The run mark needs fchmod, so the guest must get no descriptor of the agent's files. Landlock
+  // does not check an open that is for neither reading nor writing, which can also truncate.
+  refuse({SCMP_SYS(open)}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE, O_ACCMODE}});
+  refuse({SCMP_SYS(openat)}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE, O_ACCMODE}});
+  refuse({SCMP_SYS(openat2), SCMP_SYS(open_by_handle_at)});
   refuse({SCMP_SYS(prlimit64), SCMP_SYS(sched_setaffinity), SCMP_SYS(sched_setattr),
           SCMP_SYS(sched_setparam), SCMP_SYS(sched_setscheduler)},
          {{0, SCMP_CMP_NE, 0, 0}});
