@@ -192,3 +192,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMoved…` and `test_a_job_counts_a_guest_that_dies_after_its_move` | they demanded that the count of moved guests fall, which breaks [P18](bugs/jobs-moved-count.md) | they demand that it stays, with the same loss, total and failure as before; the first also checks the next leader | |
 | `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` | the hook that it used [became a gate](bugs/B09-patches-after-a-cancel.md) | the same scene and demand, through the gate | |
 | `Verdicts.ADeletedGuestDoesNotComeBackFromAnOldDisk` | it deleted its guest as soon as the source had kept its image, and did not look at the reply. If that report was still on its way, the guest was moving and the deletion was refused; one more order ([B31](bugs/B31-silent-cell.md)) changed the rig's delays and showed that | it first waits for the loss, and demands that the deletion is accepted | |
+| `unheard_hosts_guest_is_not_found`, when its bug was fixed | it had only one form, and one request | five forms and five requests | a reviewer found it broader, but it had lost its watch of 5 s. That is back |

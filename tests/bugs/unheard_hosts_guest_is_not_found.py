@@ -48,6 +48,8 @@ def check():
         ("POST", "/v1/vms", {"id": "vm", "memory_mib": 16}),
         ("POST", "/v1/vms", {"id": "vm", "memory_mib": 16, "host": "r0h0"}),
     ]
+    if within(5, lambda: state_of(fleet, "vm") == 404):
+        return f"r1h0 is unheard and runs {fleet.processes_on('r1h0')}, and that guest gets 404"
     for request in requests:
         if (answer := fleet.call(*request))[0] is not None:  # which stands for 503
             return f"r1h0 is unheard and runs {fleet.processes_on('r1h0')}, and {request} gets {answer}"

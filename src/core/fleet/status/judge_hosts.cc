@@ -40,9 +40,11 @@ HostStatus Judge::status_of(const Host& host) const {
   status.steady = heard && seen.connected && seen.as_of >= seen.believe_from &&
                   seen.silence == Silence::kNone &&
                   (*host.heard_at >= heard->unsteady_until || model_.cell->isolated);
-  const bool is_heard_by_store =
-      seen.incarnation != 0 && (seen.store == 0 || seen.store == model_.leadership.store);
-  status.is_unaccounted = seen.listed && !status.dead() && !heard && !is_heard_by_store;
+  const bool is_of_this_store = seen.store == 0 || seen.store == model_.leadership.store;
+  const bool is_heard_by_store = seen.incarnation != 0 && is_of_this_store;
+  // A host that is dead in a backup may have come back since.
+  const bool is_dead = status.dead() && (!is<RememberedDead>(seen.liveness) || is_of_this_store);
+  status.is_unaccounted = seen.listed && !is_dead && !heard && !is_heard_by_store;
   status.has_lied = !seen.refused.empty();
   const auto* dead = std::get_if<RememberedDead>(&seen.liveness);
   status.retired = !seen.listed && !status.reachable && host.vms->empty() &&
