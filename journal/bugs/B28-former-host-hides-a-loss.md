@@ -1,6 +1,6 @@
 # B28: a former host's stolen key had a dead guest shown as running
 
-**Partly fixed.** A stolen host key can have a dead guest shown as running, if it knows the guest's uid, claims it in its first report to a new leader, and the true host died before that leader heard it.
+**Fixed.**
 
 **How it showed.** A guest's former host claimed it in its first report to a new leader. When the true host then lost power, the guest was shown as running on the liar, and its loss was never reported.
 
@@ -8,8 +8,13 @@
 
 **Fix.** The rework of 0.3 judges no such dispute. The guest is shown as `conflict`, which is a critical concern, whatever happens to either host. It is reported lost as soon as an operator names the true host. So a disputed guest is never shown as running.
 
-**What was tried.** What is left is a claim that nobody disputes. We looked at having the store's record dispute it. A claim to the recorded generation could be caught so, but the liar need only claim the next. That is just what an honest host says after the store has gone back unnoticed, as when all its members return with old disks, so refusing it would call a running guest lost. Only a signed grant from the earlier leader could tell the two apart, and that is outside [the threat model](../../docs/security.md#a-host-that-lies). This was argued, and not built.
+That left a claim that nobody disputes, because the true host died before the new leader heard it. The store's record alone can't dispute it, since an honest host says just the same after the store has gone back unnoticed.
+So a move's id is now also [a grant](../../src/core/fleet/model/grants.h): its last five digits are a keyed hash of the generation and the destination, and only the guest's record has the key. Each image already names the move that made it.
+A host that has the guest with no grant for a later generation than the store's is in conflict with the host that the store names, dead or alive.
 
-**Test.** `former_host_hides_a_loss` passed 5 runs of 5, and also passes without this round's changes. It used to demand `lost` at once; it now demands `conflict`, a concern, and `lost` with its event after the settlement. `former_host_hides_a_loss unheard` shows what is left, and is expected to fail.
+**What no fix can do.** If the store was lost or restored, nothing says where the guest last was, so a claim that nobody denies is still believed. That lasts until the guest's next move, as it does for a guest from before this version. [The threat model](../../docs/security.md#a-host-that-lies) says so.
 
-**Cost.** The loss of a disputed guest waits for an operator.
+**Test.** `former_host_hides_a_loss` demands `conflict`, a concern, and `lost` with its event after the settlement. Its form `unheard` failed before the grants, and now demands the same. Each passed 5 runs of 5.
+`Lies.AFormerHostsGrantIsSpent` and `Lies.AMoveThatAnOldStoreHasForgottenIsNoConflict` are unit tests. The simulator, whose store goes back unnoticed, found no false conflict in 20,000 seeds.
+
+**Cost.** The loss of a disputed guest waits for an operator. A guest's record has a new field. A move's id keeps its length, and a liar's guess at one is right once in a million.

@@ -39,12 +39,12 @@ def check():
         until(lambda: fleet.get("hosts/r1h0")["state"] == "dead", "the probe", 60)
         if not within(5, lambda: state_of(fleet, "vm") != "running"):
             return f"nobody contradicts the liar, and the dead guest is running on {fleet.get('vms/vm')['host']}"
-        return None
-    start()
-    until(lambda: all_hosts_heard(fleet), "a new leader", 60)
-    until(lambda: liar.reports_heeded > 3, "the leader to hear the liar", 60)
-    fleet.hosts["r1h0"].power_off()
-    until(lambda: fleet.get("hosts/r1h0")["state"] == "dead", "the probe", 60)
+    else:
+        start()
+        until(lambda: all_hosts_heard(fleet), "a new leader", 60)
+        until(lambda: liar.reports_heeded > 3, "the leader to hear the liar", 60)
+        fleet.hosts["r1h0"].power_off()
+        until(lambda: fleet.get("hosts/r1h0")["state"] == "dead", "the probe", 60)
 
     # Which of two hosts lies is for an operator to say, so the loss follows the settlement.
     if not CONTROL:

@@ -250,6 +250,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   spec.set_vm(model.random_id("g"));
   const Vm& vm = Observer(model).expect_guest(spec, *host);
   model.edit(vm) = {.wish = Wish::kCreate, .workload = request.workload()};
+  model.edit(vm).grant_key = model.leadership.random() | 1;
   return show(model, vm);
 }
 

@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/model/grants.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/planner/links.h"
 #include "core/fleet/planner/rehearsal.h"
@@ -351,10 +352,21 @@ bool turn_hosts(Model& model, Survey& survey, Index job) {
   return wave.stuck;
 }
 
+std::string id_of_move(Model& model, const Vm& vm, const Host& destination) {
+  if (vm.intent->grant_key == 0) {
+    model.edit(vm).grant_key = model.leadership.random() | 1;
+    model.save(vm);
+  }
+  const Grant grant{vm.intent->grant_key, vm.status->recorded.generation + 1, destination.id};
+  std::string id;
+  while (id.empty() || model.migrations().contains(id)) id = grant.seal(model.random_id("m"));
+  return id;
+}
+
 void start(Model& model, const Job& job, const Vm& vm, const Host& source, const Host& destination,
            bool parked) {
   wire::MigrationSpec spec;
-  spec.set_id(model.random_id("m"));
+  spec.set_id(id_of_move(model, vm, destination));
   *spec.mutable_vm() = *vm.spec;
   spec.set_generation(vm.status->recorded.generation);
   spec.set_source(source.name());

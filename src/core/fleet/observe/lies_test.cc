@@ -394,8 +394,53 @@ TEST_F(Lies, NorCanOneThatSpeaksFirst) {
   expect_an_orphan_to_be_kept();
 }
 
+TEST_F(Lies, AClaimWithoutAGrantIsAConflictThoughItsOwnerCannotDenyIt) {
+  elect_without_owner();
+  claim(Guest::RUNNING, 2);
+  declare_owner_dead();
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::conflict);
+  settle_for("r0h0");
+  rig.run(1s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
+}
+
+TEST_F(Lies, AFormerHostsGrantIsSpent) {
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h2'");
+  rig.finish();
+  guest = liar.images.at("vm").guest;
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h0'", "back");
+  rig.finish("back");
+  rig.run(1s);
+  for (const uint64_t generation : {2, 3, 4}) {
+    const Store before = rig.store;
+    elect_without_owner();
+    claim(Guest::RUNNING, generation);
+    EXPECT_EQ(rig.vm("vm").state(), api::Vm::conflict) << generation;
+    rig.depose();
+    liar.images.clear();
+    rig.store = before;
+  }
+}
+
+TEST_F(Lies, AMoveThatAnOldStoreHasForgottenIsNoConflict) {
+  const Store old = rig.store;
+  for (const std::string host : {"r0h1", "r0h2"}) {
+    rig.submit("kind: migrate vm: 'vm' destination: '" + host + "'", host);
+    rig.finish(host);
+  }
+  rig.run(1s);
+  rig.depose();
+  rig.hosts.power_off(owner);
+  rig.store = old;
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h2");
+}
+
 // The simulator's seed 710296757.
 TEST_F(Lies, AGuestThatWasDeletedWhereALiarHadItIsListedAgainWhereItRuns) {
+  rig.store.at("vm/" + guest.spec().vm()).mutable_vm()->clear_grant_key();  // or it is a conflict
   elect_without_owner();
   claim(Guest::RUNNING, 2);
   declare_owner_dead();

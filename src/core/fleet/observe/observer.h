@@ -74,7 +74,8 @@ class Observer {
   static void put(const Vm& vm, Place place);
   void note_started(const Vm& vm, Place place);
   static bool was_settled(const Vm& vm, const Host& loser);
-  static void note_claims(const Vm& vm);
+  bool has_granted_place(const Vm& vm) const;
+  void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
   void absorb(const Host& host, const wire::Past::End& end);
 

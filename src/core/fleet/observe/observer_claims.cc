@@ -1,4 +1,5 @@
 // What a host's report says of guests, and whether that host is believed (observed.h has the rule).
+#include "core/fleet/model/grants.h"
 #include "core/fleet/observe/observer.h"
 
 namespace ferry::fleet {
@@ -227,10 +228,35 @@ bool Observer::was_settled(const Vm& vm, const Host& loser) {
           is<Unheard, RememberedDead>(observed(*seen.place.host).liveness));
 }
 
+// Whether some leader sent the guest to its place, after it was last sure to be elsewhere.
+bool Observer::has_granted_place(const Vm& vm) const {
+  const Place& place = observed(vm).place;
+  const uint64_t key = vm.intent->grant_key;
+  const auto shows = [&](std::string_view id, uint64_t generation, const Host& destination) {
+    const Migration* known = find(model_.migrations(), id);
+    const bool was_aborted = known && known->progress->figures.state() == api::Migration::aborted;
+    return !was_aborted && Grant{key, generation, destination.id}.is_shown_by(id);
+  };
+  const auto leaves_it = [&](const Migration* move) {
+    return move->source == place.host && move->spec.generation() == place.generation &&
+           shows(move->id, place.generation + 1, *move->destination);
+  };
+  return place.generation > observed(vm).sure_place.generation &&
+         (shows(place.arrived_by, place.generation, *place.host) ||
+          std::ranges::any_of(*vm.migrations, leaves_it));
+}
+
 // A guest leaves a host only by a move that the host lists. So no delay can explain a live image
 // anywhere but in the guest's place: somebody lies, or was cloned, and we don't guess who.
 void Observer::note_claims(const Vm& vm) {
   VmObserved& seen = observed(vm);
+  // The host that the guest is said to have left may be dead, and unable to deny it.
+  if (seen.is_vouched_for || vm.intent->grant_key == 0 || seen.place.host == seen.sure_place.host ||
+      has_granted_place(vm)) {
+    seen.sure_place = seen.place;
+  } else {
+    seen.claims.try_emplace(seen.sure_place.host->name(), seen.sure_place.generation);
+  }
   for (const Copy& copy : seen.copies) {
     if (!copy.is_live || copy.host == seen.place.host || was_settled(vm, *copy.host)) continue;
     if (!observed(*copy.host).may_have.contains(vm.spec->vm())) continue;
@@ -253,6 +279,7 @@ bool Observer::settle(const Vm& vm, const Host& host) {
     put(vm, {&host, observed(host).incarnation, seen.claims[host.name()], model_.ask(host)});
   }
   seen.is_vouched_for = true;
+  seen.sure_place = seen.place;
   seen.confirmed_on = &host;
   seen.claims.erase(host.name());
   seen.settled_against.erase(host.name());
