@@ -419,6 +419,8 @@ Reply carry_out(Model& model, const Command& command) {
       return with_host(model, command.declare_dead().host(), [&](Model&, const Host& host) {
         return declare_dead(model, host, command.declare_dead().incarnation());
       });
+    case Command::kNoteRefusal:
+      return {};
     case Command::COMMAND_NOT_SET:
       break;
   }

@@ -60,6 +60,17 @@ TEST_F(Confirmed, ALateUncordonUndoesNoCordon) {
   EXPECT_EQ(rig.command("uncordon_host: 'r0h0'" + fence()).host().state(), api::in_service);
 }
 
+TEST_F(Confirmed, ARefusalKeepsOutOnlyEarlierCopiesOfItsRequest) {
+  const auto of = [](std::string fence, const std::string& digest) {
+    return fence.insert(fence.rfind('}'), " digest: '" + digest + "'");
+  };
+  const std::string late = fence(), cordon = "cordon_host { host: 'r0h0' }";
+  EXPECT_FALSE(rig.command("note_refusal: true" + of(fence(), "a")).has_error());
+  EXPECT_TRUE(is_overtaken(rig.command(cordon + of(late, "a"))));
+  EXPECT_TRUE(rig.command(cordon + of(late, "b")).has_host());
+  EXPECT_TRUE(rig.command(cordon + of(fence(), "a")).has_host());
+}
+
 TEST_F(Confirmed, ALateUncordonUndoesNoEvacuation) {
   const std::string late = fence();
   rig.command("submit_job { id: 'job' request { hosts: 'r0h0' } }" + fence());

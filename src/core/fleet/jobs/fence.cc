@@ -74,7 +74,10 @@ bool creates_nothing(const Model& model, const Command& command) {
          std::ranges::any_of(model.vms_called(command.create_vm().id()), is_alive);
 }
 
-bool is_overtaken(const Model& model, const Command::Fence& fence, const Subjects& subjects) {
+std::string refusal_of(const Command::Fence& fence) { return "refused/" + fence.digest(); }
+
+bool is_overtaken(const Model& model, const Command::Fence& fence, Subjects subjects) {
+  subjects.push_back(refusal_of(fence));
   const Time sent_after{std::chrono::nanoseconds(fence.sent_after_ns())};
   return sent_after < model.requests_known_from ||
          std::ranges::any_of(
@@ -105,8 +108,12 @@ api::Reply refuse_overtaken(Model& model, Command command) {
 }  // namespace
 
 api::Reply carry_out_unless_overtaken(Model& model, const Command& command) {
-  if (!command.has_fence() || !model.cell->ready) return carry_out(model, command);
   forget_old_requests(model);
+  if (command.has_note_refusal()) {
+    model.requests[refusal_of(command.fence())] = {command.fence().request(), model.now()};
+    return {};
+  }
+  if (!command.has_fence() || !model.cell->ready) return carry_out(model, command);
   Subjects subjects = subjects_of(model, command);
   // A job's rehearsal changes nothing. But it is fenced, so that no cell takes a part of a late
   // job, and a job that it refuses must not start from a late copy.

@@ -2,6 +2,7 @@
 // for something else. So each command says how early its request may have been sent, and is refused
 // if another request about the same host, guest or job has been handled since. A new leader doesn't
 // know what the last one handled, so it refuses all that may have been sent before its term.
+// The API refuses some requests by itself. It tells the leaders, which then refuse earlier copies.
 #pragma once
 
 #include "core/fleet/model/model.h"

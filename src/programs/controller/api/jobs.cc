@@ -28,6 +28,11 @@ void find_job(const CallPtr& call, OnParts on_parts) {
     if (!whole && call->failed(answers)) return;
     auto job = join_job(parts);
     if (!job) return call->refuse(404, "there is no job " + call->id);
+    std::set<std::string>& cells = call->its_cells.emplace();
+    for (const Answer& answer : answers) {
+      if (!answer.jobs().empty() || std::ranges::count(job->cells(), answer.cell()) > 0)
+        cells.insert(answer.cell());
+    }
     on_parts(answers, std::move(*job));
   });
 }

@@ -72,6 +72,7 @@ void give_order(const CallPtr& call, const Answer& found, api::Command::CommandC
                 int status) {
   // The command names a guest by its uid, so it can't reach another that takes the name meanwhile.
   const std::string& subject = found.vms().empty() ? call->id : found.vms(0).uid();
+  call->its_cells = std::set{found.cell()};
   // A deletion must give the uid. A request that gave the name could be delayed in the network
   // until that name belongs to another guest.
   if (kind == api::Command::kDeleteVm && call->id != subject) {
