@@ -44,6 +44,7 @@ void OwnConcerns::check_store(store::Client& store) {
          alarms || !any_answers ? "" : "no answer: " + alarms.error());
     note(api::Concern::store_alarm, member, alarms.value_or(""));
   }
+  if (any_answers || members.empty()) has_checked_store_ = true;
 }
 
 Heartbeat OwnConcerns::news() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -23,11 +24,13 @@ class OwnConcerns {
   void note_refused_write(const std::string& cell, const std::string& why);
   bool has_refused_write() const;
   // Blocks while it asks each member.
+  bool has_checked_store() const { return has_checked_store_; }
   void check_store(store::Client& store);
 
   Heartbeat news() const;
 
  private:
+  std::atomic<bool> has_checked_store_ = false;
   struct Note {
     std::string detail;
     Time until;
