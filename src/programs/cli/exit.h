@@ -11,7 +11,7 @@ enum class Exit {
   kOk = 0,
   kFailed = 1,       // it was tried, and the answer or the outcome is bad
   kUsage = 2,        // the command line or the configuration is wrong; nothing was tried
-  kUnreachable = 3,  // no controller answered: a change may or may not have been made
+  kUnreachable = 3,  // an answer is missing: a change may or may not have been made
   kRefused = 4,      // a controller refused the request, and nothing changed
   kNotYet = 5,       // still under way, or not yet true
 };
@@ -20,6 +20,7 @@ enum class Exit {
 struct CommandError {
   Exit code;
   std::string why;
+  bool was_answered = false;  // with kUnreachable: a controller refused a repeat
 };
 
 // The value, or else the command ends with the error.

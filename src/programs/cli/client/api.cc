@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRestBetweenRounds = 250ms;
 constexpr Duration kLongestSilence = 16s;
 constexpr Duration kStreamSilenceLimit = 3s;  // a stream sends an empty line every second
+constexpr long kMalformed = 400;
 constexpr long kNotFound = 404;
 
 std::string with_query(std::string path, const Json& query) {
@@ -22,6 +23,18 @@ std::string with_query(std::string path, const Json& query) {
     if (!value.empty()) path += std::exchange(separator, '&') + key + "=" + url_escaped(value);
   }
   return path;
+}
+
+HttpRequest post_of(const std::string& path, const Json& body) {
+  return {.method = "POST",
+          .url = path,
+          .headers = {"Content-Type: application/json", "Expect:"},
+          .body = to_string(body)};
+}
+
+// A refusal for the fleet's state, and not for the request's form or token.
+bool is_about_the_fleet(const HttpResponse& response) {
+  return response.status == kNotFound || response.status == 409 || response.status == 422;
 }
 
 std::string error_in(const HttpResponse& response) {
@@ -43,6 +56,12 @@ std::string path_of(std::string_view kind, std::string_view id, std::string_view
 }
 
 Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest request) const {
+  bool was_sent = false;
+  return send_to(controller, std::move(request), was_sent);
+}
+
+Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest request,
+                                  bool& was_sent) const {
   // Dating a change lets the controller refuse it if a proxy holds it until it has been overtaken.
   if (request.method != "GET") {
     auto dated = send_to(controller, {.url = "/healthz", .silence_limit = request.silence_limit});
@@ -52,10 +71,35 @@ Result<HttpResponse> Api::send_to(const std::string& controller, HttpRequest req
   request.url = controller + request.url;
   request.ca_file = settings_.ca_file;
   request.headers.push_back("Authorization: Bearer " + settings_.token);
+  was_sent = true;
   return fetch(request);
 }
 
 HttpResponse Api::send(HttpRequest request) {
+  bool ignored = false;
+  return send(std::move(request), ignored);
+}
+
+// A repeat may be refused just because an earlier copy has been carried out.
+HttpResponse Api::send_change(const HttpRequest& request, bool has_key) {
+  bool is_unsure = false;
+  HttpResponse response = send(request, is_unsure);
+  if (is_unsure && has_key && is_about_the_fleet(response)) {
+    // That refusal keeps all earlier copies out. If one has got in just before, the key finds it.
+    response = send(request);
+    is_unsure = !is_about_the_fleet(response);
+  }
+  const bool is_done =
+      response.status < 300 || (request.method == "DELETE" && response.status == kNotFound);
+  has_made_a_change_ |= is_done;
+  if (is_done || !is_unsure || response.status == kMalformed) return response;
+  throw CommandError{
+      Exit::kUnreachable,
+      "an earlier try may have been carried out, and its repeat was refused: " + error_in(response),
+      /*was_answered=*/true};
+}
+
+HttpResponse Api::send(HttpRequest request, bool& earlier_may_have_acted) {
   const auto& controllers = settings_.controllers;
   const Time deadline = now() + settings_.patience;
   bool may_have_arrived = false;
@@ -63,8 +107,11 @@ HttpResponse Api::send(HttpRequest request) {
     std::vector<std::string> reasons;
     size_t untrusted = 0;
     for (size_t tried = 0; tried < controllers.size(); ++tried) {
-      const auto response = send_to(controllers[preferred_], request);
-      if (response && response->status < 500) return *response;
+      bool was_sent = false;
+      const auto response = send_to(controllers[preferred_], request, was_sent);
+      const bool is_answered = response && response->status < 500;
+      earlier_may_have_acted |= is_answered ? response->was_resent : was_sent;
+      if (is_answered) return *response;
       const std::string why = response ? error_in(*response) : response.error();
       untrusted += why.starts_with(kUntrusted);
       reasons.push_back(controllers[preferred_] + ": " + why);
@@ -106,16 +153,17 @@ boost::json::array Api::list(const std::string& path, Query query) {
 }
 
 Json Api::post(const std::string& path, const Json& body, const std::string& idempotency_key) {
-  HttpRequest request{.method = "POST",
-                      .url = path,
-                      .headers = {"Content-Type: application/json", "Expect:"},
-                      .body = to_string(body)};
+  HttpRequest request = post_of(path, body);
   if (!idempotency_key.empty()) request.headers.push_back("Idempotency-Key: " + idempotency_key);
-  return answer_in(send(request));
+  return answer_in(send_change(request, !idempotency_key.empty()));
+}
+
+Json Api::rehearse(const std::string& path, const Json& body) {
+  return answer_in(send(post_of(path, body)));
 }
 
 void Api::remove(const std::string& path) {
-  const auto response = send({.method = "DELETE", .url = path});
+  const auto response = send_change({.method = "DELETE", .url = path}, /*has_key=*/false);
   if (response.status != kNotFound) answer_in(response);
 }
 

@@ -35,7 +35,8 @@ class Api {
   boost::json::array list(const std::string& path, Query query);  // every page
   Json post(const std::string& path, const Json& body = boost::json::object(),
             const std::string& idempotency_key = "");
-  void remove(const std::string& path);  // succeeds if it is already gone
+  Json rehearse(const std::string& path, const Json& body);  // a POST that changes nothing
+  void remove(const std::string& path);                      // succeeds if it is already gone
 
   // Passes on each event after query["after"] once, across any number of failovers, for ever.
   [[noreturn]] void follow_events(Query query, const std::function<void(const Json&)>& on_event,
@@ -44,12 +45,18 @@ class Api {
   // One attempt at one controller.
   Result<HttpResponse> send_to(const std::string& controller, HttpRequest request) const;
   const ApiSettings& settings() const { return settings_; }
+  bool has_made_a_change() const { return has_made_a_change_; }
 
  private:
+  Result<HttpResponse> send_to(const std::string& controller, HttpRequest request,
+                               bool& was_sent) const;
   HttpResponse send(HttpRequest request);
+  HttpResponse send(HttpRequest request, bool& earlier_may_have_acted);
+  HttpResponse send_change(const HttpRequest& request, bool has_key);
 
   ApiSettings settings_;
   size_t preferred_ = 0;
+  bool has_made_a_change_ = false;
 };
 
 }  // namespace ferry::cli

@@ -30,6 +30,7 @@ class Client {
   Api& api();
   Api impatient_api();  // gives up sooner, for a caller that polls anyway
   bool is_configured() const;
+  bool has_made_a_change() const { return api_ && api_->has_made_a_change(); }
   bool wants_json() const { return options.output == "json"; }
 
   // Prints `answer` or `in_words` on standard output, whichever --output asks for.

@@ -26,7 +26,8 @@ struct HttpRequest {
 struct HttpResponse {
   long status = 0;
   std::string body;
-  std::string clock;  // its Ferry-Clock header, if it has one
+  std::string clock;        // its Ferry-Clock header, if it has one
+  bool was_resent = false;  // a kept connection broke, and curl sent the request again by itself
 };
 
 constexpr std::string_view kUntrusted = "its certificate is not trusted";

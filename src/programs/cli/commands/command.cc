@@ -83,6 +83,7 @@ Command Command::add_command_on(const std::string& kind, const std::string& name
 Command Command::add_collection(const Collection& collection) {
   const std::string plural = collection.name + "s";
   const auto list = [=](Client& client, const Json& filters) {
+    if (collection.before_list) collection.before_list(client, filters);
     client.print_list(client.api().list("/v1/" + plural, filters.as_object()), collection.heading,
                       collection.row);
     return Exit::kOk;
@@ -162,6 +163,11 @@ Exit Command::run(int argc, char** argv) {
   try {
     return action->second();
   } catch (const CommandError& error) {
+    // These two codes say that nothing has changed.
+    if (client_.has_made_a_change() &&
+        (error.code == Exit::kRefused || error.code == Exit::kUsage)) {
+      return complain(Exit::kUnreachable, "the change was accepted, but then: " + error.why);
+    }
     return complain(error.code, error.why);
   } catch (const std::filesystem::filesystem_error& error) {
     return complain(Exit::kFailed, error.path1().string() + ": " + error.code().message());

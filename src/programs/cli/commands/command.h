@@ -29,6 +29,7 @@ struct Collection {
   Row heading;
   std::function<Row(const Json&)> row;
   std::function<std::string(const Json&)> show;
+  std::function<void(Client&, const Json& filters)> before_list = {};
 };
 
 // A program or one of its commands. Each argument that is given lands in one JSON object, under the

@@ -4,6 +4,7 @@
 
 #include "programs/cli/commands/commands.h"
 #include "programs/cli/text/wording.h"
+#include "wire/labels.h"
 
 namespace ferry::cli {
 namespace {
@@ -58,8 +59,37 @@ Exit change(Client& client, const std::string& id, const std::string& verb, cons
   return Exit::kOk;
 }
 
+// Hosts that have never been heard, and whose labels would decide whether the filters take them.
+std::set<std::string> undecided_hosts(Api& api, const Json& filters) {
+  const std::string selector = text(filters, "selector");
+  std::set<std::string> undecided;
+  if (selector.empty()) return undecided;
+  for (const Json& host : api.list("/v1/hosts", without(filters, {"selector"}))) {
+    const std::string boot = text(host, "incarnation");
+    if (!boot.empty() && boot != "0") continue;
+    const std::string id = text(host, "id"), rack = text(host, "rack"), cell = text(host, "cell");
+    if (!wire::selects_unlabelled(selector, {wire::Labels(), id, rack, cell})) undecided.insert(id);
+  }
+  return undecided;
+}
+
+std::string left_out_text(const std::string& host) {
+  return host + " is left out: it has never been heard, so its labels are not known";
+}
+
+void warn_of_undecided(Client& client, const Json& filters) {
+  for (const std::string& host : undecided_hosts(client.api(), filters)) {
+    complain(Exit::kOk, left_out_text(host));
+  }
+}
+
+struct Choice {
+  Words hosts;
+  Words undecided;
+};
+
 // The hosts that a command is for: those that are named, or else all; and of those, the selected.
-Words chosen_hosts(Client& client, const Json& given, const std::string& verb) {
+Choice chosen_hosts(Client& client, const Json& given, const std::string& verb) {
   const Words names = texts(given, "host");
   const bool has_filter = !text(given, "selector").empty() || !text(given, "state").empty();
   if (!has_filter && names.empty()) {
@@ -68,37 +98,53 @@ Words chosen_hosts(Client& client, const Json& given, const std::string& verb) {
   Api& api = client.api();
   // Look every name up first, so that one mistyped name changes no host.
   for (const std::string& name : names) api.get(path_of("hosts", name));
-  if (!has_filter) return names;
+  if (!has_filter) return {names, {}};
 
   std::set<std::string> failed;
   for (const Json& job : api.list("/v1/jobs", {})) {
     if (!field(job, "ended_at").is_null()) continue;
     for (const Json& failure : items(job, "failures")) failed.insert(text(failure, "host"));
   }
-  std::vector<std::string> chosen;
-  for (const Json& host : api.list("/v1/hosts", without(given, {"host", "reason"}))) {
-    const std::string id = text(host, "id");
+  const auto is_meant = [&](const std::string& id) {
     const bool is_named = names.empty() || std::ranges::count(names, id) > 0;
-    if (is_named && (verb != "retry" || failed.contains(id))) chosen.push_back(id);
+    return is_named && (verb != "retry" || failed.contains(id));
+  };
+  const Query filters = without(given, {"host", "reason"});
+  // In this order, a host that is first heard meanwhile is not missed.
+  std::set<std::string> undecided = undecided_hosts(api, filters);
+  Choice chosen;
+  for (const Json& host : api.list("/v1/hosts", filters)) {
+    undecided.erase(text(host, "id"));
+    if (is_meant(text(host, "id"))) chosen.hosts.push_back(text(host, "id"));
   }
-  if (chosen.empty()) throw CommandError{Exit::kRefused, "that selects no host to " + verb};
+  std::ranges::copy_if(undecided, std::back_inserter(chosen.undecided), is_meant);
+  if (chosen.hosts.empty() && chosen.undecided.empty()) {
+    throw CommandError{Exit::kRefused, "that selects no host to " + verb};
+  }
   return chosen;
 }
 
 // One host's refusal does not hold up the others.
 Exit change_all(const std::string& verb, Client& client, const Json& given) {
-  const std::vector<std::string> hosts = chosen_hosts(client, given, verb);
+  const auto [hosts, undecided] = chosen_hosts(client, given, verb);
+  for (const std::string& host : undecided) {
+    complain(Exit::kRefused,
+             left_out_text(host) + fmt::format(". To {} it, give its name alone", verb));
+  }
   size_t refusals = 0;
+  bool is_unsure = false;
   for (const std::string& host : hosts) {
     try {
       change(client, host, verb, without(given, {"host", "selector", "state"}));
     } catch (const CommandError& error) {
-      if (error.code != Exit::kRefused) throw;
+      if (error.code != Exit::kRefused && !error.was_answered) throw;
+      is_unsure |= error.was_answered;
       complain(error.code, error.why);
       ++refusals;
     }
   }
-  if (refusals == 0) return Exit::kOk;
+  if (is_unsure) return Exit::kUnreachable;
+  if (refusals == 0 && undecided.empty()) return Exit::kOk;
   return refusals == hosts.size() ? Exit::kRefused : Exit::kFailed;
 }
 
@@ -160,7 +206,8 @@ void add_host_commands(Command& program) {
        {"state", "rack", "cell", "selector"},
        {"HOST", "RACK", "STATE", "GUESTS", "USED", "MEMORY", "IN", "OUT", "PATCH"},
        host_row,
-       host_details});
+       host_details,
+       warn_of_undecided});
   add_change_commands(hosts);
   Command safe = hosts.add_command_on(
       "HOST", "safe-to-reboot",

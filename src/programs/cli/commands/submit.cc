@@ -49,7 +49,7 @@ Json start_job(Api& api, const Json& request, std::string key) {
 Exit submit(const std::string& kind, Client& client, const Json& given) {
   boost::json::object request = without(given, {"key", "detach"});
   request["kind"] = kind;
-  if (flag(given, "dry_run")) return show_plan(client, client.api().post("/v1/jobs", request));
+  if (flag(given, "dry_run")) return show_plan(client, client.api().rehearse("/v1/jobs", request));
   const Json job = start_job(client.api(), request, text(given, "key"));
   const std::string id = text(job, "id");
   if (flag(given, "detach")) {
