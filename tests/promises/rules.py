@@ -45,6 +45,7 @@ BEYOND_THE_STORE = {
     79,
     83,
     90,
+    115,
 }
 ENDED = ("completed", "failed", "cancelled")
 View = collections.namedtuple("View", "asked answered via item")
@@ -1943,6 +1944,27 @@ def a_label_is_kept(h):
             later = between(h.calls["label", uid], call["asked"], view.answered)
             if not any(c["value"]["set"][0] in view.item.get("labels", []) for c in later):
                 yield "an acknowledged label is not shown", f"{name} got {call['value']['set'][0]} at {h.at(call['answered'])}, and has {view.item.get('labels')} {h.told(view)}"
+
+
+@rule(115)
+def a_running_guest_is_never_denied(h):
+    for call in each(h, 115, (c for c in h.calls["show vm"] if c["status"] == 404)):
+        name = h.name_of.get(call["subject"], call["subject"])
+        if h.called_dead(name, call["answered"]) or h.booted_twice(name):
+            continue
+        line = h.line(name)
+        if line and line[0]["created"] < call["asked"] < call["answered"] < line[-1]["last_access"]:
+            yield "a guest that runs got 404", f"{name} at {h.at(call['asked'])} by {call['via']}"
+
+
+@rule(117)
+def a_verification_is_kept(h):
+    for uid, views in h.views["vm"].items():
+        name = h.name_of[uid]
+        for first, view in each(h, 117, after_first(views, lambda vm: "verification" in vm)):
+            came_back = h.deletion_asked(name, view.answered) and h.called_dead(name, view.answered)
+            if "verification" not in view.item and not came_back:
+                yield "a verification was forgotten", f"{name} had one {h.told(first)}, and none {h.told(view)}"
 
 
 @rule(79)

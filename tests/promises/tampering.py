@@ -358,6 +358,8 @@ lie(89)(
 )
 lie(90)(lambda h: ((view.item, {"state": "conflict"}) for view in views(h, "vm")))
 lie(95)(lambda h: ((call["value"], {"set": ["mark=0"]}) for call in h.calls["label"] if done(call)))
+lie(115)(lambda h: ((call, {"status": 404}) for call in h.calls["show vm"] if done(call)))
+lie(117)(lambda h: ((v.item, {"verification": {"result": "pending"}}) for v in views(h, "vm")))
 lie(75)(
     lambda h: (
         (call, {"status": 200})
