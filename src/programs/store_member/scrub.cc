@@ -16,20 +16,38 @@ constexpr size_t kSmallPageBytes = 512 * kKiB;
 
 }  // namespace
 
-Result<> Scrub::step(const Etcd& etcd) {
+// A member that is silent, or has yet to reach the page's revision, has no say until the next pass.
+bool Scrub::is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others,
+                        size_t majority) const {
+  if (others.size() < majority) return false;
+  std::vector<std::vector<EtcdPage::Record>> versions;
+  for (const Etcd& other : others) {
+    const auto theirs = other.read_from(last_key_ + '\0', page_size_, page.latest_revision);
+    if (!theirs || theirs->cluster != page.cluster) continue;
+    if (theirs->records == page.records) return false;
+    versions.push_back(theirs->records);
+    const size_t holders = std::ranges::count(versions, theirs->records);
+    if (holders >= majority) return true;
+  }
+  return false;
+}
+
+Result<> Scrub::step(const Etcd& own, const std::vector<Etcd>& others, size_t majority) {
   const Time start = now();
   if (start < due_) return {};
-  const auto page = etcd.read_from(last_key_ + '\0', page_size_);
-  due_ = now() + std::min<Duration>(kRestPerWork * (now() - start), kLongestRest);
+  const auto page = own.read_from(last_key_ + '\0', page_size_, Etcd::kLatest);
   size_t bytes = 0;
   if (page) {
-    for (const auto& [key, value] : page->records) {
+    for (const auto& [key, value, written_at] : page->records) {
       if (!store::unseal(key, value)) return fail(store::record_called(key) + " is damaged");
-      last_key_ = key;
       bytes += value.size();
     }
-    if (!page->more) last_key_.clear();
+    if (is_outvoted(*page, others, majority)) {
+      return fail("its records differ from those of a majority");
+    }
+    last_key_ = page->more && !page->records.empty() ? page->records.back().key : "";
   }
+  due_ = now() + std::min<Duration>(kRestPerWork * (now() - start), kLongestRest);
   const bool goes_on = page && page->more;
   page_size_ =
       goes_on && bytes < kSmallPageBytes ? std::min(2 * page_size_, kLongPage) : kShortPage;

@@ -8,14 +8,18 @@ namespace ferry::store_member {
 
 // Reads a running member's records over and over, a page at a time, and checks their seals.
 // Controllers check what they read, but etcd also compares records itself, and copies them to
-// members that join.
+// members that join. A member that has judged a transaction by a damaged record differs from the
+// others from then on, so each page is also compared with theirs.
 class Scrub {
  public:
-  // Reads a page if one is due. Fails only if it has a damaged record.
-  Result<> step(const Etcd& etcd);
+  // Reads a page if one is due. Fails only if it has a damaged record, or if a majority of the
+  // store agree on another page.
+  Result<> step(const Etcd& own, const std::vector<Etcd>& others, size_t majority);
 
  private:
   static constexpr int kShortPage = 16;
+
+  bool is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others, size_t majority) const;
 
   std::string last_key_;
   int page_size_ = kShortPage;
