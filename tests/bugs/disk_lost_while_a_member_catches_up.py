@@ -1,40 +1,69 @@
 """One member restarts with its disk intact, and another loses its disk before the first has caught up. The store stays down.
 
 A member that restarts gives its disk up and joins as a learner, so two voters are left, and one of those is then lost.
-Breaks P17 of tests/promises: one disk was lost, and service does not return by itself. `recover` brings back every write.
+Breaks P17 of tests/promises: one disk was lost, and service does not return by itself.
+With `damaged` as an argument the disk's log is damaged instead. With `old`, the last voter comes back with an old disk as well,
+and then the store must wait for an operator.
 """
 
 from store_scenes import *
 
 
-def check():
-    store = working_store()
-    go, slow = sandbox.ROOT / "go", sandbox.ROOT / "slow" / "etcd"
+def hold_back_a_rejoin(store, name, go):
+    slow = sandbox.ROOT / "slow" / "etcd"
     slow.parent.mkdir()
     wait = f'test "$1" = --version || until test -e {go}; do sleep 0.1; done'
     slow.write_text(f'#!/bin/sh\n{wait}\nexec {shutil.which("etcd")} "$@"\n')
     slow.chmod(0o755)
-    joins = lambda: store.log("s2").read_text().count('"event":"learning"')
+    joins = lambda: store.log(name).read_text().count('"event":"learning"')
     before, path = joins(), os.environ["PATH"]
-    store.kill("s2")
+    store.kill(name)
     os.environ["PATH"] = f"{slow.parent}:{path}"
-    store.start("s2")
+    store.start(name)
     os.environ["PATH"] = path
-    until(lambda: joins() > before, "s2 to begin catching up", 90)
+    until(lambda: joins() > before, f"{name} to begin catching up", 90)
+
+
+def store_id(store):
+    def ask():
+        with contextlib.suppress(OSError):
+            return store.call("s0", "kv/range", {"key": "AA=="})["header"]["cluster_id"]
+
+    return until(ask, "a read")
+
+
+def check():
+    store, go = working_store(), sandbox.ROOT / "go"
+    first_id = store_id(store)
+    until(lambda: store.log("s0").read_text().count('"event":"voting"'), "s0 to know that it votes")
+    hold_back_a_rejoin(store, "s2", go)
+    if "old" in sys.argv:
+        store.write("s0", 1)
+        store.copy_disk("s0")
     store.write("s0")
     store.kill("s1")
-    store.set_disk("s1", "empty")
+    if "damaged" in sys.argv:
+        log = etcd_file(store, "s1", "wal/*.wal")
+        log.write_bytes(log.read_bytes().replace(b"k1", b"j1", 1))
+    else:
+        store.set_disk("s1", "empty")
+    if "old" in sys.argv:
+        store.kill("s0")
+        store.set_disk("s0", "old")
+        store.start("s0")
     go.touch()
     store.start("s1")
-    is_stuck = lambda: "run 'ferry-store recover'" in states(store)
-    until(lambda: is_stuck() or store.status().returncode == 0, "the members to decide", 90)
-    fault = is_stuck() and "one disk was lost, and the store waits for an operator"
-    if fault:
-        store.stop("s0")
-        ferry_store("recover", *store.flags("s0"))
-        store.start("s0")
-    store.check_whole()
-    return fault
+
+    if "old" in sys.argv:
+        until(lambda: "run 'ferry-store recover'" in states(store), "a call for an operator", 60)
+        return within(6, lambda: store.try_write("s0")) and "the store went on from an old disk"
+    if not within(90, lambda: store.status().returncode == 0):
+        return f"one disk was lost, and the store stays down: {states(store)}"
+    lacking = lambda name: [keys] if (keys := lacking_at(store, name)) is not None else None
+    for name in store.addresses:
+        if lost := until(lambda: lacking(name), "a read")[0]:
+            return f"{name} lacks the confirmed keys {lost}"
+    return store_id(store) != first_id and "it became another store, which pauses every job"
 
 
 main(check)

@@ -137,5 +137,18 @@ TEST(Restart, NamesTheSurvivorWhenAMajorityOfDisksAreGone) {
               HasSubstr("stop s2"));
 }
 
+TEST(Restart, AVoterIsGoneOnlyIfNoSoundDiskIsItsOwn) {
+  MemberStatus damaged = stopped(2, 2, 9);
+  damaged.set_trouble("a bit has flipped");
+  const auto is_gone_with = [](const MemberStatus& second) {
+    return is_voter_gone(2, {running(stopped(1, 2, 9)), second, empty("s3")});
+  };
+  EXPECT_TRUE(is_gone_with(empty("s2")));
+  EXPECT_TRUE(is_gone_with(damaged));
+  EXPECT_TRUE(is_gone_with(stopped(7, 1, 3)));  // from before it last joined
+  EXPECT_FALSE(is_gone_with(stopped(2, 1, 3)));
+  EXPECT_FALSE(is_gone_with(running(damaged)));
+}
+
 }  // namespace
 }  // namespace ferry::store_member
