@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can skip the transaction and answer without it until it is restarted.
+**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that takes seconds.
 
 **How it showed.** One flipped bit in a record's length ended a log early, and members gave different answers. A member served a database with a flipped bit. A database that was cut short kept two sound members down.
 
@@ -16,19 +16,21 @@ the next member if the seal is broken. A member checks every record at its start
 Two more checks at a start cover records with no seal: a recent deletion must be of a key that was there, and a log that reaches back to the store's beginning must have every record.
 
 **What was tried.** The seals were meant to close this bug, and do so for what is read. But each member judges a transaction's conditions by its own database, and checks no seal then. If the record's revision has changed, no seal shows it.
-If its value has, the member stops within one pass, unless the record is overwritten first. Such a member has skipped a write that the others made. Restarting it mends that.
+If its value has, the member stops within one pass, unless the record is overwritten first. Such a member has skipped a write that the others made.
 Two smaller cases are left as well: a record that 0.2 wrote and nobody has written since, and, in a store of one, a deletion of the last minute whose key turns into that of another record.
 etcd's own two checks compare one hash of the whole database, so they can't say which of two members is wrong: one stops whichever member starts, and the other stops all writes. They were judged from their design, and not run.
-Not yet tried: a running member could compare each page that it reads with two others' at the same revision, which would bound the time. Only reading from two members would end it, at a cost in availability.
+So a running member now also compares each page that it reads with the others' at the same revision. If a majority of the store agree on another page, it stops, sets its disk aside and catches up.
+That bounds the time to one pass, while a majority of the others answer, but does not end it. Only a second member's word for every answer would. That was not built: it would add a round trip to every call,
+and a controller that reaches only one member could do nothing.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
 `lone_damaged_database_is_served` failed before the seals and passes unchanged; as its records have no seal, it is the log that shows the damage there. `test_store_records.py` damages a real controller's records, and `seal_test.cc` flips every bit.
-`running_member_skips_a_write` shows what is left, and is expected to fail.
+`running_member_skips_a_write later` failed before the comparison, and passed 5 runs of 5 with it. Without `later` the pass is held back, which shows what is left: that case is expected to fail, and did so in 20 runs of 20.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
-Each value is 20 bytes longer, and 0.2 can't read it. A running member spends up to a twentieth of its time reading its records. One damaged record keeps a store of one down until it is restored or emptied,
+Each value is 20 bytes longer, and 0.2 can't read it. A running member spends up to a twentieth of its time reading its records and the others', so a pass takes longer than it did. One damaged record keeps a store of one down until it is restored or emptied,
 and stops a member even if that costs the majority.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to

@@ -1,10 +1,22 @@
 # store-disk-lost-during-a-rejoin: one lost disk left the store waiting for an operator
 
-**Open.** If a store member loses its disk in the seconds in which another is catching up after a restart, the store stays down until an operator runs `ferry-store recover`; no write is lost.
+**Fixed.**
 
 **How it showed.** In [half an hour of chaos](../../tests/lab/chaos/README.md#runs) with seed 37101, c2 rebooted with its disk intact, and c1 lost its disk 7 s later. The store never came back, so no job ended and no later loss was reported.
 That breaks P17. `ferry-store status` named the member to recover, but said that a majority of the disks were gone.
 
+**Found by.** That run of chaos.
+
 **Cause.** [A member that restarts gives up its disk](../store-restart.md), since it can't know whether that is old, and joins as a learner. Until it votes there are two voters, and the loss of one is the loss of the majority.
 
-**Test.** `disk_lost_while_a_member_catches_up`, which failed in 5 runs of 5. It also shows that `recover` brings back every write.
+**Fix.** With two voters, every commit and every election needs both. So the one that is left has every confirmed write, and no log can contradict its own, provided that its disk is not an old one.
+It knows that if its etcd has run ever since it voted in a majority. When every member answers and none has the other voter's disk, it stops etcd, adds that voter's removal to its log in a new term,
+marks the log as committed, and starts again. The store keeps its id, so no job is paused.
+
+The members still wait for `recover`, with nothing lost, if the last voter has restarted too, or if its log has a change of voters that it does not know to be committed. The second needs the disk to be lost in the
+moment in which the learner is promoted, and was not seen.
+
+**Test.** `disk_lost_while_a_member_catches_up`, alone and with `damaged`, failed before, and passed 5 runs of 5 after. With `old` it checks that a last voter which has restarted does not go on.
+Under load, a member lost its disk 49 times within 1.2 s of the start of another's rejoin. The last voter went on alone in 18 of those, every member voted again within 14 s, and no confirmed write was missing.
+
+**Cost.** Until the learner has caught up, a confirmed write is on one disk only, as it is after `recover`. `ferry-store run` now writes to etcd's log, which only `recover` did, and to a copy.
