@@ -9,21 +9,6 @@ and then the store must wait for an operator.
 from store_scenes import *
 
 
-def hold_back_a_rejoin(store, name, go):
-    slow = sandbox.ROOT / "slow" / "etcd"
-    slow.parent.mkdir()
-    wait = f'test "$1" = --version || until test -e {go}; do sleep 0.1; done'
-    slow.write_text(f'#!/bin/sh\n{wait}\nexec {shutil.which("etcd")} "$@"\n')
-    slow.chmod(0o755)
-    joins = lambda: store.log(name).read_text().count('"event":"learning"')
-    before, path = joins(), os.environ["PATH"]
-    store.kill(name)
-    os.environ["PATH"] = f"{slow.parent}:{path}"
-    store.start(name)
-    os.environ["PATH"] = path
-    until(lambda: joins() > before, f"{name} to begin catching up", 90)
-
-
 def store_id(store):
     def ask():
         with contextlib.suppress(OSError):

@@ -93,9 +93,12 @@ Exit show_members(Client& client, const Json& given) {
 
 Exit clear_alarm(Client& client, const Json& given) {
   const StoreSettings settings = settings_from(given);
-  for (const auto& member : settings.members) {
-    const Result<> cleared = Etcd(settings, member).clear_alarm();
-    if (!cleared) complain(Exit::kFailed, member.name + ": " + cleared.error());
+  // A member that is still full would raise the alarm again, so all free their space first.
+  for (const auto step : {&Etcd::free_space, &Etcd::lift_space_alarms}) {
+    for (const auto& member : settings.members) {
+      const Result<> done = (Etcd(settings, member).*step)();
+      if (!done) complain(Exit::kFailed, member.name + ": " + done.error());
+    }
   }
   return show_members(client, given);
 }

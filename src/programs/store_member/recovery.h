@@ -14,6 +14,7 @@ void back_up_store(const StoreSettings& settings, const std::filesystem::path& f
 // Makes this stopped member found a new store at its next start, which the others then join. The
 // store's data comes from `backup` or, without one, from this member's disk. Returns a sentence
 // that says which. A silent member may be working, so it is refused unless `others_are_gone`.
+// Without a backup it is also refused if a member that answers has a more complete disk.
 std::string recover_store(const StoreSettings& settings, std::filesystem::path backup,
                           bool others_are_gone);
 

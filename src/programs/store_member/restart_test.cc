@@ -137,6 +137,28 @@ TEST(Restart, NamesTheSurvivorWhenAMajorityOfDisksAreGone) {
               HasSubstr("stop s2"));
 }
 
+TEST(Restart, ARecoveryIsSentToTheMostCompleteDisk) {
+  const MemberStatus own = stopped(1, 2, 9);
+  EXPECT_TRUE(check_most_complete(own, {stopped(2, 2, 9), stopped(3, 1, 50), empty("s4")}));
+  EXPECT_THAT(check_most_complete(own, {stopped(2, 2, 10), stopped(3, 3, 9)}).error(),
+              HasSubstr("the disk of s3"));
+  EXPECT_FALSE(check_most_complete(empty("s2"), {own}));
+  EXPECT_TRUE(check_most_complete(empty("s2"), {empty("s3")}));
+
+  MemberStatus later = stopped(2, 1, 3);
+  later.set_store(2);
+  EXPECT_FALSE(check_most_complete(own, {later}));
+  EXPECT_TRUE(check_most_complete(later, {own}));
+  later.set_is_astray(true);
+  EXPECT_TRUE(check_most_complete(own, {later}));
+
+  MemberStatus only_a_database = empty("s2");
+  only_a_database.set_store(1);
+  only_a_database.set_commit(10);
+  EXPECT_FALSE(check_most_complete(own, {only_a_database}));
+  EXPECT_TRUE(check_most_complete(only_a_database, {own}));
+}
+
 TEST(Restart, AVoterIsGoneOnlyIfNoSoundDiskIsItsOwn) {
   MemberStatus damaged = stopped(2, 2, 9);
   damaged.set_trouble("a bit has flipped");
