@@ -194,3 +194,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `Verdicts.ADeletedGuestDoesNotComeBackFromAnOldDisk` | it deleted its guest as soon as the source had kept its image, and did not look at the reply. If that report was still on its way, the guest was moving and the deletion was refused; one more order ([B31](bugs/B31-silent-cell.md)) changed the rig's delays and showed that | it first waits for the loss, and demands that the deletion is accepted | |
 | `unheard_hosts_guest_is_not_found`, when its bug was fixed | it had only one form, and one request | five forms and five requests | a reviewer found it broader, but it had lost its watch of 5 s. That is back |
 | `Lies.AGuestThatWasDeletedWhereALiarHadIt…` | its liar's claim is now a conflict ([B28](bugs/B28-former-host-hides-a-loss.md)), and such a guest can't be deleted | the same scene and demand, for a guest whose record has no key, as after a restore | |
+| `Seal.AValueOfAnOlderReleaseIsTakenAsItIs` | it demanded that an empty value pass for one of 0.2, which is [a bug](bugs/flipped-tag-empties-a-record.md) | the other values as before, and a new test demands that an empty one is damage | |
+| The lab's operator began a new store on the first member that it trusted | `recover` [now refuses](bugs/recover-discards-a-newer-disk.md) if another disk is more complete | it then recovers on the member that the refusal names; any other refusal still ends the run | |

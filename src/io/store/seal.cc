@@ -29,6 +29,9 @@ std::string seal(std::string_view key, std::string_view value) {
 }
 
 std::optional<std::string_view> unseal(std::string_view key, std::string_view stored) {
+  // One flip in etcd's own encoding can make it skip the value, or take the value for the key.
+  if (stored.empty() && (key.starts_with("ferry/") || key.starts_with(kOpening)))
+    return std::nullopt;
   const bool opens = stored.starts_with(kOpening), closes = stored.ends_with(kClosing);
   if (!opens && !closes) return stored;
   const size_t added = kOpening.size() + kChecksumBytes + kClosing.size();

@@ -11,7 +11,7 @@ namespace ferry::store {
 std::string seal(std::string_view key, std::string_view value);
 
 // The value within `stored`, or nothing if either it or its key has changed. A value with no seal,
-// as 0.2 wrote them, is taken as it is.
+// as 0.2 wrote them, is taken as it is, unless it is empty: 0.2 wrote no such value.
 std::optional<std::string_view> unseal(std::string_view key, std::string_view stored);
 
 // "the record KEY", in printable characters.

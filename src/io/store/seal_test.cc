@@ -14,7 +14,7 @@ TEST(Seal, GivesBackAnyValue) {
 }
 
 TEST(Seal, AValueOfAnOlderReleaseIsTakenAsItIs) {
-  for (const std::string value : {"", "7-00ff/12", "\x0a\x02h1"}) {
+  for (const std::string value : {"7-00ff/12", "\x0a\x02h1"}) {
     EXPECT_EQ(unseal(kKey, value), value);
   }
 }
@@ -28,6 +28,12 @@ TEST(Seal, ShowsEveryFlippedBitOfTheKeyTheValueAndItself) {
       EXPECT_FALSE(unseal(flipped.substr(0, kKey.size()), flipped.substr(kKey.size()))) << bit;
     }
   }
+}
+
+TEST(Seal, ShowsAValueThatIsGoneOrHasBecomeTheKey) {
+  EXPECT_FALSE(unseal(kKey, ""));
+  EXPECT_FALSE(unseal(seal(kKey, "cordoned"), ""));
+  EXPECT_EQ(unseal("a key that is not ours", ""), "");
 }
 
 TEST(Seal, ShowsAValueThatIsCutShort) {

@@ -55,6 +55,7 @@ Exit show_members(Client& client, const Json& given) {
   boost::json::array members;
   size_t voting = 0;
   std::string alarm;
+  std::vector<EtcdMember> unlisted;
   for (const auto& member : settings.members) {
     const auto reported = std::ranges::find(statuses, member.name, &MemberStatus::name);
     Json applied;
@@ -68,7 +69,9 @@ Exit show_members(Client& client, const Json& given) {
       if (!status->alarm.empty()) alarm = status->alarm;
       if (status->is_learner) {
         state = "catching up";
-      } else if (etcd.current_members()) {
+      } else if (const auto counted = etcd.current_members()) {
+        unlisted = unlisted_among(*counted, settings);
+        std::erase_if(unlisted, [](const EtcdMember& other) { return other.is_learner; });
         state = status->is_leader ? "leader" : "follower";
         ++voting;
       }
@@ -77,6 +80,12 @@ Exit show_members(Client& client, const Json& given) {
                        {"url", member.url()},
                        {"applied_index", applied},
                        {"state", state}});
+  }
+  for (const EtcdMember& member : unlisted) {
+    members.push_back({{"name", member.id},
+                       {"url", member.raft_url},
+                       {"applied_index", nullptr},
+                       {"state", "counted by the store, but not in this list of members"}});
   }
   client.print_list(members, {"MEMBER", "ADDRESS", "APPLIED", "STATE"}, [](const Json& member) {
     return Row{text(member, "name"), text(member, "url"), text(member, "applied_index"),
@@ -88,7 +97,7 @@ Exit show_members(Client& client, const Json& given) {
                         "(NOSPACE means that it is out of space: run 'ferry-store clear-alarm')");
   }
   if (voting == 0) return complain(Exit::kFailed, "the store has no majority");
-  return voting == settings.members.size() ? Exit::kOk : Exit::kNotYet;
+  return voting == settings.members.size() && unlisted.empty() ? Exit::kOk : Exit::kNotYet;
 }
 
 Exit clear_alarm(Client& client, const Json& given) {

@@ -35,6 +35,16 @@ std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail
   return statuses;
 }
 
+std::vector<EtcdMember> unlisted_among(std::vector<EtcdMember> members,
+                                       const StoreSettings& settings) {
+  for (const Server& listed : settings.members) {
+    std::erase_if(members, [&](const EtcdMember& member) {
+      return member.raft_url == listed.url(kRaftPortOffset);
+    });
+  }
+  return members;
+}
+
 size_t running_voters(const std::vector<MemberStatus>& statuses, uint64_t store) {
   return std::ranges::count_if(statuses, [&](const MemberStatus& member) {
     return member.running() && !member.is_joining() && member.store() == store;

@@ -33,6 +33,10 @@ struct Standing {
   }
 };
 
+// The members that etcd counts, but that are at no address in the settings.
+std::vector<EtcdMember> unlisted_among(std::vector<EtcdMember> members,
+                                       const StoreSettings& settings);
+
 size_t running_voters(const std::vector<MemberStatus>& statuses, uint64_t store);
 Standing standing_of(uint64_t store, const StoreSettings& settings,
                      const std::vector<MemberStatus>& statuses);
