@@ -16,5 +16,6 @@ A host that has the guest with no grant for a later generation than the store's 
 
 **Test.** `former_host_hides_a_loss` demands `conflict`, a concern, and `lost` with its event after the settlement. Its form `unheard` failed before the grants, and now demands the same. Each passed 5 runs of 5.
 `Lies.AFormerHostsGrantIsSpent` and `Lies.AMoveThatAnOldStoreHasForgottenIsNoConflict` are unit tests. The simulator, whose store goes back unnoticed, found no false conflict in 20,000 seeds.
+The first draft looked for the grant only in the image, which the forecast's model hosts don't name, and `test_plan.py` caught that. The move itself now shows it too.
 
 **Cost.** The loss of a disputed guest waits for an operator. A guest's record has a new field. A move's id keeps its length, and a liar's guess at one is right once in a million.

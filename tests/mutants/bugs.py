@@ -90,9 +90,9 @@ BUGS = [
         [
             core(
                 "source.cc",
-                "if (phase() == Phase::kCompleted) return leave",
+                "if (guest_died_) return leave",
                 "if (heard_started_ && report(now).paused_for_ms() > 0) "
-                "{ record_.phase = Phase::kAborted; } if (phase() == Phase::kCompleted) return leave",
+                "{ record_.phase = Phase::kAborted; } if (guest_died_) return leave",
             )
         ],
         "postcopy",

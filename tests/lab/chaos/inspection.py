@@ -71,6 +71,8 @@ def leftovers(host):
     found += [f"image {vm}.{generation}" for vm, generation in images]
     # A domain's definition is saved for good when it leaves.
     files = set(host.data_dir.rglob("*")) - set(host.data_dir.glob("definitions/*.xml"))
+    # So are the ends of the last 256 guests, which take under 128 bytes each.
+    files -= {path for path in host.data_dir.glob("past") if path.stat().st_size <= 256 * 128}
     return found + [f"file {path.name}" for path in files if path.is_file()]
 
 

@@ -237,13 +237,15 @@ bool Observer::has_granted_place(const Vm& vm) const {
     const bool was_aborted = known && known->progress->figures.state() == api::Migration::aborted;
     return !was_aborted && Grant{key, generation, destination.id}.is_shown_by(id);
   };
-  const auto leaves_it = [&](const Migration* move) {
-    return move->source == place.host && move->spec.generation() == place.generation &&
-           shows(move->id, place.generation + 1, *move->destination);
+  const auto has_an_end_there = [&](const Migration* move) {
+    const uint64_t next = move->spec.generation() + 1;
+    const bool is_there = (move->source == place.host && next == place.generation + 1) ||
+                          (move->destination == place.host && next == place.generation);
+    return is_there && shows(move->id, next, *move->destination);
   };
   return place.generation > observed(vm).sure_place.generation &&
          (shows(place.arrived_by, place.generation, *place.host) ||
-          std::ranges::any_of(*vm.migrations, leaves_it));
+          std::ranges::any_of(*vm.migrations, has_an_end_there));
 }
 
 // A guest leaves a host only by a move that the host lists. So no delay can explain a live image
