@@ -2,6 +2,7 @@
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
+#include <algorithm>
 
 #include <filesystem>
 #include <sstream>
@@ -98,6 +99,32 @@ std::string with_backing_chains(const std::string& live, const std::string& loca
     }
   }
   return to_text(document);
+}
+
+std::string with_overlays(const std::string& definition, const std::string& live) {
+  const pugi::xml_document document = parse_xml(definition);
+  const pugi::xml_document running = parse_xml(live);
+  bool has_changed = false;
+  for (const pugi::xpath_node& each : document.select_nodes("domain/devices/disk")) {
+    pugi::xml_node disk = each.node();
+    const std::string path = select_one(disk, "source/@file | source/@dev");
+    for (const pugi::xpath_node& other : running.select_nodes("domain/devices/disk")) {
+      const pugi::xml_node top = other.node();
+      if (select_one(top, "target/@dev") != select_one(disk, "target/@dev") ||
+          std::ranges::count(
+              select(top, ".//backingStore/source/@file | .//backingStore/source/@dev"), path) ==
+              0) {
+        continue;
+      }
+      disk.attribute("type") = top.attribute("type").value();
+      for (const char* name : {"driver", "source", "backingStore"}) {
+        disk.remove_child(name);
+        disk.append_copy(top.child(name));
+      }
+      has_changed = true;
+    }
+  }
+  return has_changed ? to_text(document) : "";
 }
 
 bool is_under_ferry(const std::string& xml) {

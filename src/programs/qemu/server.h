@@ -15,8 +15,9 @@ class Server {
  public:
   Server();
 
-  // For a domain that is not under Ferry yet: refuses all work, until `fd` is readable.
-  void stand_by(int fd);
+  // For a domain that is not under Ferry yet: refuses all work, until `fd` is readable, or
+  // nothing has happened for `quiet_ms`.
+  void stand_by(int fd, int quiet_ms = -1);
   // The second thread calls `on_end` once QEMU has ended, unless the VM had shut down.
   [[noreturn]] void run(Vm& vm, std::function<void(std::string reason)> on_end);
 
@@ -32,7 +33,7 @@ class Server {
   };
 
   // These run on the thread that reads commands.
-  void serve_until(int fd);
+  void serve_until(int fd, int quiet_ms = -1);
   void accept_connection();
   bool receive(const std::shared_ptr<const Connection>& connection);
 
