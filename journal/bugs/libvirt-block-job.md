@@ -8,6 +8,6 @@
 
 **Fix.** `ferry-qemu` asks QEMU for its block jobs every second and just before the stop. A VM that has one can't move until it ends, as under `virsh migrate`. A job that is started in the few milliseconds between that question and the stop is not seen.
 
-**Test.** `move_breaks_a_block_job`, and its variant `back`. Before the fix the first lost its job, and the second its data. In two of three runs with a job of 30 MB/s or more the VM did not run again at all; we did not find out why.
+**Test.** `move_breaks_a_block_job`, and its variant `back`. Before the fix the first lost its job, and the second its data. In two of three runs with a job of 30 MB/s or more the VM did not run again at all; the likely cause was [found later](libvirt-blockpull-crash.md).
 
 **Cost.** Such a VM waits for its job. `ferry-qemu` asks QEMU two more questions each second.

@@ -2,8 +2,8 @@
 
 The command waits for the frozen QEMU, as documented. It runs as soon as that is thawed, which is before Ferry's `cont`
 has taken the disks back, and before the domain is defined again.
-    pull      `virsh blockpull` ends QEMU, and the VM is lost
-    resize    so does `virsh blockresize`
+    resize    `virsh blockresize` ends QEMU, and the VM is lost
+    pull      so does `virsh blockpull`, if ferry-qemu lists QEMU's block nodes just as it ends
     snapshot  after an external snapshot the VM writes to an overlay, but its definition names the disk beneath. Its
               next start loses every write since then
     suspend   `virsh suspend` succeeds, and the VM runs
