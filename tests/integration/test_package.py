@@ -93,10 +93,17 @@ HOST_PROGRAMS = {
     "cat": 'case $1 in */boot_id) set boot; esac; exec /bin/cat "$1"',
 }
 
+# Every other connection breaks, after the host has done what it was asked.
+BROKEN_CONNECTIONS = {
+    "ssh": 'for last; do :; done; rm broke && exec sh -c "$last"; touch broke; sh -c "$last" >lost; exit 255',
+    "sleep": "",
+}
 
+
+@pytest.mark.parametrize("network", [{}, BROKEN_CONNECTIONS], ids=["well", "broken"])
 @pytest.mark.parametrize("boots, code", [("installed", 0), ("fallback", 1)])
-def test_the_example_patch_command_is_safe_to_repeat(tree, tmp_path, boots, code):
-    for name, script in HOST_PROGRAMS.items():
+def test_the_example_patch_command_is_safe_to_repeat(tree, tmp_path, boots, code, network):
+    for name, script in (HOST_PROGRAMS | network).items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
         (tmp_path / name).chmod(0o755)
     for name in ("kernel", "fallback", "boot"):

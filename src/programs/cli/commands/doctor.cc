@@ -42,6 +42,18 @@ void check_peers(Client& client, const Words& peers, const ConfigFile& agent,
   findings.push_back({verdict, "peer", "can't look up other hosts: " + error.why});
 }
 
+// If this machine reaches some of a kind, the fault is likely at the other end. A roll's health
+// command relies on this, or one dead controller would fail every host.
+void excuse_if_another_answers(std::vector<Finding>& findings, std::string_view check) {
+  const auto answers = [&](const Finding& one) {
+    return one.check == check && one.verdict == Finding::kOk;
+  };
+  if (std::ranges::none_of(findings, answers)) return;
+  for (Finding& one : findings) {
+    if (one.check == check && one.verdict == Finding::kFailed) one.verdict = Finding::kWarning;
+  }
+}
+
 std::vector<Finding> examine(Client& client, const Json& given) {
   std::string config = text(given, "agent_config");
   if (config.empty() && std::filesystem::exists(kUsualAgentConfig)) config = kUsualAgentConfig;
@@ -70,6 +82,9 @@ std::vector<Finding> examine(Client& client, const Json& given) {
   } else if (!peers.empty()) {
     throw CommandError{Exit::kUsage, "--peer needs a host's certificate: give --agent-config"};
   }
+  excuse_if_another_answers(findings, "controller");
+  excuse_if_another_answers(findings, "API");
+  if (peers.empty()) excuse_if_another_answers(findings, "peer");
   return findings;
 }
 
