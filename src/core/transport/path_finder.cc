@@ -196,7 +196,9 @@ PathFinder::Effects PathFinder::poll(const Channel& channel, Time now) {
 }
 
 std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
-  const Duration steady_time = kSteadyTime * (1 << std::min(returns_, kMostSteadyDoublings));
+  // A barred move copies nothing where it is, so for promise 4 its wait must not grow.
+  const uint32_t doublings = channel_.is_barred ? 0 : std::min(returns_, kMostSteadyDoublings);
+  const Duration steady_time = kSteadyTime * (1 << doublings);
   for (const auto& [path, probe, retry_at, timeouts] : candidates_) {
     if (!probe || !probe->proved_at || probe->waiting_since) continue;
     const Time due = path > path_ ? wanted_at(path) : overdue_at(path);

@@ -282,6 +282,15 @@ TEST_F(Finding, EachReturnMakesTheNextOneLater) {
   }
 }
 
+TEST_F(Finding, AMoveThatCannotGoOnWhereItIsReturnsAsSoonEachTime) {
+  channel.is_barred = true;
+  for (int round = 0; round < 6; ++round) {
+    move_to_the_fallback();
+    carries = connects = {kBest, kFallback};
+    ASSERT_TRUE(run(3s)) << round;
+  }
+}
+
 TEST_F(Finding, AnUnsteadyMainNetworkIsBetterThanADeadFallback) {
   move_to_the_fallback();
   carries = connects = {kBest};
