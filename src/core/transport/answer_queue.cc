@@ -7,6 +7,7 @@ namespace {
 
 // What is on its way may amount to this much of the ration, or to one answer.
 constexpr Duration kInFlight = 4ms;
+constexpr Duration kLongestRoundTrip = 50ms;
 // However low the rate, and even if no receipt comes, every sender has a turn in this time.
 constexpr Duration kLongestCycle = 4s;
 constexpr Duration kLongestTurn = 1s;
@@ -14,7 +15,7 @@ constexpr Duration kLongestTurn = 1s;
 }  // namespace
 
 std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double rate,
-                                     uint32_t senders, Time now) {
+                                     uint32_t senders, Time now, bool is_calm) {
   const Duration longest_turn = std::min(kLongestTurn, kLongestCycle / senders);
   std::erase_if(waiting_, [&](const Entry& one) { return one.until < now; });
   std::erase_if(on_the_way_, [&](const Entry& one) { return one.until <= now; });
@@ -24,24 +25,30 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
 
   uint64_t in_flight = 0;
   for (const Entry& one : on_the_way_) in_flight += one.answer.bytes;
-  const bool has_room = in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <=
-                                              rate * to_seconds(kInFlight);
+  const Duration ahead = kInFlight + (is_calm ? round_trip_ : 0ns);
+  const bool has_room =
+      in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <= rate * to_seconds(ahead);
   if (first() != sender || !has_room) return now + kAskInterval;
   const Duration gap = from_seconds(static_cast<double>(sent_bytes_) / rate);
   const Time due = sent_at_ + std::min(gap, longest_turn);
   if (now < due) return std::min(due, now + kAskInterval);
 
   waiting_.erase(place);
-  on_the_way_.push_back({sender, answer, now + longest_turn});
+  on_the_way_.push_back({sender, answer, now + longest_turn, now});
   sent_at_ = now;
   sent_bytes_ = answer.bytes;
   return std::nullopt;
 }
 
-void AnswerQueue::on_receipt(Sender sender, uint64_t fetch) {
-  std::erase_if(on_the_way_, [&](const Entry& one) {
+void AnswerQueue::on_receipt(Sender sender, uint64_t fetch, Time now) {
+  const auto found = std::ranges::find_if(on_the_way_, [&](const Entry& one) {
     return one.sender == sender && one.answer.fetch == fetch;
   });
+  if (found == on_the_way_.end()) return;
+  // It falls at once and rises slowly, so an answer that was sent twice teaches little.
+  const Duration took = std::min(now - found->sent_at, kLongestRoundTrip);
+  round_trip_ = std::min(took, round_trip_ + (took - round_trip_) / 4);
+  on_the_way_.erase(found);
 }
 
 void AnswerQueue::remove(Sender sender) {

@@ -13,7 +13,8 @@ namespace ferry::transport {
 // on its way at once, as little as one answer for the whole host, until the destination's receipt
 // comes. That is TCP's conservation of packets (Jacobson, SIGCOMM 1988) across connections: a host
 // whose page is being lost and sent again adds nothing more to the load, and needs no estimate of
-// the link to know that.
+// the link to know that. Once losses have ceased, a round trip's worth may be on its way besides.
+// The ration grows only with what is delivered, so on a long path it could not grow otherwise.
 class AnswerQueue {
  public:
   using Sender = const void*;
@@ -28,10 +29,10 @@ class AnswerQueue {
 
   // Puts the sender's next answer in the queue, in place of any other. Gives nothing if the answer
   // is to be sent now, and otherwise when to ask again. `rate` is the ration, in bytes a second,
-  // for so many `senders`.
+  // for so many `senders`. For `is_calm`, see Ration.
   std::optional<Time> ask(Sender sender, const Answer& answer, double rate, uint32_t senders,
-                          Time now);
-  void on_receipt(Sender sender, uint64_t fetch);
+                          Time now, bool is_calm = false);
+  void on_receipt(Sender sender, uint64_t fetch, Time now);
   // Forgets its place, and its answers that are on their way.
   void remove(Sender sender);
   // Whose answer is next, or null.
@@ -42,12 +43,14 @@ class AnswerQueue {
     Sender sender;
     Answer answer;
     Time until;
+    Time sent_at{};
   };
 
   std::vector<Entry> waiting_;
   std::vector<Entry> on_the_way_;
   Time sent_at_;
   uint64_t sent_bytes_ = 0;  // in the last answer
+  Duration round_trip_{};    // from an answer to its receipt, lately
 };
 
 }  // namespace ferry::transport

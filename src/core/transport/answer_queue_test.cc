@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
+
+#include "core/transport/budget.h"
 
 namespace ferry::transport {
 namespace {
@@ -24,7 +27,7 @@ class AnswerQueueTest : public ::testing::Test {
         if (queue.ask(&sender, {*sender.rank, 0, kPageBytes}, rate, senders.size(), now)) continue;
         sender.sent_at.push_back(now);
         sender.rank = now;
-        if (receipts) queue.on_receipt(&sender, 0);
+        if (receipts) queue.on_receipt(&sender, 0, now);
       }
     }
   }
@@ -72,6 +75,29 @@ TEST_F(AnswerQueueTest, ASenderThatStopsAskingHoldsNobodyUp) {
   senders[1].rank.reset();
   run(1s, 100 * kPageBytes, true);
   EXPECT_GT(sent(), 90);
+}
+
+// It could otherwise send one page in each round trip, for as long as stray losses renewed it.
+TEST(AnswerQueue, ARationOutgrowsALongPathOnceLossesHaveCeased) {
+  constexpr Duration kRoundTrip = 15ms;
+  Budget budget;
+  Budget::Share share(budget, "destination");
+  share.on_resumed(kStart);
+  std::deque<Time> sent_at;
+  uint64_t receipts = 0;
+  Time now = kStart;
+  for (; share.ration(now); now += 100us) {
+    if (!sent_at.empty() && now >= sent_at.front() + kRoundTrip) {
+      sent_at.pop_front();
+      share.on_sample({kPageBytes, 0, kRoundTrip, kRoundTrip}, now);
+      share.on_receipt(receipts++, now);
+    }
+    if (!share.ask_to_send({now, receipts + sent_at.size(), kPageBytes}, now)) {
+      sent_at.push_back(now);
+    }
+    ASSERT_TRUE(sent_at.size() <= 1 || now >= kStart + 1s);
+  }
+  EXPECT_LT(now - kStart, 1500ms);
 }
 
 }  // namespace

@@ -119,15 +119,16 @@ std::optional<Time> Budget::Share::ask_to_send(const AnswerQueue::Answer& answer
   auto& [ration, queue] = limit(now);
   const std::optional<double> rate = ration.rate(now);
   if (!rate) return std::nullopt;
-  const std::optional<Time> again_at = queue.ask(this, answer, *rate, rationed(now), now);
+  const std::optional<Time> again_at =
+      queue.ask(this, answer, *rate, rationed(now), now, ration.is_calm(now));
   if (!again_at) wake_first(queue);
   return again_at;
 }
 
-void Budget::Share::on_receipt(uint64_t fetch) {
+void Budget::Share::on_receipt(uint64_t fetch, Time now) {
   const MutexLock held(budget_.mutex_);
   for (AnswerQueue* queue : budget_.rations_.queues(path_)) {
-    queue->on_receipt(this, fetch);
+    queue->on_receipt(this, fetch, now);
     wake_first(*queue);
   }
 }

@@ -40,7 +40,7 @@ class Budget {
     bool is_overloaded(Time now) const;
     // As AnswerQueue::ask(). With no ration, every answer may go at once.
     std::optional<Time> ask_to_send(const AnswerQueue::Answer& answer, Time now);
-    void on_receipt(uint64_t fetch);
+    void on_receipt(uint64_t fetch, Time now);
     void leave_queue();
     // `wake` is called, on any thread and under the budget's lock, when it is worth asking again
     // sooner than ask_to_send() said.

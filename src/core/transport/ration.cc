@@ -43,6 +43,10 @@ std::optional<double> Ration::rate(Time now) const {
   return rationed_ && now < rationed_->until ? std::optional(rationed_->rate) : std::nullopt;
 }
 
+bool Ration::is_calm(Time now) const {
+  return rationed_ && now > rationed_->until - kLifetime + kLongCalm;
+}
+
 void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
   if (!period_) period_ = Period{now};
   const auto lost = static_cast<double>(sample.lost_bytes);

@@ -21,6 +21,8 @@ class Ration {
   std::optional<double> rate(Time now) const;
   // Losses have shown that the ration is more than a precaution.
   bool is_needed(Time now) const { return lost_at_ && rate(now); }
+  // A while has passed since the ration began, or last heard of a loss.
+  bool is_calm(Time now) const;
 
  private:
   struct Rationed {
