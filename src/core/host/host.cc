@@ -11,6 +11,8 @@ constexpr Duration kIdleReportInterval = 800ms;
 constexpr Duration kReportDelay = 3ms;
 // Report less often under congestion, because reports share the uplink with pages.
 constexpr Duration kCongestedReportDelay = kIdleReportInterval - kTickInterval;
+// With a tick, this is still within the time for which a leader lets a host be quiet.
+constexpr Duration kStarvedReportDelay = 1200ms;
 
 }  // namespace
 
@@ -79,11 +81,15 @@ wire::Report Host::report() {
 
 void Host::report_soon() {
   if (report_due_.exchange(true)) return;
-  machine_.after(congested_ ? kCongestedReportDelay : kReportDelay, [this] {
+  machine_.after(std::max<Duration>(added_delay_, kReportDelay), [this] {
     report_due_ = false;
     reported_at_ = machine_.now();
     wire::Report current = report();
-    congested_ = std::ranges::any_of(current.migrations(), &wire::MigrationReport::congested);
+    const bool congested =
+        std::ranges::any_of(current.migrations(), &wire::MigrationReport::congested);
+    added_delay_ = machine_.is_link_starved() ? kStarvedReportDelay
+                   : congested                ? kCongestedReportDelay
+                                              : 0ns;
     machine_.publish(std::move(current));
   });
 }

@@ -98,7 +98,7 @@ class Host {
   std::map<MigrationId, MigrationPtr> migrations_;
   std::set<std::string> verifications_;  // the ids of those in progress
   std::atomic<bool> report_due_ = false;
-  std::atomic<bool> congested_ = false;  // a migration in the last report was congested
+  std::atomic<Duration> added_delay_{};  // of the next report, for the sake of a congested link
   Time reported_at_;
 };
 

@@ -23,6 +23,8 @@ class Machine {
   virtual uint64_t random_name() = 0;
   // Sends the report to the leader, if there is one.
   virtual void publish(wire::Report report) = 0;
+  // Whether this host's moves have so little of its link that reports would take much of that.
+  virtual bool is_link_starved() const { return false; }
   virtual void note(Level level, std::string_view event, const LogFields& fields) = 0;
 
   // The saved state survives an agent's restart, but not a reboot. Returns false on failure.

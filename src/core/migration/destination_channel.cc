@@ -200,7 +200,9 @@ void Destination::agree(uint64_t bytes, bool full_map) {
 
 // In a crowd, these handshakes would compete with the pages that blocked guests are waiting for.
 void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
-  if (puller_.window().is_rationed() && !installed_at_ && puller_.awaits_answers()) return;
+  const transport::Window& window = puller_.window();
+  const bool crowded = window.is_starved() || (window.is_rationed() && !installed_at_);
+  if (crowded && puller_.awaits_answers()) return;
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
   if (!early_lanes_) dial_bulk_lanes();
 }

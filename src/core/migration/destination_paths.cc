@@ -69,9 +69,12 @@ bool Destination::has_all_lanes() const {
 // A probe has done better than the channel, which is fenced. The next epoch starts on the probe.
 void Destination::give_way(Time now) {
   const PathFinder::Channel channel{
-      has_lane(kUrgentLane), is_congested(now),
-      phase() != DestinationPhase::kPrepared || record_.may_be_committed, pinger_.round_trip(),
-      is_barred()};
+      has_lane(kUrgentLane),
+      is_congested(now),
+      phase() != DestinationPhase::kPrepared || record_.may_be_committed,
+      pinger_.round_trip(),
+      is_barred(),
+      puller_.window().is_starved()};
   for (const PathFinder::Effect& effect : finder_.poll(channel, now)) {
     emit(std::visit([](const auto& wanted) { return to_effect(wanted); }, effect));
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/transport/patience.h"
+
 namespace ferry::transport {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr Duration kLongestRoundTrip = 50ms;
 // However low the rate, and even if no receipt comes, every sender has a turn in this time.
 constexpr Duration kLongestCycle = 4s;
 constexpr Duration kLongestTurn = 1s;
+// That floor alone can fill a starved link, and keep other hosts' first answers off it. So later
+// answers then wait for this many turns.
+constexpr int kStarvedTurns = 3;
 
 }  // namespace
 
@@ -18,19 +23,23 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
                                      uint32_t senders, Time now, bool is_calm) {
   const Duration longest_turn = std::min(kLongestTurn, kLongestCycle / senders);
   std::erase_if(waiting_, [&](const Entry& one) { return one.until < now; });
-  std::erase_if(on_the_way_, [&](const Entry& one) { return one.until <= now; });
+  std::erase_if(on_the_way_, [&](const Entry& one) {
+    return one.until + (kStarvedTurns - 1) * longest_turn <= now;
+  });
   auto place = std::ranges::find(waiting_, sender, &Entry::sender);
   if (place == waiting_.end()) place = waiting_.emplace(place);
   *place = {sender, answer, now + 4 * kAskInterval};
 
+  const bool yields = answer.can_wait && is_starvation(static_cast<uint64_t>(rate) / senders);
   uint64_t in_flight = 0;
-  for (const Entry& one : on_the_way_) in_flight += one.answer.bytes;
+  for (const Entry& one : on_the_way_)
+    in_flight += yields || now < one.until ? one.answer.bytes : 0;
   const Duration ahead = kInFlight + (is_calm ? round_trip_ : 0ns);
   const bool has_room =
       in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <= rate * to_seconds(ahead);
   if (first() != sender || !has_room) return now + kAskInterval;
   const Duration gap = from_seconds(static_cast<double>(sent_bytes_) / rate);
-  const Time due = sent_at_ + std::min(gap, longest_turn);
+  const Time due = sent_at_ + std::min(gap, longest_turn * (yields ? kStarvedTurns : 1));
   if (now < due) return std::min(due, now + kAskInterval);
 
   waiting_.erase(place);

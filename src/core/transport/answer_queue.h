@@ -25,6 +25,7 @@ class AnswerQueue {
     Time rank;  // the earliest goes first
     uint64_t fetch;
     uint64_t bytes;
+    bool can_wait = false;  // its migration has had an answer since it resumed
   };
 
   // Puts the sender's next answer in the queue, in place of any other. Gives nothing if the answer

@@ -100,5 +100,23 @@ TEST(AnswerQueue, ARationOutgrowsALongPathOnceLossesHaveCeased) {
   EXPECT_LT(now - kStart, 1500ms);
 }
 
+TEST(AnswerQueue, OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle) {
+  const Time start{1000s};
+  const auto wait_behind_a_lost_answer = [&](bool can_wait) {
+    AnswerQueue queue;
+    const int first = 0;
+    const int second = 0;
+    EXPECT_FALSE(queue.ask(&first, {start, 1, kPageBytes}, kPageBytes, 10, start));
+    Time now = start;
+    while (const auto again =
+               queue.ask(&second, {start, 1, kPageBytes, can_wait}, kPageBytes, 10, now)) {
+      now = *again;
+    }
+    return now - start;
+  };
+  EXPECT_EQ(wait_behind_a_lost_answer(false), 400ms);
+  EXPECT_EQ(wait_behind_a_lost_answer(true), 1200ms);
+}
+
 }  // namespace
 }  // namespace ferry::transport

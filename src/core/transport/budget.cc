@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/transport/patience.h"
+
 namespace ferry::transport {
 namespace {
 
@@ -29,6 +31,13 @@ bool Budget::is_rationed(Time now) const {
 bool Budget::is_overloaded(Time now) const {
   const MutexLock held(mutex_);
   return rations_.pool().is_needed(now);
+}
+
+bool Budget::is_starved(Time now) const {
+  const MutexLock held(mutex_);
+  const Ration& pool = rations_.pool();
+  return pool.is_needed(now) && is_starvation(static_cast<uint64_t>(*pool.rate(now)) /
+                                              std::max<size_t>(shares_.size(), 1));
 }
 
 Budget::Share::Share(Budget& budget, std::string path) : budget_(budget), path_(std::move(path)) {

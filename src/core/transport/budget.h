@@ -75,6 +75,7 @@ class Budget {
   // Whether any path is.
   bool is_rationed(Time now) const;
   bool is_overloaded(Time now) const;
+  bool is_starved(Time now) const;  // see is_starvation()
 
  private:
   const double link_;

@@ -23,6 +23,7 @@ constexpr Duration kWaitHalfLife = 5s;
 constexpr uint32_t kMostLostProbes = 2;
 constexpr Duration kCalm = 5s;
 constexpr Duration kNoProgress = 3s;
+constexpr Duration kNoProgressWhileStarved = 6s;
 // A worse path costs more than a new port does, so a short hiccup must not lead there.
 constexpr Duration kLeastWaitForWorsePath = 100ms;
 // A connection that has been open this long without proving itself has stalled.
@@ -134,7 +135,8 @@ bool PathFinder::stalls(Time now) const {
 // From when the present network may be given the load of a new probe.
 Time PathFinder::doubted_at(Path path) const {
   const bool is_slow = is_congested(path) || lost_probes_ >= kMostLostProbes;
-  return is_slow ? progress_at_ + kNoProgress : Time::min();
+  const Duration wait = channel_.is_starved ? kNoProgressWhileStarved : kNoProgress;
+  return is_slow ? progress_at_ + wait : Time::min();
 }
 
 // From when a path should have a probe, as things stand.

@@ -4,6 +4,12 @@
 
 namespace ferry::transport {
 
+// With a ration this small for each migration, the link has little room for anything but each one's
+// first page. Nothing that can wait is then put on it: later pages, bulk lanes, or probes.
+constexpr bool is_starvation(uint64_t ration_bytes_per_s) {
+  return ration_bytes_per_s != 0 && ration_bytes_per_s < 2 * kPageBytes;
+}
+
 // Promise 4: pages flow again within 10 s of a heal. That holds because no wait grows with the
 // length of the outage, and because the waits that can follow a heal add up to less than 10 s:
 //

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "core/transport/patience.h"
 
 namespace ferry::transport {
 
@@ -30,6 +31,7 @@ class Window {
   uint64_t allowance(Time now) const;
   Time ready_at() const { return ready_at_; }
   bool is_rationed() const { return ration_bytes_per_s_ != 0; }
+  bool is_starved() const { return is_starvation(ration_bytes_per_s_); }
   uint64_t in_flight() const { return in_flight_; }
   uint32_t lanes() const { return lanes_; }
 
