@@ -20,6 +20,9 @@ constexpr double kLeastPeriodBytes = 4 * kPageBytes;
 constexpr Duration kQueue = 1ms;
 constexpr double kHeavyLoss = 0.2;
 constexpr double kToleratedLoss = 0.1;
+// A host that is short of CPU sends a packet again now and then, though nothing is congested.
+constexpr double kStrayLoss = 0.01;  // of what is delivered
+constexpr double kMostStrayBytes = 2 * kPageBytes;
 constexpr double kBackOff = 0.8;
 // Every host gains the same each second, which evens out their shares. After a while with no loss
 // it grows by a share in each period, as in TCP's slow start, to find a link that has recovered.
@@ -37,6 +40,7 @@ void Ration::expect_crowd(Time now) {
   rationed_ = Rationed{kFirstRate, now + kLifetime};
   period_.reset();
   lost_at_.reset();
+  stray_bytes_ = 0;
 }
 
 std::optional<double> Ration::rate(Time now) const {
@@ -63,6 +67,15 @@ void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) 
   end_period(*std::exchange(period_, Period{now}), migrations, now);
 }
 
+// Stray losses would otherwise renew a ration for ever, and keep it from growing.
+bool Ration::is_stray(const Period& period, Time now) {
+  if (!is_needed(now)) return false;
+  stray_bytes_ = std::min(stray_bytes_ + kStrayLoss * period.delivered_bytes, kMostStrayBytes);
+  const bool fits = period.lost_in_a_queue <= stray_bytes_;
+  stray_bytes_ = fits ? stray_bytes_ - period.lost_in_a_queue : 0;
+  return fits;
+}
+
 // Light loss with no queue is not congestion, so it does not lower the rate.
 void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
   const double sent = period.delivered_bytes + period.lost_bytes;
@@ -71,8 +84,9 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
   const bool is_heavy = period.lost_bytes > kHeavyLoss * sent;
   const bool was_heavy = is_heavy && heavy_since_;
   heavy_since_ = is_heavy ? heavy_since_.value_or(now) : std::optional<Time>();
-  const bool overloaded = was_heavy || period.lost_in_a_queue > kToleratedLoss * sent;
-  if (overloaded || period.lost_in_a_queue > 0) lost_at_ = now;
+  const double lost = is_stray(period, now) ? 0 : period.lost_in_a_queue;
+  const bool overloaded = was_heavy || lost > kToleratedLoss * sent;
+  if (overloaded || lost > 0) lost_at_ = now;
   if (!rate(now)) {
     // One overflow of a fast flow's own window is no overload, and is soon over.
     if (!was_heavy || now < *heavy_since_ + kBetweenCuts) return;
@@ -84,7 +98,7 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
     cut_at_ = now;
     const double rate = std::clamp(delivered, rationed_->rate / 4, rationed_->rate) * kBackOff;
     rationed_ = Rationed{std::max(rate, kLeastRate), now + kLifetime};
-  } else if (period.lost_in_a_queue == 0) {
+  } else if (lost == 0) {
     double& rate = rationed_->rate;
     const double wanted = !lost_at_ || now > *lost_at_ + kLongCalm
                               ? rate * kSlowStart

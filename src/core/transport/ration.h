@@ -36,12 +36,14 @@ class Ration {
     double lost_in_a_queue = 0;
   };
 
+  bool is_stray(const Period& period, Time now);
   void end_period(const Period& period, uint32_t migrations, Time now);
 
   std::optional<Rationed> rationed_;
   std::optional<Period> period_;
   std::optional<Time> lost_at_;
   Time cut_at_;
+  double stray_bytes_ = 0;           // may yet be lost, and be no sign of overload
   std::optional<Time> heavy_since_;  // every period since has had heavy loss
 };
 

@@ -67,6 +67,23 @@ TEST_F(RationTest, LightLossWithNoQueueIsNotOverload) {
   for (const Ration& host : hosts) EXPECT_FALSE(host.rate(now));
 }
 
+TEST(Ration, StrayLossesDoNotKeepItAliveOnceTheLinkIsMended) {
+  Time now{1000s};
+  Ration ration;
+  ration.expect_crowd(now);
+  const auto run = [&](Duration duration, uint64_t lost_in_each_tenth_page) {
+    int pages = 0;
+    for (const Time end = now + duration; now < end; now += 10ms) {
+      const uint64_t lost = pages++ % 10 == 0 ? lost_in_each_tenth_page : 0;
+      ration.on_sample({kPageBytes, lost, 5ms, 100us}, kMigrations, now);
+    }
+  };
+  run(6s, 1448);
+  EXPECT_TRUE(ration.is_needed(now));
+  run(5s, 200);
+  EXPECT_FALSE(ration.rate(now));
+}
+
 TEST(Ration, AHealthyLinkIsRationedOnlyForAMoment) {
   constexpr Time kStart{1000s};
   Ration ration;
