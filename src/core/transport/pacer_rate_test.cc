@@ -128,22 +128,24 @@ TEST(PacerRate, AFlowAtTheLowestRateClimbsThoughEveryAcknowledgementIsLate) {
 
 // With ten moves on a host, the slack grows too slowly to outlast a beat.
 TEST(PacerRate, AHostWithManySlowFlowsClimbsBehindADelayThatNeverGoes) {
-  Budget budget;
-  std::deque<Pacer> pacers;
-  while (pacers.size() < 10) pacers.emplace_back(budget, "destination");
-  Time now{1000s};
-  for (Pacer& pacer : pacers) pacer.start(now);
-  std::vector<Time> due(pacers.size(), now);
-  std::mt19937 random(1);
-  for (const Time end = now + 8s; now < end; now += 100us) {
-    for (size_t i = 0; i < pacers.size(); ++i) {
-      if (now < due[i]) continue;
-      const Duration round_trip = 12ms + 1us * (random() % 3000);
-      pacers[i].on_sample(1, {kFetchBytes, 0, round_trip, 8ms}, now);
-      due[i] = now + from_seconds(kFetchBytes / std::min<double>(pacers[i].lane_rate(1), 12e6));
+  for (const Duration delay : {4ms, 50ms}) {
+    Budget budget;
+    std::deque<Pacer> pacers;
+    while (pacers.size() < 10) pacers.emplace_back(budget, "destination");
+    Time now{1000s};
+    for (Pacer& pacer : pacers) pacer.start(now);
+    std::vector<Time> due(pacers.size(), now);
+    std::mt19937 random(1);
+    for (const Time end = now + 8s; now < end; now += 100us) {
+      for (size_t i = 0; i < pacers.size(); ++i) {
+        if (now < due[i]) continue;
+        const Duration round_trip = 8ms + delay + 1us * (random() % 3000);
+        pacers[i].on_sample(1, {kFetchBytes, 0, round_trip, 8ms}, now);
+        due[i] = now + from_seconds(kFetchBytes / std::min<double>(pacers[i].lane_rate(1), 12e6));
+      }
     }
+    for (const Pacer& pacer : pacers) EXPECT_GT(pacer.lane_rate(1), 1e6) << to_seconds(delay);
   }
-  for (const Pacer& pacer : pacers) EXPECT_GT(pacer.lane_rate(1), 1e6);
 }
 
 // BBR keeps such a queue, with no loss. It dips often enough to make yielding seem to work, unless
