@@ -1,5 +1,6 @@
 // What a host's report says of migrations.
 #include "core/fleet/observe/observer.h"
+#include "wire/texts.h"
 
 namespace ferry::fleet {
 namespace {
@@ -165,14 +166,12 @@ void Observer::revive(const Host& host, const wire::MigrationReport& side) {
   model_.touch(*vm);
 }
 
-// A source gives a reason for a completed move only if somebody resumed the guest there. The move
-// may have ended long ago, on its destination's word, and nothing else would tell the operator.
-void Observer::note_second_run(const Host& host, const Outcome& outcome) {
-  const wire::MigrationSpec& spec = outcome.migration();
+// The move may have ended long ago, on its destination's word, and nothing else would tell the
+// operator.
+void Observer::note_second_run(const Host& host, const wire::MigrationSpec& spec) {
   std::set<std::string>& announced = observed(host).ran_twice;
-  if (outcome.result() != Outcome::COMPLETED || outcome.reason().empty() ||
-      outcome.role() != wire::SOURCE || !is_sound_side(spec, wire::SOURCE, host) ||
-      announced.size() >= kSecondRunsAnnounced || !announced.insert(spec.id()).second) {
+  if (!is_sound_side(spec, wire::SOURCE, host) || announced.size() >= kSecondRunsAnnounced ||
+      !announced.insert(spec.id()).second) {
     return;
   }
   const std::string name = wire::name_of(spec.vm());
@@ -187,9 +186,12 @@ void Observer::note_second_run(const Host& host, const Outcome& outcome) {
 }
 
 void Observer::absorb_end(const Host& host, const Outcome& outcome) {
-  note_second_run(host, outcome);
   const wire::MigrationSpec& spec = outcome.migration();
   const Outcome::Result result = outcome.result();
+  // A source gives a reason for a completed move only if somebody resumed the guest there.
+  if (outcome.role() == wire::SOURCE && result == Outcome::COMPLETED && !outcome.reason().empty()) {
+    note_second_run(host, spec);
+  }
   const bool has_started = result == Outcome::COMPLETED || result == Outcome::LOST;
   const Migration* migration = find_migration(host, spec.id());
   if (!admit(host, spec, outcome.role(), has_started) || migration == nullptr) return;
@@ -199,6 +201,10 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   auto& side = at_source ? seen.source : seen.destination;
   if (std::exchange(side.result, result) == result) return;
   side.reason = outcome.reason();
+  if (seen.destination.result == Outcome::COMPLETED &&
+      seen.source.reason == wire::kRanAfterCommit) {
+    note_second_run(*migration->source, migration->spec);
+  }
   if (!at_source && result == Outcome::ABORTED && seen.committed_at > 0) {
     seen.refused_at = model_.ask(*migration->source);
   }

@@ -57,6 +57,15 @@ TEST_F(TheEnd, ARunAfterTheLastPageIsNoticedByTheNextAgentToo) {
   EXPECT_NE(pair.source_outcome->reason(), "");
 }
 
+TEST_F(TheEnd, ARunWhileTheLastWordIsOnItsWayLeavesTheProofThatFreesTheImage) {
+  skip_to(says_finished);
+  pair.set_run_mark();
+  rest();
+  EXPECT_EQ(pair.source_record.phase, SourcePhase::kKept);
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kCompleted);
+  EXPECT_TRUE(wire::opens(pair.destination_record.proofs(), pair.source_record.lock.view()));
+}
+
 TEST_F(TheEnd, OfTheStreamIsOnlyAPause) {
   skip_to(says_finished);
   lose_the_channel();
