@@ -1,6 +1,6 @@
 # B49: with both agents running 8% of the time, out of phase, a resume took over 10 s
 
-**Fixed.**
+**Partly fixed.** Where both agents get the CPU less often than every 1.6 s, a move with no blocked vCPU can take over 10 s to resume. With a blocked vCPU, that goes for every 3.3 s.
 
 **How it showed.** It was seen once, at 18.5 s, and had no script. The new one stops and continues the two agents in turn. With a period of 3 s, a resume took 10.5 s. We did not reproduce the 18.5 s, whose period is unknown.
 
@@ -9,8 +9,10 @@
 **Fix.** A handshake whose time is up gets 50 ms more, from the moment at which the destination notices (`destination_channel.cc`).
 
 Each message still waits for its reader to run. So a resume takes up to three periods with a blocked vCPU, and six without. Agents that run less often than every 3.3 s, or 1.6 s, can't keep promise 4.
+No fix for that was tried. Any resume needs an answer from the other agent, so fewer messages would only move the limit.
 
 **Test.** `starved_agents_resume_late` took 10.5 s in post-copy before the fix, and takes 7.5 s. Its hybrid case has a period of 1 s, takes 5.5 s, and passed before too. Each passed at least 3 runs of 3 on the final code.
+The hybrid case with `PERIOD_S=3` is expected to fail. It did in 5 runs of 5, with a resume after 16.5 s.
 
 **Cost.** A hung handshake is given up 50 ms later.
 

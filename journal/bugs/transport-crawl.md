@@ -1,11 +1,11 @@
 # transport-crawl: after an outage, moves can stay slow if their round trips vary
 
-**Open.** After an outage or a thin spell, moves on a path whose round trip varies by several milliseconds, or on hosts that are short of CPU, can stay near 1 Mbit/s each for 10 s or more. They do resume in time, and finish.
+**Partly fixed.** On hosts that are very short of CPU, moves have stayed near 1 Mbit/s each for 10 s after an outage. The causes that were found are fixed, but this form does not come on demand, so it may remain.
 
 **How it showed.** `storm-thinnest` failed in both modes in one run of the small scenarios, while the machine was losing about 40% of its CPU to its host. All ten moves of one host
 sent 0.8 to 1.1 Mbit/s for 10 s after the link was mended, where the lab demands 1.25. `storm-giants` and `storm-thin-resets` had [crawled before](../test-time.md#scenarios-that-starve-their-neighbours), on a starved machine.
 
-**Cause.** Not proved. It comes on demand with a round trip of 8 to 15 ms, or on two busy cores. The rate is about that of one packet
+**Cause.** It came on demand with a round trip of 8 to 15 ms, or on two busy cores. The rate is about that of one packet
 in each round trip, which suggests that the pacer takes the delay for a queue, and yields to it.
 
 Two runs with a round trip of 8 ms and 3.5 ms of jitter, and a log of every round on four hosts of each, showed two things that add up.
@@ -13,8 +13,19 @@ Two runs with a round trip of 8 ms and 3.5 ms of jitter, and a log of every roun
   By the code, a host with ten slow moves grows it by 2% in a round, has about ten rounds a second, and keeps an eighth of it on each beat.
 - The ration outlived the mend by about 4 s on six hosts, and by 8.2 s on two. Just those two were reported as crawling. It lasts 4 s from the last loss that it hears of, so a loss that is heard of late may be the reason.
 
-**What was tried.** We first blamed [an attempt at B46](B46-thin-link.md), and undid it, but the crawl is there without it. [An earlier fix](../storms-short-of-cpu.md) made it rarer. No new fix has been tried yet.
+**What was tried.** We first blamed [an attempt at B46](B46-thin-link.md), and undid it, but the crawl is there without it. [An earlier fix](../storms-short-of-cpu.md) made it rarer.
 
-**Test.** `moves_crawl_after_a_thin_spell` is expected to fail. The three scenarios above are expected to fail only if crawls are all that the lab reports; any other violation still fails them.
+**Fix.** There are four changes.
+- The pacer tolerates at once the mean of a queue that has stood, at over 1 ms, from one beat to the next. Every host yielded on that beat, so it is taken not to be Ferry's.
+- A flow whose rounds take over 50 ms yields for one round on a beat, and not for three.
+- Losses of under 1% of what is delivered no longer renew a ration.
+- After a second with no loss, a ration may have a round trip's worth on its way. With one answer in each round trip, it could not grow.
 
-**Cost.** None.
+**Test.** Three unit tests fail without the fix: `AHostWithManySlowFlowsClimbsBehindADelayThatNeverGoes`, `StrayLossesDoNotKeepItAliveOnceTheLinkIsMended` and `ARationOutgrowsALongPathOnceLossesHaveCeased`.
+`moves_crawl_after_a_thin_spell` must now pass, and its scene did in 14 runs of 14, at a load average of 35 to 75. Without the fix it does not fail every time: in our last three runs the lab found no crawl, but the job took 62 to 64 s. With the fix it takes 31 to 37 s, or about 60 on two busy cores.
+
+On two busy cores, the job of `storm-thinnest` took 40 and 43 s with the fix, and 51 and 54 s without, and none of the four runs was called a crawl. So we could not show that the form which first showed is gone.
+The three scenarios above are therefore still expected to fail if crawls are all that the lab reports; any other violation fails them.
+
+**Cost.** None was seen. In one run each, before and after, `crowded-uplink` took 73 and 75 s and `busy-network` 34 and 33 s, and their faults' 99th percentiles did not rise.
+A crowd whose own queue outlasts a beat would now tolerate it, and its faults would wait longer.

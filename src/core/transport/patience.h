@@ -17,7 +17,7 @@ constexpr bool is_starvation(uint64_t ration_bytes_per_s) {
 //     class keeps that limit. A probe (path_finder.h) usually replaces the channel much sooner.
 //  2. The destination then dials again within 120 ms, for ever, and never backs off.
 //  3. The source answers the blocked vCPUs first. If its network came back thin, it keeps to a
-//     ration (ration.h), in which each migration has a turn within 4 s (answer_queue.h).
+//     ration (ration.h), in which each migration has its first turn within 4 s (answer_queue.h).
 //
 // Both ends have one rule: a path is congested if the source had a ration when the other end was
 // last heard. A less patient source would close channels on which the destination still waits.
