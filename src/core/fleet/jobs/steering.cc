@@ -40,7 +40,7 @@ Reply steer(Model& model, const Job& job, api::Job::State state) {
   }
   records::Job& record = model.edit(job);
   record.mutable_view()->clear_halted();
-  record.set_store(model.leadership.store);
+  if (state == api::Job::running) record.set_store(model.leadership.store);
   set_state(model, job, state);
   return show(model, job);
 }
