@@ -1,6 +1,6 @@
 # B46: with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal
 
-**Partly fixed.** With less than about 35 kbit/s for each move, moves can take over 10 s to resume after a heal. With 19 kbit/s, the last split guest waits 9 to 11 s, and the last pre-copy 20 to 23 s.
+**Partly fixed.** With less than about 35 kbit/s for each move, moves can take over 10 s to resume after a heal. With 19 kbit/s, the last split guest waits 9 to 11 s, and the last pre-copy 20 to 26 s.
 
 **How it showed.** In `storm-too-thin.json`, 80 moves resume on 1.5 Mbit/s. In four runs the slowest took 17, 20, 27 and 27 s, and 27 s in hybrid mode.
 
@@ -17,7 +17,7 @@ a probe waited for 6 s without progress and not 3, and the host reported every 1
 Neither helped a pre-copy enough, since that needs a second handshake and a padded pong before its first page. It took 18 and 23 s with an early form of the first, and still failed with the second.
 
 **Fix.** Once the causes of [the crawl](transport-crawl.md) were fixed, the second design was put back, and is kept. In post-copy the slowest guest then ran again after 9.0, 9.1 and 10.8 s, on a loaded machine on which it took 23 s without.
-In hybrid mode the slowest pre-copy resumed after 20 and 23 s; its guest runs on at the source meanwhile. No move crawled in these runs, nor in 8 of `storm-thinnest.json`, which had 80 to 85 pauses.
+In hybrid mode the slowest pre-copy resumed after 20, 23 and 26 s; its guest runs on at the source meanwhile. No move crawled in these runs, nor in 8 of `storm-thinnest.json`, which had 80 to 85 pauses.
 
 **Test.** `storm-too-thin.json` is unchanged. It runs in both modes, and is expected to fail, but only by promise 4. In hybrid mode it has failed every time. **In post-copy it is now at the limit, and passed 2 runs of 3.**
 That is no cure, so it stays marked as open; the suite accepts either result from such a case. `AnswerQueue.OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle` fails without the fix.
