@@ -267,6 +267,11 @@ Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
   if (vm.status->moving || vm.status->recorded.life != Life::ALIVE) {
     return refuse(Error::conflict, "{} is {}", vm.name(), api::Vm::State_Name(*vm.status->state));
   }
+  if (!Observer::knows_labels(vm)) {
+    return refuse(Error::unavailable,
+                  "no host has reported {} since the store was restored, so its labels may be old",
+                  vm.name());
+  }
   const Result<wire::Labels> labels =
       wire::change_labels(vm.spec->labels(), change.set(), change.remove());
   if (!labels) return refuse(Error::invalid, "{}", labels.error());

@@ -8,7 +8,7 @@ constexpr std::nullopt_t kAny = std::nullopt;
 // clang-format off
 constexpr Rule kRules[] = {
   // it was         and all of these hold          so it becomes
-  {Life::DELETING,  kNothingLeft,                  Life::DELETED},
+  {Life::DELETING,  kNothingLeft | kAccountedFor,  Life::DELETED},
   {Life::FAILED,    kDeletionAsked,                Life::DELETED},
   {kAny,            kDeletionAsked,                Life::DELETING},
   {kAny,            kContested,                    Life::CONFLICT},

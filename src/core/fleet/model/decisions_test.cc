@@ -28,6 +28,7 @@ constexpr Facts kNoTrace = kNothingLeft | kCannotRun | kAccountedFor;
 
 constexpr Case kCases[] = {
     {"its deletion is done", Life::DELETING, kDeletionAsked | kNoTrace, Life::DELETED},
+    {"it may run on a silent host", Life::DELETING, kDeletionAsked | kNothingLeft, Life::DELETING},
     {"it left nothing to wait for", Life::FAILED, kDeletionAsked, Life::DELETED},
     {"a liar can't stop a deletion", Life::DELETING, kDeletionAsked | kContested, Life::DELETING},
     {"neither claim is taken as true", Life::LOST, kContested | kRuns, Life::CONFLICT},

@@ -74,6 +74,7 @@ struct VmStatus {
     uint64_t store = 0;     // the id of the store whose leader last had word of it
     Table<uint64_t> settled_against;
     bool is_confirmed = false;  // an operator has said that it is on `host`
+    bool is_sought = false;  // it is DELETING, but may be on a host that no leader has heard since
 
     bool operator==(const Recorded&) const = default;
   };

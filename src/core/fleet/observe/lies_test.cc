@@ -118,6 +118,17 @@ TEST_F(Lies, ASecondClaimIsAConflict) {
   EXPECT_TRUE(settle_for("r0h2").has_error());
 }
 
+TEST_F(Lies, ALiarLeavesNoLabelsOnAGuestFromABackup) {
+  ++rig.store_id;
+  guest.mutable_spec()->add_labels("tier=none");
+  liar.cut = true;
+  elect_without_owner();
+  claim(Guest::RUNNING, 9);
+  let_owner_answer();
+  expect_conflict_until_settled();
+  EXPECT_EQ(rig.vm("vm").labels_size(), 0);
+}
+
 TEST_F(Lies, AWrongSettlementIsCorrectedBySettlingAgain) {
   elect_without_liar();
   claim(Guest::RUNNING, 2);

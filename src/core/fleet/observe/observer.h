@@ -33,6 +33,7 @@ class Observer {
   void probed(const Probe& probe, Power power);
   void declare_dead(const Host& host);
   void lift_quarantine(const Host& host);
+  static bool knows_labels(const Vm& vm);  // after a restore, its host may have newer ones
   void relabel(const Vm& vm, const wire::Labels& labels);
   // Notes the silences, asks for probes, and measures the links.
   void tick();
@@ -75,6 +76,8 @@ class Observer {
   void note_started(const Vm& vm, Place place);
   static bool was_settled(const Vm& vm, const Host& loser);
   bool has_granted_place(const Vm& vm) const;
+  void relearn_labels(const Vm& vm);
+  void set_labels(const Vm& vm, const wire::Labels& labels);
   void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
   void absorb(const Host& host, const wire::Past::End& end);

@@ -189,6 +189,7 @@ void Observer::absorb_image(const Host& host, int index) {
     note_started(vm, here);
     if (copy.state != Guest::SPLIT) seen.note_whole(copy.generation);
     if (runs(copy.state) && seen.is_at_its_place(copy)) {
+      if (!seen.is_tracked) relearn_labels(vm);
       seen.is_tracked = true;
       seen.shut_down = false;
       if (copy.state == Guest::RUNNING) seen.death.clear();
@@ -264,7 +265,9 @@ void Observer::note_claims(const Vm& vm) {
     if (!observed(*copy.host).may_have.contains(vm.spec->vm())) continue;
     seen.claims[copy.host->name()] = copy.generation;
   }
-  if (!seen.claims.empty()) seen.claims[seen.place.host->name()] = seen.place.generation;
+  if (seen.claims.empty()) return;
+  seen.claims[seen.place.host->name()] = seen.place.generation;
+  relearn_labels(vm);
 }
 
 bool Observer::settle(const Vm& vm, const Host& host) {
@@ -295,6 +298,7 @@ bool Observer::settle(const Vm& vm, const Host& host) {
       observed(*move).is_void |= move->source == &loser || move->destination == &loser;
     }
   }
+  if (seen.latest_copy()) relearn_labels(vm);
   model_.touch(vm);
   return true;
 }

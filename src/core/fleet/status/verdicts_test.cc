@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "core/fleet/testing/rig.h"
@@ -407,6 +408,48 @@ TEST_F(Restored, ADeathOnAHostThatTheBackupDoesNotGiveItIsALoss) {
   rig.hosts.kill_guest(destination, "vm");
   restore(backup);
   EXPECT_TRUE(becomes(api::Vm::lost));
+}
+
+TEST_F(Restored, ADeletionWaitsForTheHostThatTheGuestMayHaveMovedTo) {
+  const Store backup = rig.store;
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.run(2s);
+  destination.cut = true;
+  restore(backup);
+  rig.run(5s);
+  rig.command("delete_vm: 'vm'");
+  for (int term = 0; term < 2; ++term) {
+    rig.run(5s);
+    ASSERT_EQ(rig.cell->vms().size(), 1u);
+    EXPECT_EQ(rig.vm("vm").state(), api::Vm::deleting);
+    rig.elect();
+  }
+  destination.cut = false;
+  EXPECT_TRUE(rig.run_until([&] { return rig.cell->vms().empty(); }, 10s));
+  EXPECT_TRUE(destination.images.empty());
+}
+
+TEST_F(Restored, AGuestThatHasMovedGetsItsLabelsFromItsHost) {
+  const auto labels = [&] { return fmt::format("{}", fmt::join(rig.vm("vm").labels(), ",")); };
+  const Store backup = rig.store;
+  rig.command("label_vm { vm: 'vm' set: 'tier=db' }");
+  move_until(Guest::SPLIT);
+  rig.finish();
+  rig.run(2s);
+  destination.cut = true;
+  restore(backup);
+  rig.run(5s);
+  EXPECT_TRUE(rig.command("label_vm { vm: 'vm' set: 'app=a' }").has_error());
+  destination.cut = false;
+  rig.run(2s);
+  EXPECT_EQ(labels(), "tier=db");
+  // A label that is newer than the move is in the backup alone.
+  rig.command("label_vm { vm: 'vm' set: 'app=a' }");
+  rig.run(2s);
+  restore(rig.store);
+  rig.run(5s);
+  EXPECT_EQ(labels(), "app=a,tier=db");
 }
 
 TEST_F(Restored, AGuestWhoseHostHasRebootedIsLost) {
