@@ -8,6 +8,7 @@
 #include "programs/controller/api/json.h"
 #include "wire/labels.h"
 #include "wire/machine.h"
+#include "wire/texts.h"
 
 namespace ferry::controller {
 namespace {
@@ -18,6 +19,12 @@ constexpr size_t kLongestReason = 200;
 
 Failure not_a_name(const std::string& key) {
   return fail("'" + key + "' must be 1 to 63 letters, digits, '-', '_' or '.'");
+}
+
+// A host's report has such characters replaced, so the text would never match what was asked for.
+Result<> check_plain(const std::string& key, const std::string& text) {
+  if (wire::plain_text(text) == text) return {};
+  return fail("'" + key + "' must have only printable characters");
 }
 
 // Protobuf reads 0 as "not given", which here means no limit. A client that writes 0 means the
@@ -126,6 +133,9 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   if (!is_valid_name(request.id())) return not_a_name("id");
   if (!request.host().empty() && !is_valid_name(request.host())) return not_a_name("host");
   if (request.anti_affinity().size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
+  if (auto checked = check_plain("anti_affinity", request.anti_affinity()); !checked) {
+    return fail(checked.error());
+  }
   if (request.workload().size() > kLongestWorkload) return fail("'workload' is too long");
   if (auto taken = domain ? take_domain(domain->get_string().c_str(), vm.request) : Result<>();
       !taken) {
@@ -156,6 +166,9 @@ Result<api::JobRequest> parse_job_request(std::string_view body) {
     return fail("only a rolling job takes 'max_hosts_down' and 'patch_level'");
   }
   if (request.patch_level().size() > kLongestPatchLevel) return fail("'patch_level' is too long");
+  if (auto checked = check_plain("patch_level", request.patch_level()); !checked) {
+    return fail(checked.error());
+  }
   if (auto checked = check_limits(*object, request); !checked) return fail(checked.error());
   add_default_limits(request);
   return request;
