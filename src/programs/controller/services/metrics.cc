@@ -62,7 +62,9 @@ void show_job(Registry& registry, const std::string& cell, const api::Job& job) 
   }
   show("hosts", "Its hosts.", job.hosts().done(), "done");
   show("hosts", "Its hosts.", job.hosts().total() - job.hosts().done(), "left");
-  show("state", "1 for the state that it is in.", 1, fleet::state_name(job).c_str());
+  if (job.ended_at() == 0) {
+    show("state", "1 for the state that it is in.", 1, fleet::state_name(job).c_str());
+  }
   show("moved_bytes", "Memory that it has moved.", job.bytes_done());
   show("size_bytes", "An estimate of all the memory that it must move.", job.bytes_total());
   show("throughput_bytes_per_second", "How fast it moves memory now.", job.bytes_per_s());
@@ -175,7 +177,10 @@ std::string Metrics::text(bool store_reachable) const {
     }
     for (const auto& [cell, shown] : state_->cells) {
       const api::CellStatus& status = shown.status;
-      for (const api::Job& job : shown.active_jobs) show_job(now, cell.value, job);
+      for (const api::Job& part : shown.jobs) {
+        if (part.ended_at() == 0 || std::ranges::count(state_->jobs, part.id(), &api::Job::id) > 0)
+          show_job(now, cell.value, part);
+      }
       Gauge& longest = pauses.Add({{"cell", cell.value}});
       for (const api::Migration& move : shown.paused)
         longest.Set(std::max(longest.Value(), move.paused_for_s()));

@@ -30,7 +30,7 @@ class Metrics {
   // A cell is shown only by its leader, so sums over controllers are right.
   struct Cell {
     api::CellStatus status;
-    std::vector<api::Job> active_jobs;
+    std::vector<api::Job> jobs;  // its parts of them, which may have ended before the whole
     std::vector<api::Migration> paused;
   };
   void show_cell(Cell cell);
