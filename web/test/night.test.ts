@@ -82,6 +82,17 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     await page.keyboard.press("7");
     await dryRun("all");
     await page.getByText("No place for 6 guests").waitFor();
+    // That job would close every host, so its request goes no further than the browser.
+    let asked: unknown;
+    await page.route("**/v1/jobs", (route) => {
+      if (route.request().method() !== "POST") return route.continue();
+      asked = route.request().postDataJSON();
+      return route.fulfill({ status: 409, json: { error: "held back by the test" } });
+    });
+    await press("Start all the same");
+    await page.getByText(/held back by the test/i).waitFor();
+    await page.unroute("**/v1/jobs");
+    expect(asked).toMatchObject({ hosts: ["all"], must_fit: false });
     await page.getByLabel("Hosts or racks").fill("r");
     await page.getByRole("button", { name: "Start" }).waitFor({ state: "detached" });
     await dryRun("r0");

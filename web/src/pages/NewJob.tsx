@@ -88,9 +88,10 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
     }
   }
 
-  async function start({ request, key }: DryRun) {
+  async function start({ request, plan, key }: DryRun) {
     try {
-      const job = await post<Job>("/jobs", request, { "Idempotency-Key": key });
+      const asked = plan.fits ? request : { ...request, must_fit: false };
+      const job = await post<Job>("/jobs", asked, { "Idempotency-Key": key });
       location.hash = link(`jobs/${job.id}`);
     } catch (error) {
       const { message, unsure } = error as ApiError;
