@@ -709,7 +709,9 @@ def a_refusal_changes_nothing(h):
             view.item["state"] in ("cancelling", "cancelled")
             and len(view.item.get("cells", [])) < 2
         ):
-            aborts = [call for move in h.moves_of(job) for call in h.calls["abort", move["id"]]]
+            # The move may have been listed only while an earlier store lasted.
+            moves = h.whole.moves_of(job)
+            aborts = [call for move in moves for call in h.whole.calls["abort", move["id"]]]
             if not between(h.calls["cancel", job] + aborts, 0, view.answered):
                 yield "a job was cancelled though no cancel was accepted", f"{job} {h.told(view)}"
 
