@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that takes seconds.
+**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that usually takes seconds. But if another member is away meanwhile, that one can copy the damage when it returns, and then nothing finds it.
 
 **How it showed.** One flipped bit in a record's length ended a log early, and members gave different answers. A member served a database with a flipped bit. A database that was cut short kept two sound members down.
 
@@ -20,13 +20,16 @@ If its value has, the member stops within one pass, unless the record is overwri
 Two smaller cases are left as well: a record that 0.2 wrote and nobody has written since, and, in a store of one, a deletion of the last minute whose key turns into that of another record.
 etcd's own two checks compare one hash of the whole database, so they can't say which of two members is wrong: one stops whichever member starts, and the other stops all writes. They were judged from their design, and not run.
 So a running member now also compares each page that it reads with the others' at the same revision. If a majority of the store agree on another page, it stops, sets its disk aside and catches up.
-That bounds the time to one pass, while a majority of the others answer, but does not end it. Only a second member's word for every answer would. That was not built: it would add a round trip to every call,
+A tester of that fix then had a returning member copy the damage in a snapshot, and the two outvoted the sound one. So a member has a say only once it has agreed with the judging member for a whole pass since it last joined.
+The sound member now keeps its disk, but the other two go on with the damage. By reading, a member that was only cut off, and so keeps its say, can still be sent such a snapshot; the sound disk then goes to `set-aside/`.
+The same tester found that a member which has carried out a write that the others refused is found out late, or in an idle store never, since they have not reached its revision.
+So the comparison shortens the usual case, and does not end the bug. Only a second member's word for every answer would. That was not built: it would add a round trip to every call,
 and a controller that reaches only one member could do nothing.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
 `lone_damaged_database_is_served` failed before the seals and passes unchanged; as its records have no seal, it is the log that shows the damage there. `test_store_records.py` damages a real controller's records, and `seal_test.cc` flips every bit.
-`running_member_skips_a_write later` failed before the comparison, and passed 5 runs of 5 with it. Without `later` the pass is held back, which shows what is left: that case is expected to fail, and did so in 20 runs of 20.
+`running_member_skips_a_write later` failed before the comparison, and passed 5 runs of 5 with it. `damage_outvotes_the_sound_member` failed with the first form of the comparison, and passed 5 runs of 5 after. In the former without `later`, the pass is held back, which shows what is left: that case is expected to fail, and did so in 20 runs of 20.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.

@@ -1,8 +1,10 @@
 #include "programs/store_member/scrub.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.h"
+#include "base/log.h"
 #include "io/store/seal.h"
 
 namespace ferry::store_member {
@@ -17,19 +19,26 @@ constexpr size_t kSmallPageBytes = 512 * kKiB;
 }  // namespace
 
 // A member that is silent, or has yet to reach the page's revision, has no say until the next pass.
-bool Scrub::is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others,
-                        size_t majority) const {
+bool Scrub::is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others, size_t majority) {
+  const bool is_first_page = last_key_.empty();
+  const std::set<std::string> agreed_so_far = std::exchange(agreeing_, {});
   if (others.size() < majority) return false;
   std::vector<std::vector<EtcdPage::Record>> versions;
   for (const Etcd& other : others) {
     const auto theirs = other.read_from(last_key_ + '\0', page_size_, page.latest_revision);
-    if (!theirs || theirs->cluster != page.cluster) continue;
-    if (theirs->records == page.records) return false;
-    versions.push_back(theirs->records);
-    const size_t holders = std::ranges::count(versions, theirs->records);
-    if (holders >= majority) return true;
+    if (!theirs) continue;
+    if (theirs->records != page.records) {
+      if (witnesses_.contains(theirs->member)) versions.push_back(theirs->records);
+    } else if (is_first_page || agreed_so_far.contains(theirs->member)) {
+      agreeing_.insert(theirs->member);
+      if (!page.more && witnesses_.insert(theirs->member).second) {
+        log_info("records_agree", {{"member_id", theirs->member}});
+      }
+    }
   }
-  return false;
+  return std::ranges::any_of(versions, [&](const auto& version) {
+    return std::cmp_greater_equal(std::ranges::count(versions, version), majority);
+  });
 }
 
 Result<> Scrub::step(const Etcd& own, const std::vector<Etcd>& others, size_t majority) {

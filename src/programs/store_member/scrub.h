@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "programs/store_member/etcd.h"
@@ -19,9 +20,13 @@ class Scrub {
  private:
   static constexpr int kShortPage = 16;
 
-  bool is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others, size_t majority) const;
+  bool is_outvoted(const EtcdPage& page, const std::vector<Etcd>& others, size_t majority);
 
   std::string last_key_;
+  // A member that joins may have copied a damaged one, so it has a say only after it has agreed
+  // with this member for a whole pass.
+  std::set<std::string> witnesses_;
+  std::set<std::string> agreeing_;  // on each page of this pass so far
   int page_size_ = kShortPage;
   Time due_;
 };

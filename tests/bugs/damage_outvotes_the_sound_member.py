@@ -1,0 +1,64 @@
+"""One member's database is damaged while a second member is stopped. The second copies the damage when it returns, and the two
+then outvote the only sound member, which gives up its disk. No member has the confirmed write any more, and the status is 0.
+
+Breaks P15 of tests/promises: one disk of three was damaged. CONTROL=1 flips nothing.
+"""
+
+from store_scenes import *
+from tests.integration.rigs.store_cluster import encoded
+
+
+def check():
+    store = working_store()
+    fence, key = encoded("fence"), encoded("k-guarded")
+    until(lambda: store.try_put("s0", fence), "a write")
+    leader = re.search(r"(s\d) leader", states(store))[1]
+    sound, away = (name for name in store.addresses if name != leader)
+    store.churn(leader, 10_400)  # as in any store that has run for a while, the log has been cut
+    store.stop(away)
+    path = etcd_file(store, leader, "snap/db")
+    for mark in ("first-mark", "second-mark"):  # after these the database is still
+        until(lambda: store.try_put(sound, encoded(mark)), "a write")
+        until(lambda: mark.encode() in path.read_bytes(), "the database to have it")
+
+    def revision_at(name):
+        with contextlib.suppress(OSError):
+            return int(store.call(name, "kv/range", {"key": fence})["kvs"][0]["mod_revision"])
+
+    def flip(revision):
+        record = rb"\n\x05fence\x10.\x18(%s)" % re.escape(bytes([revision]))
+        with path.open("r+b") as file:
+            for found in re.finditer(record, file.read(), re.DOTALL):
+                file.seek(found.start(1))
+                file.write(bytes([revision ^ 0x40]))
+        return revision_at(leader) == revision ^ 0x40
+
+    revision = until(lambda: revision_at(sound), "a read")
+    if not os.environ.get("CONTROL"):
+        until(lambda: flip(revision), "the leader to hold the wrong revision")
+
+    def guarded_write():
+        with contextlib.suppress(OSError):
+            condition = {"key": fence, "target": "MOD", "mod_revision": revision}
+            request = {"compare": [condition], "success": [{"request_put": {"key": key}}]}
+            return store.call(sound, "kv/txn", request)["succeeded"]
+
+    until(guarded_write, "the transaction")
+    store.confirmed.add(key)
+    store.start(away)
+    until(lambda: store.status().returncode == 0, "every member to vote", 60)
+
+    def keep_writing():  # as controllers do
+        while True:
+            store.try_put(leader, encoded("heartbeat"))
+            time.sleep(0.01)
+
+    in_background(keep_writing)
+    if within(10, lambda: "differ from" in store.log(sound).read_text()):
+        return f"only {leader} was damaged, and {sound} gave way"
+    read = lambda: [keys] if (keys := lacking_at(store, sound)) is not None else None
+    if lost := until(read, "a read")[0]:
+        return f"only {leader} was damaged, and {sound} lacks {lost}"
+
+
+main(check)
