@@ -13,3 +13,5 @@
 **Test.** `restarted_controller_clears_a_loss` failed in the one run without the fix, and passed 5 runs of 5 with it. The concerns that come from no cell were found by reading, and have no test of their own.
 
 **Cost.** After a restart, `cleared` can come later. A cell that has had no leader since then delays it for the concerns of all cells.
+
+**Review.** A tester of this fix found that "Controllers are dead" was still cleared, since a new process takes every stored heartbeat for a fresh one. That now waits until each subject's heartbeat has been seen to change. `restarted_controller_clears_a_dead_one` failed in the one run before that, and passed 5 runs of 5 after it.

@@ -19,6 +19,7 @@ bool Roster::Member::is_alive() const { return silent_for < kDeadAfter && !heart
 
 void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
   const Duration gap = std::min(now - last_reading_.value_or(now), kLongestCountedGap);
+  const bool is_first_reading = !last_reading_;
   last_reading_ = now;
   auto before = std::exchange(members_, {});
   cells_.clear();
@@ -35,6 +36,8 @@ void Roster::observe(const std::vector<store::Entry>& entries, Time now) {
       member.heartbeat.ParseFromString(entry.value);
       member.written_at = entry.written_at;
       if (member.written_at == old.written_at) member.silent_for = old.silent_for + gap;
+      member.has_beaten =
+          old.has_beaten || (!is_first_reading && member.written_at != old.written_at);
       if (member.is_alive() && member.heartbeat.boot() == old.heartbeat.boot()) {
         member.alive_for = old.alive_for + gap;
       }

@@ -26,6 +26,7 @@ class Roster {
     store::Revision written_at = 0;
     Duration silent_for{};
     Duration alive_for{};
+    bool has_beaten = false;  // since our first reading
 
     bool is_alive() const;
   };
