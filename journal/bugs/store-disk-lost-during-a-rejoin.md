@@ -1,6 +1,6 @@
 # store-disk-lost-during-a-rejoin: one lost disk left the store waiting for an operator
 
-**Fixed.**
+**Partly fixed.** If two of five store members lose their disks in the seconds in which a third is catching up, the store stays down until an operator runs `ferry-store recover`; no write is lost.
 
 **How it showed.** In [half an hour of chaos](../../tests/lab/chaos/README.md#runs) with seed 37101, c2 rebooted with its disk intact, and c1 lost its disk 7 s later. The store never came back, so no job ended and no later loss was reported.
 That breaks P17. `ferry-store status` named the member to recover, but said that a majority of the disks were gone.
@@ -16,7 +16,10 @@ marks the log as committed, and starts again. The store keeps its id, so no job 
 The members still wait for `recover`, with nothing lost, if the last voter has restarted too, or if its log has a change of voters that it does not know to be committed. The second needs the disk to be lost in the
 moment in which the learner is promoted, and was not seen.
 
-**Test.** `disk_lost_while_a_member_catches_up`, alone and with `damaged`, failed before, and passed 5 runs of 5 after. With `old` it checks that a last voter which has restarted does not go on.
+A tester of the fix showed that it does not reach a store of five, which has four voters during a rejoin. If two of them are lost, the more complete of the other two has every confirmed write.
+But neither can know that alone: both would have to stop, and agree which goes on. That was not built, since a mistake in it would lose writes, and the bug only costs time.
+
+**Test.** `two_of_five_disks_lost_during_a_rejoin` shows what is left, and is expected to fail. `disk_lost_while_a_member_catches_up`, alone and with `damaged`, failed before, and passed 5 runs of 5 after. With `old` it checks that a last voter which has restarted does not go on.
 Under load, a member lost its disk 49 times within 1.2 s of the start of another's rejoin. The last voter went on alone in 18 of those, every member voted again within 14 s, and no confirmed write was missing.
 
 **Cost.** Until the learner has caught up, a confirmed write is on one disk only, as it is after `recover`. `ferry-store run` now writes to etcd's log, which only `recover` did, and to a copy.
