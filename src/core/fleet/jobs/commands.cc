@@ -276,6 +276,7 @@ Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
       wire::change_labels(vm.spec->labels(), change.set(), change.remove());
   if (!labels) return refuse(Error::invalid, "{}", labels.error());
   Observer(model).relabel(vm, *labels);
+  model.edit(vm).relabelled_at = std::max(model.unix_time(), vm.intent->relabelled_at + 1e-3);
   return show(model, vm);
 }
 

@@ -184,6 +184,10 @@ bool has_subject(const Answer& answer) {
 Answer doubt_about_absence(const std::vector<Answer>& answers) {
   Answer::Absence all;
   for (const Answer& answer : answers) all.MergeFrom(answer.absence());
+  for (const std::string& host : all.left_with()) {
+    if (all.was_deleted() || std::ranges::count(all.arrived(), host) > 0) continue;
+    return unavailable(host + " had that guest, and has yet to be heard in its new cell");
+  }
   const bool is_new_fleet = all.has_heard_a_host() && !all.predates_store();
   if (all.unheard_host().empty() || all.was_deleted() || is_new_fleet) return {};
   return unavailable(

@@ -1,19 +1,16 @@
 #include "programs/controller/cells/stored_records.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
 #include "base/log.h"
 #include "core/fleet/observe/door.h"
 #include "io/store/keys.h"
+#include "wire/vm.h"
 
 namespace ferry::controller {
 namespace {
-
-using Records = std::map<std::string, records::Record>;  // by key
-using Changes = std::vector<store::CellRecords::Change>;
-
-const std::string kAway = "away/";  // HOST: the cell that a hosts file gave it to
 
 bool is_record(std::string_view key) {
   return key.starts_with("host/") || key.starts_with("vm/") || key.starts_with("migration/") ||
@@ -47,133 +44,33 @@ std::vector<std::string> guests_of(const std::set<std::string>& hosts, const Rec
   return keys;
 }
 
-// An empty record, if that cell has none.
-Result<records::Record> read_from(store::Client& store, const CellId& cell,
-                                  const std::string& key) {
-  const auto found = store.commit(store::Transaction().read({store::keys::records(cell) + key}));
-  if (!found) return fail(found.error());
-  records::Record record;
-  if (!found->entries.empty() && !record.ParseFromString(found->entries[0].value)) record.Clear();
-  return record;
-}
-
-// Whether that cell has deleted the guest, or moved it on. Its records may date from an earlier
-// stay of the host, but those can show neither.
-Result<bool> has_left(store::Client& store, const CellId& cell, const records::Vm& guest) {
-  const auto theirs = read_from(store, cell, "vm/" + guest.spec().vm());
-  if (!theirs) return fail(theirs.error());
-  if (theirs->has_vm()) {
-    return theirs->vm().generation() > guest.generation() && theirs->vm().host() != guest.host();
-  }
-  const auto deletion = read_from(store, cell, "deletion/" + guest.spec().vm());
-  if (!deletion) return fail(deletion.error());
-  return deletion->has_deletion();
-}
-
-// Brings the records of a returning host's guests into line with what that cell has done to them.
-Result<> catch_up_with(store::Client& store, const CellId& cell, const std::string& host,
-                       Records& all, Changes& changes) {
-  const auto theirs = read_from(store, cell, "host/" + host);
-  if (!theirs) return fail(theirs.error());
-  if (theirs->host().incarnation() == 0) return {};  // a command writes a record too
+// A job counts the loaded guests that it has moved, so its record takes over those that leave.
+void hand_over_counts(Records& all, const std::string& host, Changes& changes) {
   for (auto& [key, record] : all) {
-    if (!record.has_vm() || record.vm().host() != host) continue;
-    const Result<bool> is_gone = has_left(store, cell, record.vm());
-    if (!is_gone) return fail(is_gone.error());
-    if (!*is_gone) {
-      // Old deletions are forgotten, so like a backup's record it can't prove a loss.
-      record.mutable_vm()->clear_store();
-      changes.push_back({key, record.SerializeAsString()});
-      continue;
+    if (!record.has_vm() || record.vm().host() != host || record.vm().moved_by().empty()) continue;
+    for (const std::string& id : record.vm().moved_by()) {
+      const auto found = all.find("job/" + id);
+      if (found == all.end() || found->second.job().view().state() > api::Job::cancelling) continue;
+      records::Job& job = *found->second.mutable_job();
+      job.mutable_view()->mutable_vms()->set_moved(job.view().vms().moved() + 1);
+      job.set_deleted_after_loss(job.deleted_after_loss() +
+                                 std::ranges::count(record.vm().counted_lost_by(), id));
+      changes.push_back({found->first, found->second.SerializeAsString()});
     }
-    // Its moves go first, as each would bring it back.
-    for (const auto& [move_key, move] : all) {
-      if (move.migration().spec().vm().vm() == record.vm().spec().vm() &&
-          move.migration().view().state() < api::Migration::completed) {
-        changes.push_back({move_key});
-      }
-    }
-    changes.push_back({key});
-    record.Clear();
+    record.mutable_vm()->clear_moved_by();
+    changes.push_back({key, record.SerializeAsString()});
   }
-  return {};
 }
 
-bool is_closed(const records::Host& host) {
-  return host.cordoned() || host.evacuated() || host.quarantined();
-}
-
-// Adds what keeps the host closed in another cell, unless that stay was earlier.
-void take_over(const records::Host& from, records::Host& to) {
-  if (from.stay() < to.stay()) return;
-  to.set_stay(from.stay());
-  if (from.cordoned()) to.set_cordon_reason(from.cordon_reason());
-  to.set_cordoned(from.cordoned() || to.cordoned());
-  to.set_evacuated(from.evacuated() || to.evacuated());
-  to.set_quarantined(from.quarantined() || to.quarantined());
-  if (is_closed(from)) to.clear_reopening();
-}
-
-// For each of those hosts, the record of its latest stay in any other cell.
-Result<std::map<std::string, records::Host>> stays_elsewhere(store::Client& store,
-                                                             const CellId& cell,
-                                                             const std::set<std::string>& hosts) {
-  std::map<std::string, records::Host> latest;
-  if (hosts.empty()) return latest;
-  // A cell keeps this key when it leaves the hosts file.
-  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
-  if (!cells) return fail(cells.error());
-  for (const store::Entry& leader : *cells) {
-    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
-    if (other == cell) continue;
-    const auto entries = store.list(store::Keys::under(store::keys::records(other) + "host/"));
-    if (!entries) return fail(entries.error());
-    for (const store::Entry& entry : *entries) {
-      records::Record record;
-      if (!record.ParseFromString(entry.value) || !hosts.contains(record.host().name())) continue;
-      records::Host& kept = latest[record.host().name()];
-      if (record.host().stay() > kept.stay()) kept = record.host();
-      take_over(record.host(), kept);
-    }
-  }
-  return latest;
-}
-
-// A host that comes from another cell brings its cordon, or the lifting of it.
-Result<> welcome(store::Client& store, const CellId& cell, const std::set<std::string>& hosts,
-                 Records& all, Changes& changes) {
-  const auto stays = stays_elsewhere(store, cell, hosts);
-  if (!stays) return fail(stays.error());
-  for (const auto& [name, theirs] : *stays) {
-    const std::string key = "host/" + name;
-    records::Host& ours = *all[key].mutable_host();
-    ours.set_name(name);
-    // While the controllers' files differ, this cell may get a cordon that the other never sees.
-    if (theirs.stay() > ours.stay() && theirs.arrived_closed() && !is_closed(theirs)) {
-      ours.clear_cordoned();
-      ours.clear_cordon_reason();
-      ours.clear_evacuated();
-      ours.clear_quarantined();
-    }
-    take_over(theirs, ours);
-    ours.set_arrived_closed(is_closed(ours));
-    ours.set_stay(ours.stay() + 1);
-    changes.push_back({key, all[key].SerializeAsString()});
-  }
-  return {};
+// A transaction may write a key only once. Each keeps the place of its last change.
+void keep_last_of_each(Changes& changes) {
+  std::set<std::string> seen;
+  std::ranges::reverse(changes);
+  std::erase_if(changes, [&](const auto& change) { return !seen.insert(change.key).second; });
+  std::ranges::reverse(changes);
 }
 
 }  // namespace
-
-Result<bool> note_arrivals(store::Client& store, store::CellRecords& records, const CellId& cell,
-                           const std::set<std::string>& hosts) {
-  const auto stays = stays_elsewhere(store, cell, hosts);
-  if (!stays) return fail(stays.error());
-  Changes changes;
-  for (const auto& [name, record] : *stays) changes.push_back({kAway + name, cell.value});
-  if (const Result<> applied = records.apply(changes); !applied) return fail(applied.error());
-  return !changes.empty();
-}
 
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
                                         const CellId& cell, const HostsFile& listed) {
@@ -198,6 +95,7 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     if (!record.has_host() || !listed.is_elsewhere(host, cell)) continue;
     away.insert(host);
     tell_job(all, record.host(), changes);
+    hand_over_counts(all, host, changes);
     if (were_away.erase(host) > 0) continue;
     log_warning("host_left_cell", {{"host", host}, {"cell", cell}});
     changes.push_back({kAway + host, listed.homes.at(host).value});
@@ -211,18 +109,12 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
       if (!caught_up) return fail(caught_up.error());
     }
   }
-  std::set<std::string> arrivals;
-  for (const auto& [host, home] : listed.homes) {
-    if (home == cell && (were_away.contains(host) || !all.contains("host/" + host))) {
-      arrivals.insert(host);
-    }
-  }
-  if (auto welcomed = welcome(store, cell, arrivals, all, changes); !welcomed) {
-    return fail(welcomed.error());
-  }
+  Result<Arrivals> arrivals = welcome(store, cell, listed, all, changes);
+  if (!arrivals) return fail(arrivals.error());
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
 
   if (!changes.empty()) {
+    keep_last_of_each(changes);
     if (const Result<> applied = records.apply(changes); !applied) return fail(applied.error());
     entries = records.load();
     if (!entries) return fail(entries.error());
@@ -236,7 +128,15 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
   std::erase_if(*entries, [&](const store::Entry& entry) {
     return left_out.contains(entry.key.substr(prefix));
   });
-  return SoundRecords{std::move(*entries), std::move(away)};
+  std::multimap<std::string, std::string> guests_away;
+  for (const std::string& key : guests) {
+    if (!all.at(key).has_vm()) continue;
+    const records::Vm& guest = all.at(key).vm();
+    guests_away.emplace(guest.spec().vm(), guest.host());
+    guests_away.emplace(wire::name_of(guest.spec()), guest.host());
+  }
+  return SoundRecords{std::move(*entries), std::move(away), std::move(guests_away),
+                      std::move(*arrivals)};
 }
 
 }  // namespace ferry::controller

@@ -1,17 +1,20 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "io/store/cell_records.h"
-#include "programs/controller/services/files.h"
+#include "programs/controller/cells/arrivals.h"
 
 namespace ferry::controller {
 
 struct SoundRecords {
   std::vector<store::Entry> entries;
   std::set<std::string> hosts_away;  // whose records were left out
+  std::multimap<std::string, std::string> guests_away;  // their hosts, by uid and by name
+  Arrivals arrivals;
 };
 
 // Loads a cell's records, after mending in the store those that a leader must not act on.
@@ -21,10 +24,5 @@ struct SoundRecords {
 // store. If the host comes back, only a guest that another cell has deleted or moved is forgotten.
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
                                         const CellId& cell, const HostsFile& listed);
-
-// For hosts that the file has just given to this cell. Returns whether another cell has a record of
-// any. The term must then end, so that the next load takes over their cordons.
-Result<bool> note_arrivals(store::Client& store, store::CellRecords& records, const CellId& cell,
-                           const std::set<std::string>& hosts);
 
 }  // namespace ferry::controller

@@ -1,0 +1,257 @@
+#include "programs/controller/cells/arrivals.h"
+
+#include <algorithm>
+
+#include "core/fleet/observe/door.h"
+#include "io/store/keys.h"
+
+namespace ferry::controller {
+namespace {
+
+// Another cell's record of one of our hosts.
+struct Stay {
+  CellId cell;
+  records::Host record;
+  store::Revision written_at;
+};
+using Stays = std::map<std::string, std::vector<Stay>>;  // by host
+
+// An empty record, if that cell has none.
+Result<records::Record> read_from(store::Client& store, const CellId& cell,
+                                  const std::string& key) {
+  const auto found = store.commit(store::Transaction().read({store::keys::records(cell) + key}));
+  if (!found) return fail(found.error());
+  records::Record record;
+  if (!found->entries.empty() && !record.ParseFromString(found->entries[0].value)) record.Clear();
+  return record;
+}
+
+// Whether that cell has deleted the guest, or moved it on. Its records may date from an earlier
+// stay of the host, but those can show neither.
+Result<bool> has_left(store::Client& store, const CellId& cell, const records::Vm& guest) {
+  const auto theirs = read_from(store, cell, "vm/" + guest.spec().vm());
+  if (!theirs) return fail(theirs.error());
+  if (theirs->has_vm()) {
+    return theirs->vm().generation() > guest.generation() && theirs->vm().host() != guest.host();
+  }
+  const auto deletion = read_from(store, cell, "deletion/" + guest.spec().vm());
+  if (!deletion) return fail(deletion.error());
+  return deletion->has_deletion();
+}
+
+Result<Stays> stays_elsewhere(store::Client& store, const CellId& cell,
+                              const std::set<std::string>& hosts) {
+  Stays stays;
+  if (hosts.empty()) return stays;
+  // A cell keeps this key when it leaves the hosts file.
+  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
+  if (!cells) return fail(cells.error());
+  for (const store::Entry& leader : *cells) {
+    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
+    if (other == cell) continue;
+    const auto entries = store.list(store::Keys::under(store::keys::records(other) + "host/"));
+    if (!entries) return fail(entries.error());
+    for (const store::Entry& entry : *entries) {
+      records::Record record;
+      if (!record.ParseFromString(entry.value) || !hosts.contains(record.host().name())) continue;
+      stays[record.host().name()].push_back({other, record.host(), entry.written_at});
+    }
+  }
+  return stays;
+}
+
+std::string release_of(const Stay& stay) {
+  return store::keys::records(stay.cell) + kAway + stay.record.name();
+}
+
+bool has_taken(const records::Host& host, const Stay& stay) {
+  const auto taken = host.taken_from().find(stay.cell.value);
+  return taken != host.taken_from().end() && taken->second == stay.written_at;
+}
+
+bool is_closed(const records::Host& host) {
+  return host.cordoned() || host.evacuated() || host.quarantined() || host.declared_dead();
+}
+
+uint64_t times_lifted(const records::Host& host) {
+  return host.times_lifted() + (host.arrived_closed() && !is_closed(host));
+}
+
+// A cordon holds unless the other record knows of a lifting that its own does not.
+void take_over(const records::Host& from, records::Host& to) {
+  const uint64_t theirs = times_lifted(from), ours = times_lifted(to);
+  if (theirs < ours) return;
+  const bool keeps = theirs == ours;
+  if (from.cordoned() || !keeps) to.set_cordon_reason(from.cordon_reason());
+  to.set_cordoned(from.cordoned() || (keeps && to.cordoned()));
+  to.set_evacuated(from.evacuated() || (keeps && to.evacuated()));
+  to.set_quarantined(from.quarantined() || (keeps && to.quarantined()));
+  to.set_declared_dead(from.declared_dead() || (keeps && to.declared_dead()));
+  to.set_times_lifted(theirs);
+  to.set_arrived_closed(is_closed(to));
+  if (is_closed(to)) {
+    to.clear_reopening();
+  } else if (from.has_reopening()) {
+    // Each cell counts its own terms, so this can't open a host that was called safe.
+    *to.mutable_reopening() = from.reopening();
+    to.mutable_reopening()->clear_term();
+    to.mutable_reopening()->clear_sequence();
+  }
+}
+
+// Adds what an operator has said of the guest in another cell.
+void take_over(const records::Vm& from, records::Vm& to) {
+  to.set_deletion_asked(from.deletion_asked() || to.deletion_asked());
+  if (from.relabelled_at() <= to.relabelled_at()) return;
+  to.set_relabelled_at(from.relabelled_at());
+  *to.mutable_spec()->mutable_labels() = from.spec().labels();
+}
+
+struct Guests {
+  std::vector<records::Vm> all;
+  std::set<std::string> moving;
+};
+
+Result<Guests> guests_in(store::Client& store, const CellId& cell) {
+  Guests guests;
+  for (const char* kind : {"vm/", "migration/"}) {
+    const auto entries = store.list(store::Keys::under(store::keys::records(cell) + kind));
+    if (!entries) return fail(entries.error());
+    for (const store::Entry& entry : *entries) {
+      records::Record record;
+      if (!record.ParseFromString(entry.value)) continue;
+      fleet::mend_record(record);
+      if (record.has_vm()) guests.all.push_back(record.vm());
+      if (record.has_migration() && record.migration().view().state() < api::Migration::completed)
+        guests.moving.insert(record.migration().spec().vm().vm());
+    }
+  }
+  return guests;
+}
+
+// `cells` are all that have had the host, this one too.
+Result<> take_guests(store::Client& store, const std::string& host, const Guests& guests,
+                     const std::vector<CellId>& cells, Records& all, Changes& changes) {
+  for (records::Vm theirs : guests.all) {
+    if (theirs.host() != host) continue;
+    // One that was moving or in dispute may be elsewhere, so only its host can say.
+    bool is_there =
+        !guests.moving.contains(theirs.spec().vm()) && theirs.life() != records::Vm::CONFLICT;
+    for (const CellId& cell : cells) {
+      const Result<bool> is_gone = has_left(store, cell, theirs);
+      if (!is_gone) return fail(is_gone.error());
+      is_there &= !*is_gone;
+    }
+    const std::string key = "vm/" + theirs.spec().vm();
+    const bool is_known = all.contains(key) && all.at(key).has_vm();
+    if (!is_known && !is_there) continue;
+    records::Vm& ours = *all[key].mutable_vm();
+    if (is_there && (!is_known || theirs.generation() > ours.generation())) {
+      theirs.clear_moved_by();  // they are that cell's counts
+      theirs.clear_counted_lost_by();
+      ours.Swap(&theirs);
+    }
+    take_over(theirs, ours);
+    changes.push_back({key, all[key].SerializeAsString()});
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> catch_up_with(store::Client& store, const CellId& other, const std::string& host,
+                       Records& all, Changes& changes) {
+  const auto theirs = read_from(store, other, "host/" + host);
+  if (!theirs) return fail(theirs.error());
+  if (!theirs->has_host()) return {};
+  for (auto& [key, record] : all) {
+    if (!record.has_vm() || record.vm().host() != host) continue;
+    const Result<bool> is_gone = has_left(store, other, record.vm());
+    if (!is_gone) return fail(is_gone.error());
+    if (!*is_gone) {
+      if (theirs->host().incarnation() == 0) continue;  // that cell never heard the host
+      // Old deletions are forgotten, so like a backup's record it can't prove a loss.
+      record.mutable_vm()->clear_store();
+      changes.push_back({key, record.SerializeAsString()});
+      continue;
+    }
+    // Its moves go first, as each would bring it back.
+    for (const auto& [move_key, move] : all) {
+      if (move.migration().spec().vm().vm() == record.vm().spec().vm() &&
+          move.migration().view().state() < api::Migration::completed) {
+        changes.push_back({move_key});
+      }
+    }
+    changes.push_back({key});
+    record.Clear();
+  }
+  return {};
+}
+
+Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFile& listed,
+                         Records& all, Changes& changes) {
+  std::set<std::string> hosts;
+  for (const auto& [host, home] : listed.homes) {
+    if (home == cell) hosts.insert(host);
+  }
+  const auto stays = stays_elsewhere(store, cell, hosts);
+  if (!stays) return fail(stays.error());
+  Arrivals arrivals;
+  std::map<CellId, Guests> guests;
+  for (const auto& [name, its_stays] : *stays) {
+    arrivals.hosts.insert(name);
+    records::Record& record = all["host/" + name];
+    const records::Host before = record.host();
+    records::Host& ours = *record.mutable_host();
+    ours.set_name(name);
+    std::vector<CellId> cells{cell};
+    for (const Stay& stay : its_stays) cells.push_back(stay.cell);
+    bool has_news = false;
+    for (const Stay& stay : its_stays) {
+      if (has_taken(before, stay)) continue;
+      has_news = true;
+      take_over(stay.record, ours);
+      // The record must not have changed between our reading it and its release.
+      const auto released = store.commit(
+          store::Transaction()
+              .if_written_at(store::keys::records(stay.cell) + "host/" + name, stay.written_at)
+              .read({release_of(stay)}));
+      if (!released) return fail(released.error());
+      if (listed.cells.contains(stay.cell) && (!released->succeeded || released->entries.empty())) {
+        arrivals.awaited.push_back(release_of(stay));
+        continue;
+      }
+      (*ours.mutable_taken_from())[stay.cell.value] = stay.written_at;
+      const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
+      if (std::ranges::any_of(its_stays, came_after)) continue;
+      if (!guests.contains(stay.cell)) {
+        Result<Guests> found = guests_in(store, stay.cell);
+        if (!found) return fail(found.error());
+        guests[stay.cell] = std::move(*found);
+      }
+      const Result<> taken = take_guests(store, name, guests[stay.cell], cells, all, changes);
+      if (!taken) return fail(taken.error());
+    }
+    // After its guests, in case the write is cut short.
+    if (has_news) changes.push_back({"host/" + name, record.SerializeAsString()});
+  }
+  return arrivals;
+}
+
+Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
+                                    const std::set<std::string>& hosts) {
+  const auto stays = stays_elsewhere(store, cell, hosts);
+  if (!stays) return fail(stays.error());
+  return !stays->empty();
+}
+
+Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited) {
+  for (const std::string& key : awaited) {
+    const auto found = store.commit(store::Transaction().read({key}));
+    if (!found) return fail(found.error());
+    if (!found->entries.empty()) return true;
+  }
+  return false;
+}
+
+}  // namespace ferry::controller

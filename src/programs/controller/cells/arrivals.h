@@ -1,0 +1,41 @@
+// What a cell takes over when the hosts file gives it another cell's host: all that keeps the host
+// closed or has opened it, and the records of its guests.
+//
+// The controllers don't read a file at one moment, so the old cell may still take commands. Its
+// records are final only once it has *released* the host, by writing the key away/HOST. A cordon is
+// taken over at once and again then, but a guest only then, since it might yet be moved.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/fleet/records.pb.h"
+#include "io/store/cell_records.h"
+#include "programs/controller/services/files.h"
+
+namespace ferry::controller {
+
+using Records = std::map<std::string, records::Record>;  // by key
+using Changes = std::vector<store::CellRecords::Change>;
+
+inline const std::string kAway = "away/";  // HOST: the cell that a hosts file gave it to
+
+struct Arrivals {
+  std::set<std::string> hosts;       // of which another cell has a record
+  std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
+};
+
+// Both edit `all`, and add the same to `changes`.
+Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFile& listed,
+                         Records& all, Changes& changes);
+// Forgets those of a returning host's guests that the other cell has deleted or moved on.
+Result<> catch_up_with(store::Client& store, const CellId& other, const std::string& host,
+                       Records& all, Changes& changes);
+
+Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
+                                    const std::set<std::string>& hosts);
+Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
+
+}  // namespace ferry::controller
