@@ -292,7 +292,16 @@ void guard(Model& model, const Job& job) {
     if (part.halted()) job.watch.halted_in = cell;
   }
   if (job.is(api::JobRequest::rolling)) {
-    hold(model, job, examine_hosts(model, job));
+    if (model.settings.patch_command && !job.record->has_patch_command())
+      model.edit(job).set_has_patch_command(true);
+    if (model.settings.health_command && !job.record->has_health_command())
+      model.edit(job).set_has_health_command(true);
+    std::string doubt = examine_hosts(model, job);
+    if (const std::string option = lacking_command(model, job); doubt.empty() && !option.empty()) {
+      doubt = fmt::format("the leader of cell {} has no {}, which an earlier one had",
+                          model.leadership.cell.value, option);
+    }
+    hold(model, job, doubt);
     allow_hosts(model, job);
     job.watch.width = width_of(model, job);
   }

@@ -34,6 +34,21 @@ void hear(Rig& rig, const std::string& part) {
   rig.run(200ms);
 }
 
+TEST(Rolls, ALeaderThatLacksThePatchCommandHoldsTheRollAndOpensNoHost) {
+  Rig rig(1, 2, 2048, {.patch_command = true});
+  rig.reboots_safe_hosts = false;
+  rig.submit("kind: rolling hosts: 'r0h0'");
+  ASSERT_TRUE(rig.run_until([&] { return rig.host("r0h0").state() == api::patching; }));
+  rig.run(1s);
+  rig.settings().patch_command = false;
+  rig.elect();
+  rig.hosts.power_off(rig.hosts["r0h0"]);
+  rig.hosts.power_on(rig.hosts["r0h0"]);
+  rig.run(10s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::patching);
+  EXPECT_NE(rig.job().held().find("no --patch-command"), std::string::npos);
+}
+
 // Runs a roll until it is past its canary, and returns a later host that is patched and has guests.
 ModelHosts::Host& await_later_host(Rig& rig) {
   ModelHosts::Host* found = nullptr;

@@ -114,6 +114,7 @@ Reply retry_host(Model& model, const Host& host) {
             was_only_skipped ? Phase::WAITING
             : away           ? Phase::PATCHING
                              : Phase::EMPTYING);
+  model.edit(host).record.set_awaits_room(host.phase() == Phase::PATCHING);
   return show(model, host);
 }
 

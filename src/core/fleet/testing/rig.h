@@ -38,6 +38,7 @@ class Rig {
   api::Reply submit(const std::string& request, const std::string& id = "job");
   api::Job finish(const std::string& id = "job");
 
+  Settings& settings() { return settings_; }  // for the next leader
   api::Vm vm(const std::string& name) const { return cell->vm(VmId(name)).value(); }
   api::Host host(const std::string& name) const { return cell->host(HostId(name)).value(); }
   api::Job job(const std::string& id = "job") const { return cell->job(JobId(id)).value(); }

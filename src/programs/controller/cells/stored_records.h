@@ -12,7 +12,7 @@ namespace ferry::controller {
 
 struct SoundRecords {
   std::vector<store::Entry> entries;
-  std::set<std::string> hosts_away;  // whose records were left out
+  std::set<std::string> hosts_away;                     // whose records were left out
   std::multimap<std::string, std::string> guests_away;  // their hosts, by uid and by name
   Arrivals arrivals;
 };

@@ -22,6 +22,11 @@ void OwnConcerns::note_file(const std::string& flag, const std::filesystem::path
   digests_[flag] = digest;
 }
 
+void OwnConcerns::note_command(const std::string& flag, const std::string& command) {
+  const MutexLock lock(mutex_);
+  digests_[flag] = command.empty() ? "none" : "some";  // a path may well differ between machines
+}
+
 void OwnConcerns::note_refused_write(const std::string& cell, const std::string& why) {
   const Time until = now() + 60s;
   note(api::Concern::store_alarm, cell, "a write of cell " + cell + " failed: " + why, until);

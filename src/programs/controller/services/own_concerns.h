@@ -20,6 +20,7 @@ class OwnConcerns {
             Time until = Time::max());
   // Call it when a file that every controller should share has been loaded.
   void note_file(const std::string& flag, const std::filesystem::path& file);
+  void note_command(const std::string& flag, const std::string& command);
   // The store will never take one of that cell's writes. It shows for a minute.
   void note_refused_write(const std::string& cell, const std::string& why);
   bool has_refused_write() const;

@@ -20,6 +20,13 @@ constexpr Duration kInterval = 500ms;
 constexpr Duration kStartAllowance = 10s;
 constexpr Duration kFailureKept = 1h;
 
+// A key's value is its owner, and may have a second line with the heading of its run.
+std::string owner_of(const store::Entry& key) { return key.value.substr(0, key.value.find('\n')); }
+
+std::string heading_of(const store::Entry& key) {
+  return key.value.substr(std::min(owner_of(key).size() + 1, key.value.size()));
+}
+
 // Anybody may make a file in that folder, so only our own are believed.
 std::string read_own_file(const std::string& path) {
   struct stat file{};
@@ -37,9 +44,10 @@ PatchLocks::PatchLocks(store::Client& store, std::string owner, Duration time_li
   loop_.post([this] { timer_.every(kInterval, [this] { std::ignore = take_turn(); }); });
 }
 
-void PatchLocks::lock(HostId host, OnLocked on_locked) {
-  loop_.post([this, host = std::move(host), on_locked = std::move(on_locked)] {
-    waiting_[host] = on_locked;
+void PatchLocks::lock(HostId host, OnLocked on_locked, const std::string& heading) {
+  const Waiter waiter{std::move(on_locked), heading.empty() ? owner_ : owner_ + "\n" + heading};
+  loop_.post([this, host = std::move(host), waiter] {
+    waiting_[host] = waiter;
     if (keys_.contains(host) && prefix_ == store::keys::kPatches)
       log_info("patch_waits_for_earlier_run", {{"host", host}});
     soon_.after(0s, [this] { std::ignore = take_turn(); });
@@ -89,21 +97,34 @@ Result<> PatchLocks::take_turn() {
     const HostId host(entry.key.substr(prefix_.size()));
     Sighting& sighting = keys[host] = keys_[host];
     if (sighting.written_at != entry.written_at)
-      sighting = {entry.written_at, now(), entry.value == owner_};
-    const bool expired = now() - sighting.first_seen > time_limit_ + kStartAllowance;
-    if (entry.value != owner_ && !expired) continue;
-    if (Lock lock = lock_here(host)) claims.push_back({host, entry.written_at, std::move(lock)});
+      sighting = {entry.written_at, now(), owner_of(entry) == owner_, entry.value};
+    const Duration age = now() - sighting.first_seen;
+    if (!sighting.is_ours && age <= time_limit_ + kStartAllowance) continue;
+    const bool is_a_patch = !heading_of(entry).empty();
+    store::Transaction unchanged = store::Transaction().if_written_at(entry.key, entry.written_at);
+    if (!sighting.is_ours && is_a_patch) {
+      // The next turn sees both changes at once, so nobody gets the lock without the failure.
+      const std::string failure = heading_of(entry) + " its controller never said how it ended";
+      std::ignore = store_.commit(
+          unchanged.erase({entry.key}).put(store::keys::kFailedPatches + host.value, failure));
+    } else if (Lock lock = lock_here(host)) {
+      claims.push_back({host, entry.written_at, std::move(lock)});
+    } else if (is_a_patch && age > time_limit_ / 2) {
+      // The run may have waited long for its turn, and must not be taken for an abandoned one.
+      std::ignore = store_.commit(unchanged.put(entry.key, entry.value));
+    }
   }
   // A store that was emptied or restored has forgotten the runs that still go on here.
   for (const auto& [host, sighting] : keys_) {
     if (!sighting.is_ours || keys.contains(host) || lock_here(host)) continue;
     const std::string key = prefix_ + host.value;
-    const auto put = store_.commit(store::Transaction().if_written_at(key, 0).put(key, owner_));
+    const auto put =
+        store_.commit(store::Transaction().if_written_at(key, 0).put(key, sighting.value));
     if (!put) return fail(put.error());
     keys[host] = sighting;
   }
   keys_ = std::move(keys);
-  for (const auto& [host, on_locked] : waiting_) {
+  for (const auto& [host, waiter] : waiting_) {
     if (keys_.contains(host)) continue;
     if (Lock lock = lock_here(host)) claims.push_back({host, 0, std::move(lock)});
   }
@@ -113,7 +134,7 @@ Result<> PatchLocks::take_turn() {
     const MutexLock lock(mutex_);
     held_.clear();
     for (const auto& [host, sighting] : keys_) held_.insert(host);
-    for (const auto& [host, on_locked] : waiting_) held_.insert(host);
+    for (const auto& [host, waiter] : waiting_) held_.insert(host);
   }
   if (!shared) return shared;
 
@@ -134,8 +155,8 @@ Result<> PatchLocks::share_runs(const std::vector<store::Entry>& stored,
   const store::Entry* old = nullptr;
   for (const store::Entry& entry : stored) {
     if (!entry.key.starts_with(prefix)) {
-      if (entry.value != owner_)
-        runs->elsewhere[HostId(entry.key.substr(prefix_.size()))] = entry.value;
+      if (owner_of(entry) != owner_)
+        runs->elsewhere[HostId(entry.key.substr(prefix_.size()))] = owner_of(entry);
       continue;
     }
     runs->failures[HostId(entry.key.substr(prefix.size()))] = entry.value;
@@ -178,14 +199,16 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   for (const Claim& claim : claims) {
     const std::string key = prefix_ + claim.host.value;
     transaction.if_written_at(key, claim.replaces);
-    waiting_.contains(claim.host) ? transaction.put(key, owner_) : transaction.erase({key});
+    const auto waiter = waiting_.find(claim.host);
+    waiter != waiting_.end() ? transaction.put(key, waiter->second.value)
+                             : transaction.erase({key});
   }
   const auto committed = store_.commit(transaction);
   if (!committed) return fail(committed.error());
   if (!committed->succeeded) return fail("another controller wrote first");
   for (const Claim& claim : claims) {
     if (const auto waiter = waiting_.extract(claim.host)) {
-      waiter.mapped()(claim.lock);
+      waiter.mapped().on_locked(claim.lock);
     } else {
       const MutexLock lock(mutex_);
       held_.erase(claim.host);

@@ -20,7 +20,8 @@ namespace ferry::controller {
 // that started it, since firmware must not be left half written. So the lock has two parts.
 // On this machine it is a descriptor that the run inherits, and the kernel frees when the run ends.
 // For other controllers it is a key in the store, which its owner erases once the descriptor is
-// free. If the owner is down, the others wait until the run's time limit has passed.
+// free. If the owner is down, the others wait until the run's time limit has passed, and a
+// patch has then failed.
 // A run that fails leaves a file on this machine. Its text goes into the store before the key is
 // erased, so whoever gets the lock next knows of the failure. Thread-safe.
 class PatchLocks {
@@ -33,8 +34,9 @@ class PatchLocks {
   PatchLocks(store::Client& store, std::string owner, Duration time_limit,
              std::string keys = store::keys::kPatches);
 
-  // Takes the place of an earlier call for that host which is still waiting.
-  void lock(HostId host, OnLocked on_locked);
+  // Takes the place of an earlier call for that host which is still waiting. `heading` is what the
+  // text of that run's failure would begin with.
+  void lock(HostId host, OnLocked on_locked, const std::string& heading = "");
   // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
   bool is_held(const HostId& host) const;
 
@@ -52,6 +54,11 @@ class PatchLocks {
     store::Revision written_at = 0;
     Time first_seen;
     bool is_ours = false;
+    std::string value;
+  };
+  struct Waiter {
+    OnLocked on_locked;
+    std::string value;  // for its key
   };
   struct Claim {
     HostId host;
@@ -71,7 +78,7 @@ class PatchLocks {
   net::EventLoop loop_;
   net::Timer timer_{loop_};
   net::Timer soon_{loop_};
-  std::map<HostId, OnLocked> waiting_;
+  std::map<HostId, Waiter> waiting_;
   std::map<HostId, Sighting> keys_;
   std::map<store::Revision, Time> failures_seen_at_;
   mutable Mutex mutex_;
