@@ -483,6 +483,20 @@ TEST(Jobs, ALatePartStartsNothingUntilItHearsThatTheOthersRun) {
   }
 }
 
+TEST(Jobs, ALatePartOfACancelledEvacuationClosesNoHost) {
+  Rig rig(1, 2, 2048);
+  rig.reboots_safe_hosts = false;
+  rig.command(
+      "submit_job { id: 'job' cells: 'cell' cells: 'other' is_late: true request { hosts: 'r0h0' "
+      "} }");
+  rig.run(5s);
+  EXPECT_FALSE(rig.hosts["r0h0"].self.cordoned());
+  rig.command("job_news { job: 'job' parts { key: 'other' value { state: cancelled } } }");
+  rig.run(5s);
+  EXPECT_EQ(rig.job().state(), api::Job::cancelled);
+  EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+}
+
 TEST(Jobs, APreparedMoveIsNotLetGoUnderALowerCeiling) {
   Rig rig(2, 2, 8192);
   rig.hosts.pages_per_step = 1024;

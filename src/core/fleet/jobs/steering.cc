@@ -29,7 +29,15 @@ const Job* roll_of(const Host& host) {
 }  // namespace
 
 Reply steer(Model& model, const Job& job, api::Job::State state) {
-  if (job.record->awaits_news()) model.edit(job).clear_awaits_news();  // this is later news
+  if (job.record->awaits_news()) {
+    model.edit(job).clear_awaits_news();  // this is later news
+    for (const Host* host : job.status->hosts) {
+      // Such an evacuation has closed no host, and must not as it ends.
+      if (state == api::Job::cancelling && job.is(api::JobRequest::evacuate))
+        model.edit(*host).record.clear_job();
+      model.recheck_orders(*host);
+    }
+  }
   const bool already =
       job.state() == state || (state == api::Job::cancelling && job.state() == api::Job::cancelled);
   if (already) return show(model, job);
@@ -188,6 +196,7 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
       return part.state() == api::Job::paused && !part.halted();
     };
     model.edit(job).clear_awaits_news();
+    for (const Host* host : job.status->hosts) model.recheck_orders(*host);
     if (std::ranges::any_of(others, is_paused)) steer(model, job, api::Job::paused);
   }
   model.plan_due = true;

@@ -452,12 +452,45 @@ TEST_F(Restored, AGuestThatHasMovedGetsItsLabelsFromItsHost) {
   EXPECT_EQ(labels(), "app=a,tier=db");
 }
 
-TEST_F(Restored, AGuestWhoseHostHasRebootedIsLost) {
+// Nothing tells these two guests apart, so neither may be given the other's end.
+TEST_F(Restored, AGuestWhoseHostHasRebootedIsPresumedLost) {
   rig.depose();
   rig.hosts.power_off(source);
   rig.hosts.power_on(source);
   restore(rig.store);
+  EXPECT_TRUE(becomes(api::Vm::presumed_lost));
+  rig.run(1s);
+  EXPECT_TRUE(is_told("presumed_lost"));
+  EXPECT_EQ(rig.cell->status().concerns(0).kind(), api::Concern::guest_presumed_lost);
+}
+
+TEST_F(Restored, ADeletedGuestWhoseHostIsDeadIsNotCalledLost) {
+  const Store backup = rig.store;
+  rig.command("delete_vm: 'vm'");
+  rig.run(2s);
+  rig.hosts.power_off(source);
+  restore(backup);
+  rig.run(20s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::presumed_lost);
+  EXPECT_FALSE(is_told("lost"));
+}
+
+TEST_F(Restored, ALossInTheBackupIsInDoubtOnlyUntilEveryHostIsHeard) {
+  rig.hosts.kill_guest(source, "vm");
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  rig.run(1s);
+  destination.cut = true;
+  restore(rig.store);
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::presumed_lost);
+  destination.cut = false;
   EXPECT_TRUE(becomes(api::Vm::lost));
+  rig.run(1s);
+  EXPECT_TRUE(is_told("lost"));
+  destination.cut = true;
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
 }
 
 TEST_F(Restored, AHostThatRemembersADeletionPreventsAFalseLoss) {

@@ -49,7 +49,7 @@ class Rig {
   Store store;
   std::vector<ListedHost> hosts_file;  // for the next leader
   bool store_answers = true;
-  uint64_t store_id = 0;           // a restore from a backup changes it
+  uint64_t store_id = 1;           // a restore from a backup changes it
   bool hosts_may_lie = false;      // so a term may end without another leader
   bool reboots_safe_hosts = true;  // as an operator would in a rolling job, to patch level "new"
   std::unique_ptr<Cell> cell;
