@@ -198,3 +198,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The lab's operator began a new store on the first member that it trusted | `recover` [now refuses](bugs/recover-discards-a-newer-disk.md) if another disk is more complete | it then recovers on the member that the refusal names; any other refusal still ends the run | |
 | `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |
 | The chaos run's check for leftovers | an agent now keeps the file `past` for good ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | that one file is allowed, up to the size of its 256 entries | |
+| `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |

@@ -12,6 +12,6 @@ A guest on such a host still got 404, and its name could be given again. Now a r
 
 A new fleet must not wait so for hosts that have yet to start. So each host keeps on its disk that a store has had a record of it, and tells each new leader. If some host has been heard, and none in any cell was known to an earlier store, the fleet is new. A lost store whose only heard hosts are new, or have lost their disks, can't be told from that. A list of guests still answers with those that are known, while the host is shown with its remark.
 
-**Test.** `silent_cell_is_left_out_of_all` failed before the fix, and passed 3 runs of 3. `unheard_hosts_guest_is_not_found` and its forms `restored`, `cell` and `all` got 404 before the second fix. In the form `rebooted`, only the disks of the other hosts show that the fleet is not new.
+**Test.** `silent_cell_is_left_out_of_all` failed before the fix, and passed 3 runs of 3. `unheard_hosts_guest_is_not_found` and its forms `restored`, `cell` and `all` got 404 before the second fix. In the form `rebooted`, only the disks of the other hosts show that the fleet is not new. Each of the five passed 5 runs of 5.
 
 **Cost.** A listed cell takes its share of the fleet's ceiling before any of its hosts has started. After a loss or a restore, one silent host stops every creation in the fleet until it is heard, found dead or unlisted. From then on, so does a host that is added to the file, until it starts. `Report`, `Orders` and the record of a host have new fields.

@@ -8,11 +8,11 @@
 
 **Fix.** A new leader [leaves out the records](../../src/programs/controller/cells/stored_records.h) of hosts that the file gives to another cell, with those of their guests, and fails any job that had yet to finish with such a host. The records stay in the store. If the host is given back they count again, but for those of guests that another cell has deleted or moved meanwhile. A leader that reads such a change ends its term, and a connection is checked against the file at each report. An agent forgets its term when its cell changes. A host that is in no cell, is silent and has no guest on record is neither shown nor awaited, and takes no command. Its record is kept, so a slip in the file loses no cordon.
 
-A cordon used to stay behind in the old cell, so the host was in service after its next reboot. Now a cell that is given a host looks for its record in the other cells. The record counts the host's changes of cell, and the new cell takes over the cordon, the mark of an evacuation and the quarantine from the latest. It lifts its own old cordon only if the host took that to the other cell, and an operator lifted it there.
+A cordon used to stay behind in the old cell, so the host was in service after its next reboot. Now a cell that is given a host looks for its record in the other cells. [A later fix](cells-orders-stay-behind.md) made that complete.
 
-**Test.** `cordon_stays_in_the_old_cell` and its forms `unlisted` and `slip` showed a host in service before that fix; `lifted` checks the way back. `host_moved_to_another_cell_has_a_ghost`, `host_in_a_new_cell_loses_a_running_guest`, `moved_host_is_refused_by_its_new_cell` and `retired_host_is_awaited_for_ever` each failed before the fix, and passed 6 runs of 6. `AnEmptyHostThatIsNoLongerListed…`, `TakingAnUnheardHostOutOfTheFile…` and `AnotherCellsTermIsForgotten` are unit tests.
+**Test.** `cordon_stays_in_the_old_cell` and its forms `unlisted` and `slip` showed a host in service before that fix; `lifted` checks the way back. Each passed 5 runs of 5. `host_moved_to_another_cell_has_a_ghost`, `host_in_a_new_cell_loses_a_running_guest`, `moved_host_is_refused_by_its_new_cell` and `retired_host_is_awaited_for_ever` each failed before the fix, and passed 6 runs of 6. `AnEmptyHostThatIsNoLongerListed…`, `TakingAnUnheardHostOutOfTheFile…` and `AnotherCellsTermIsForgotten` are unit tests.
 
-**Cost.** Moving a host costs each of the two cells an election. A leader that has a listed host with no record reads the other cells' records of hosts as it starts. Until the host has reported to its new cell, its guests are listed nowhere. The store has a new key, `away/HOST`.
+**Cost.** Moving a host costs each of the two cells an election. The store has a new key, `away/HOST`.
 
 **Review.** A second reader found that the first fix erased those records, so that a slip in the file lost a confirmed cordon and a guest's labels. `slip_in_hosts_file_erases_a_cordon` shows that, and its form `moved` shows a host that really goes and comes back. The first failed before the second fix, and each passed 5 runs of 5 after it.
 

@@ -10,6 +10,8 @@ When the first woke, it sent the missing part, which took a host down (P22, P56)
 **Fix.** A part that is sent again, or by a repeat, starts nothing until it has heard from the others, and is then paused if they are. Any part that hears of a cancelled one cancels itself, and the job is shown as `cancelling` meanwhile.
 A pause or a cancellation also goes to the cells that lack their part, so that their fence keeps out a first copy that is on its way.
 
+Its developer then found that the late part of an evacuation still closed its hosts while it waited, so an empty one was called safe and stayed closed after the cancellation. It now sends them no order until it has heard. `Jobs.ALatePartOfACancelledEvacuationClosesNoHost` covers that.
+
 **Test.** `paused_job_starts_in_another_cell` left the job running before the fix, and passed 5 runs of 5 after it. `Jobs.ALatePartStartsNothingUntilItHearsThatTheOthersRun` covers the cancellation, and so does `cancelled_job_starts_in_another_cell`, on real processes.
 The reader's own script must win a race with a lease, so it is not in the suite; it was run by hand.
 

@@ -10,6 +10,6 @@ If the backup has the guest and not the move, the move was not listed at all in 
 
 **Fix.** A source that says that it died in a move, or lost it, vouches for that move, just as one that lists it does. And a destination's first report puts a lost move on record if only a backup names its guest.
 
-**Test.** `loss_is_dropped_after_a_restore told source_first` failed before the fix, and so did `told control` in both orders, where the backup has the guest.
+**Test.** `loss_is_dropped_after_a_restore told source_first` failed before the fix, and so did `told control` in both orders, where the backup has the guest. Each then passed 5 runs of 5.
 
 **Cost.** None.

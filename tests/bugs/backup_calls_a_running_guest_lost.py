@@ -40,7 +40,9 @@ def check():
     if until(state, "an answer", 60) != "lost":
         return None
     command = [system.program("ferry"), "--config", credentials.CLI_CONFIG, "vm", "delete", "db"]
-    deleted = subprocess.run([*command, "--timeout", "5"], stdin=subprocess.DEVNULL, capture_output=True)
+    deleted = subprocess.run(
+        [*command, "--timeout", "5"], stdin=subprocess.DEVNULL, capture_output=True
+    )
     plug_in()
     within(15, lambda: state() == "running")
     return (

@@ -12,7 +12,9 @@ ASKED, ENDED, HOLD = (sandbox.ROOT / name for name in ("asked", "ended", "hold")
 
 
 def check():
-    patch = f"echo $1 >>{ASKED}; while test -e {HOLD}; do sleep 0.1; done; echo $1 >>{ENDED}; exit 1"
+    patch = (
+        f"echo $1 >>{ASKED}; while test -e {HOLD}; do sleep 0.1; done; echo $1 >>{ENDED}; exit 1"
+    )
     fleet = Fleet(racks=1, hosts_per_rack=4, flags={"patch-command": shell_script("patch", patch)})
     fleet.start()
     HOLD.touch()

@@ -50,7 +50,9 @@ def check():
             host.restart()
         heard()
         if not within(15, lambda: state() == "in_service"):
-            return f"the uncordon was confirmed, and the host is {state()}: {shown()[0].get('reason')}"
+            return (
+                f"the uncordon was confirmed, and the host is {state()}: {shown()[0].get('reason')}"
+            )
     elif "unlisted" in sys.argv:
         move_to("cell1")
         fleet.post("hosts/r0h0/cordon", reason="bad memory")

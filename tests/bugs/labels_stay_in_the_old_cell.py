@@ -13,7 +13,9 @@ RULES = sandbox.ROOT / "rules.json"
 
 
 def check():
-    RULES.write_text(json.dumps({"policies": [{"name": "gpu", "selector": "gpu", "never_move": True}]}))
+    RULES.write_text(
+        json.dumps({"policies": [{"name": "gpu", "selector": "gpu", "never_move": True}]})
+    )
     fleet = Fleet(racks_per_cell=1, flags={"rules-file": RULES})
     fleet.start()
     fleet.boot("vm", "r0h0")

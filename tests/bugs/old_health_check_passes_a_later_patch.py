@@ -23,7 +23,9 @@ def check():
     fleet = Fleet(racks=1, hosts_per_rack=3, flags=flags)
     fleet.start()
     count = lambda file: file.read_text().split().count("r0h0")
-    job = fleet.post("jobs", kind="rolling", hosts=["r0h0", "r0h1"], soak_s=0, max_hosts_down=2, canary_hosts=0)
+    job = fleet.post(
+        "jobs", kind="rolling", hosts=["r0h0", "r0h1"], soak_s=0, max_hosts_down=2, canary_hosts=0
+    )
     until(lambda: len(CHECKS.read_text().split()) == 2, "the first checks", 60)
     fleet.post("hosts/r0h0/skip")
     if CONTROL:
