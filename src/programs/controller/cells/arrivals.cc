@@ -218,6 +218,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
               .read({release_of(stay)}));
       if (!released) return fail(released.error());
       if (listed.cells.contains(stay.cell) && (!released->succeeded || released->entries.empty())) {
+        arrivals.unreleased.insert(name);
         arrivals.awaited.push_back(release_of(stay));
         continue;
       }

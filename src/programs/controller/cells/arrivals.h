@@ -24,6 +24,7 @@ inline const std::string kAway = "away/";  // HOST: the cell that a hosts file g
 
 struct Arrivals {
   std::set<std::string> hosts;       // of which another cell has a record
+  std::set<std::string> unreleased;  // not to be heard yet, as they may have a cordon that we lack
   std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
 };
 
