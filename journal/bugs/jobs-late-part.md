@@ -12,7 +12,7 @@ A pause or a cancellation also goes to the cells that lack their part, so that t
 
 Its developer then found that the late part of an evacuation still closed its hosts while it waited, so an empty one was called safe and stayed closed after the cancellation. It now sends them no order until it has heard. `Jobs.ALatePartOfACancelledEvacuationClosesNoHost` covers that.
 
-**Test.** `paused_job_starts_in_another_cell` left the job running before the fix, and passed 5 runs of 5 after it. `Jobs.ALatePartStartsNothingUntilItHearsThatTheOthersRun` covers the cancellation, and so does `cancelled_job_starts_in_another_cell`, on real processes.
+**Test.** `paused_job_starts_in_another_cell` left the job running before the fix, and passed 5 runs of 5 after it. `Jobs.ALatePartStartsNothingUntilItHearsThatTheOthersRun` covers the cancellation, and so does `cancelled_job_starts_in_another_cell`, on real processes. That patched two hosts once both this fix and the API's refusal of such a repeat were taken out; with the refusal in place it never reaches this fix.
 The reader's own script must win a race with a lease, so it is not in the suite; it was run by hand.
 
 **Cost.** A late part starts up to half a second later, and only while all the job's cells have leaders. A paused job may be shown as running for that half second. The command between controllers, and a job's record, each have a new field.
