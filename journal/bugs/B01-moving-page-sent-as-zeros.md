@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** On Debian 12's Linux 6.1, a move completed with up to 512 pages of data turned into zeros. Nothing was logged, and the source freed the only good copy. The suite had only ever run on 7.3, which does not show it.
 
 **Cause.** `Image::zeros_end` believed `lseek(SEEK_DATA)`. While the kernel moves a page to another frame, or splits or collapses a huge page, that call takes the page for a hole.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Something other than Ferry resumed a guest after its handover. It ran on, nothing was logged, and the move completed with 3,574 wrong pages. Under libvirt, a `virsh resume` and any SIGCONT to QEMU did the same.
 
 **Cause.** The supervisor made no correction while the handover's own `Stop` was still in force. And nothing recorded that the image had changed.

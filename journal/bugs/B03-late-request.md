@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** An uncordon was held in the network, or at a frozen controller, while its client repeated it elsewhere. The operator then cordoned the host and was told that it was safe to reboot. The first copy arrived, the host took a guest, and the reboot killed it.
 
 **Cause.** Nothing told the leader when a request was sent.
@@ -12,4 +14,4 @@
 
 **Cost.** A request on a kept-alive connection, or one that races another for the same subject, may get a 503 and must be sent again; `ferry` and the dashboard do so. A command for another controller's cell takes one more round trip, and so does each change by `ferry` or the dashboard. Behind a proxy that drops `/healthz` or its header, the dashboard can only look. A steady stream of requests about a job's hosts can keep that job out. Questions between controllers have new fields; a leader of 0.2 takes commands unfenced.
 
-**Review.** The independent check delivered six late requests of `ferry`'s on their old connections, and all were refused. On new connections, as from a proxy, they were obeyed. The echoed date mends that, and `proxy_passes_on_a_late_request` shows it. A second reader went through retries, the clocks and elections, and found only that a job can be kept out.
+**Review.** The independent check delivered six late requests of `ferry`'s on their old connections, and all were refused. On new connections, as from a proxy, they were obeyed. The echoed date mends that, and `proxy_passes_on_a_late_request` shows it. A second reader went through retries, the clocks and elections, and found only that a job can be kept out. A tester read it again, and found nothing.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A host was evacuated and called safe. Its agent and the leader restarted, and before the agent was back another job on its rack was cancelled. The host took guests, and its reboot killed them.
 
 **Cause.** A new leader has an empty report of a host that it has yet to hear, and took that for "not safe".

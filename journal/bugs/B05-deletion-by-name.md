@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** In three ways. `ferry vm delete NAME` destroyed a running namesake in another cell. A stolen host key gave a dead false guest the uid of a real one as its name, and deleting that name destroyed the real guest. And `ferry migration explain NAME` told of a deleted guest's loss, and advised deleting the name, which a healthy guest had taken.
 
 **Cause.** A look at one guest took the first cell that answered. Within a cell a uid beat a name, without any doubt being shown. Advice gave names.

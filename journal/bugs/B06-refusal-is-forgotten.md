@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A path was cut just after the commit, and the destination's empty process died. Its agent refused the guest, and was restarted before the source had heard. The guest was reported lost, though its source had every page and had sent none.
 
 **Cause.** When a guest's process died, the agent removed its control block, so that the refusal was left only in the agent's memory.

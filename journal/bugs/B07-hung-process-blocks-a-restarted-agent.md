@@ -2,6 +2,8 @@
 
 **Partly fixed.** Where Yama's `ptrace_scope` is 3, or is 2 and the agent lacks `CAP_SYS_PTRACE`, a restarted agent can't serve a split guest whose process no longer answers it. The guest waits, and is not lost.
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** In four ways. At the handover, a healthy guest stayed stopped on its source, and was lost once the hung process was killed. A split guest got no page. A whole one could not be deleted. And one that had been frozen and reported lost was woken, and made thousands of accesses.
 
 **Cause.** A new agent waited for the guest to hand over its descriptors, unless the guest was leaving. In the hope of an answer it sent SIGCONT to any split guest. Nor was it recorded that the guest had been seen to run, without which a move does not finish.

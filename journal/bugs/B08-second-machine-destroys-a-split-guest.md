@@ -2,6 +2,8 @@
 
 **Partly fixed.** A clone with a host's key, IP address and MAC address is taken for a reboot while that host is cut off, so its guests are shown as lost until it is heard again.
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A clone called while its host's switch rebooted. The destination was sent to it, believed its `SourceGone`, and destroyed its half of the guest. The true source came back with its image a few seconds later.
 
 **Cause.** Any agent with the source's key answered `SourceGone` for a move that it did not know. Work earlier in this release had mended the first scene: the leader routes a move to no other boot, and a machine with another MAC address does not answer. But a clone with both of its host's addresses still destroyed the guest, and a bond's MAC address is often derived from a file on the disk.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A roll had 1,050 patches due on one controller, which runs 1,000 at once. It was cancelled, and ended as `cancelled`. The other 50 hosts were then flashed.
 
 **Cause.** A patch was confirmed before it joined the queue of commands, and nothing looked at it again.
@@ -18,4 +20,4 @@ The process compares that with `/proc/uptime` just before it runs the command. I
 **Cost.** Each patch waits for one more turn of its cell's loop, and up to 20 ms at its gate, and has one more shell. A command that a signal ends is now said to have exited with 128 and that signal's number.
 A command that has passed the gate counts as started, however slowly it then runs; only the command itself could be fenced beyond that.
 
-**Review.** A second reader tried to break the first fix by reading, and found nothing.
+**Review.** A second reader tried to break the first fix by reading, and found nothing. A tester read the gate and ran both forms with a frozen controller again, and it held.

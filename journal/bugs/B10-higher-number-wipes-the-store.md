@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A replaced machine was started with only itself listed, and the two healthy members joined its empty store. A recovery on a machine that was cut off did the same.
 One flipped bit in a member's store number stopped all three.
 
@@ -24,4 +26,4 @@ Each passed 5 runs of 5 after the fix, as did `INSIST=1`, in which the operator 
 status have new fields; the older forms are still read.
 The files `member-NAME.pem` must be installed with a member's keys. Without them, or once the fleet has had other members, a store of one needs `recover` to begin.
 
-**Review.** A second reader stopped a working majority with one request to the status port, which claimed to come from a member that it did not list. Only a member that lists nobody else now heeds such a call, and `test_store.py` checks that.
+**Review.** A second reader stopped a working majority with one request to the status port, which claimed to come from a member that it did not list. Only a member that lists nobody else now heeds such a call, and `test_store.py` checks that. A tester started two empty members that listed only each other, in stores of three and five, and got no second store.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A disk was copied between `ferry-store recover` and the member's start, and came back after a power cut. It answered at once without 30 confirmed writes, and the other two discarded theirs.
 
 **Cause.** The mark that lets a member start alone was a file on its disk, so each copy of the disk could use it again.

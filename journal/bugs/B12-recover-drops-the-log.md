@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After a power cut and the loss of two disks, `recover` said that it held what the third did, and the last writes were gone.
 
 **Cause.** It copied only etcd's database, which is written up to 100 ms after a write is confirmed.

@@ -2,6 +2,8 @@
 
 **Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that usually takes seconds. But if another member is away meanwhile, that one can copy the damage when it returns, and then nothing finds it.
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** One flipped bit in a record's length ended a log early, and members gave different answers. A member served a database with a flipped bit. A database that was cut short kept two sound members down.
 
 **Cause.** A record that reached into the file's unused zeros counted as a torn write. Nothing read the database, and a member whose etcd could not start was chosen again for ever.

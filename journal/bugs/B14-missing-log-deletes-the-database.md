@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A store of one member lost its log's folder. It started empty without a word, and its intact database was deleted.
 
 **Cause.** A disk with no log counted as empty, and only a disk with a log was kept.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A guest was deleted while its host was away. The next leader found it running and kept it, and `ferry vm delete` waited for ever.
 
 **Cause.** The wish was only in the leader's memory, since a stored one might be old. But a deletion names a uid and can't be taken back, so it holds however old it is.

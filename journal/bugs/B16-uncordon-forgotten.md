@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The host was away for a moment, and the leader changed. The host stayed out of service, or its roll waited until the deadline.
 
 **Cause.** Both were only in the leader's memory, since an old record of either could open a host that has been called safe since.
@@ -14,4 +16,4 @@ The other requests were then gone through, in [a file of their own](fleet-reques
 
 **Cost.** One more write when a host has reopened, two more fields in its record, and two in a host's report. The agent of a closed host syncs a small file at each order that keeps it closed, and waits up to 0.2 s for that. If the store and that host's disk both go back, nothing is left of the later order, and the old uncordon is obeyed.
 
-**Review.** The first fix let an old store reopen a safe host, if the uncordon had been given while that host was off. A second reader found that, and so did the simulator's seed 14852. The second fix ignored every closing order of the same term during a health check, which a third reader showed could reopen a host that was evacuated later. That reader also saw that an agent which had lost its state was believed. The rule above mends all three.
+**Review.** The first fix let an old store reopen a safe host, if the uncordon had been given while that host was off. A second reader found that, and so did the simulator's seed 14852. The second fix ignored every closing order of the same term during a health check, which a third reader showed could reopen a host that was evacuated later. That reader also saw that an agent which had lost its state was believed. The rule above mends all three. A tester tried to break it on real processes: an uncordon outlasted two elections with its host off or cut. A change of cell did lose it, which is [another bug](cells-orders-stay-behind.md).

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A deletion had no audit entry, and a loss had no event and so no webhook, if the controller was stopped or killed just afterwards. A controller that had just started answered with an empty list.
 
 **Cause.** Events waited in memory for a write of their own. Nothing asked whether the list had been read.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** With 200 unfinished jobs in a cell, every other job was forgotten as it ended, and `ferry migrate --key once` moved its guest twice. A cell also forgot its finished part of a job that still ran elsewhere, and a repeat of the request did that part again.
 
 **Cause.** The bound of 200 counted unfinished jobs too, and each cell went by its own part alone. A missing part was taken for one that had never arrived.

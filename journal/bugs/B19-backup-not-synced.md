@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** `strace` showed no sync after the backup's file got its name.
 
 **Cause.** etcdctl syncs a draft and renames it, and nobody synced the folder.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A chunked request with a trailer of 70,000 bytes ended the process behind the API or a metrics port. A chunk whose first line never ended made it hold all that was sent: 507 MiB in the script.
 
 **Cause.** We relied on Beast's limits, which cover neither a trailer nor a chunk's line. It throws on a field of 64 KiB, and nothing caught that.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After `trust`, `switch` and `retire`, a thief deleted one guest with the new certificate, which the API shows to anybody, and another over a connection from before the rotation.
 
 **Cause.** `switch` signed the same keys again, and a connection was checked only at its handshake.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** With one host's key: a rack's name of 2 MB stopped every write; 300 false guests with huge labels left a cell that no leader could load; a long name blocked the power probe and the command before each move; one guest listed 400,000 times kept the leader busy for minutes; and a newline in a patch level listed another host as safe to reboot.
 
 **Cause.** The leader checked two names in a report, and no size, count or character.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** An incoming guest cleared `O_NONBLOCK` on its userfaultfd. Another guest then waited for a page for ever, while the agent went on answering. Reading the code for twins showed a second way, which a script confirmed: QEMU writes to its image's descriptor from a page that never comes.
 
 **Cause.** The agent's copy of the userfaultfd shares its flags with the guest's, and the one thread that reads all faults slept in `read`. In the second way the kernel holds the image's lock during the write, and the agent's shared threads wait for it in `lseek` or `pwrite`.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A source sent a state that would not load, left a fetch unanswered, waited for the refusal, and sent `Again`. The destination's agent failed a check and died, which paused every move of that host.
 
 **Cause.** `Again` was turned away only while final pages were being pulled, and that is over once the destination has refused.

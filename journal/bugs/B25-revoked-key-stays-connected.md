@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A thief connected under a made-up boot and sent no reports. 30 s after the revocation it was still there, and kept the host's new key out.
 
 **Cause.** The list was looked at only when a hello or a report came.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** 1,024 connections asked for the dashboard's script and read nothing. An admin was then answered 7 times out of 20.
 
 **Cause.** A connection that was being answered was never displaced, whoever had asked, and even if its answer was stuck.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The key of a host that was not in the hosts file said hello for 255 cells. They outlived its revocation and a restart, and the real cell was left with one move at a time.
 
 **Cause.** Any hello made a cell, and a cell existed for as long as the store had its leader's record.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A guest's former host claimed it in its first report to a new leader. When the true host then lost power, the guest was shown as running on the liar, and its loss was never reported.
 
 **Cause.** The leader judged between the two claims, and gave the guest to the one that survived.
@@ -19,3 +21,5 @@ A host that has the guest with no grant for a later generation than the store's 
 The first draft looked for the grant only in the image, which the forecast's model hosts don't name, and `test_plan.py` caught that. The move itself now shows it too.
 
 **Cost.** The loss of a disputed guest waits for an operator. A guest's record has a new field. A move's id keeps its length, and a liar's guess at one is right once in a million.
+
+**Review.** A tester ran over 30 rounds of old disks, moves, crashes and cuts, and saw no false conflict. Liars were tried only by reading.

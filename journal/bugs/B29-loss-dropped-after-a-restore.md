@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A guest that was newer than the backup died while the store was down. Its host told the next leader, which acknowledged that and showed nothing: no guest, no event, no concern. And a guest that had been deleted after the backup came back as `lost`, with an event that pages.
 
 **Cause.** The leader took an outcome for an unknown guest to be an old disk's, if the store knew its host. The outcome of a death at rest did not even describe the guest. And a guest that was merely missing got the same verdict as one that was seen to die.

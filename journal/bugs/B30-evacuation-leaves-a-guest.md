@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Another job was moving a guest to or from a host when its switch rebooted. After 30 s `ferry evacuate` of that host exited with 0.
 
 **Cause.** A silent host was waited for only if it had a guest that was not moving, and only the job's own moves kept it open. More widely, a job that had to go on without a host was `completed` whatever was left on it.
@@ -15,4 +17,4 @@
 
 **Cost.** Such an evacuation lasts until the host is heard or declared dead. Scripts that took exit 0 for granted after a host's death now see 1.
 
-**Review.** A second reader showed on running processes that a `migrate` job which had given way completed though its guest's new host did not match `--to-hosts` (`booked_move_completes_on_a_wrong_host`). By reading, they found that a host which only the store called dead counted as empty. Both are fixed; `AHostThatOnlyTheStoreCallsDeadIsNotTakenForEmpty` is the test of the second.
+**Review.** A second reader showed on running processes that a `migrate` job which had given way completed though its guest's new host did not match `--to-hosts` (`booked_move_completes_on_a_wrong_host`). By reading, they found that a host which only the store called dead counted as empty. Both are fixed; `AHostThatOnlyTheStoreCallsDeadIsNotTakenForEmpty` is the test of the second. A tester read it again, and found nothing.

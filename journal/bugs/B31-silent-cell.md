@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** One cell was cut off while the controllers came back with empty disks. `ferry evacuate all` exited with 0 without its hosts, and `ferry status` showed nothing amiss.
 
 **Cause.** A cell came to exist only when one of its hosts called.

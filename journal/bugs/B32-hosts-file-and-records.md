@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A host that was given to another cell stayed in its old one. That ghost took its cordon, and had its running guest called lost. If its old cell had a higher term, the new one refused it. And a host that was taken out of the file was awaited by every later leader, so a dead guest was never called lost.
 
 **Cause.** A leader never dropped a host that had a record. An agent kept one highest term, though each cell counts its own.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A controller died when only one cell had stored its part of a roll. Another job took a host in the second cell, so the client's repeat was refused. The first part went on patching, and cancelling it answered 404.
 
 **Cause.** Only a refusal at the last step withdrew other parts, and it skipped cells whose answer was lost and ignored its own failure. A job that lacked a part was hidden once it had ended.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** At `1594943`, `ferry roll all` exited with 0, and a third of the hosts stayed cordoned.
 
 **Cause.** The leader reopened a host, and told it to drain again before it had noted that the patch was done.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A controller was elected while its clock was an hour ahead. After the correction, a roll patched every host half an hour before its window.
 
 **Cause.** A leader read the date once, and counted on from there.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** At `1594943`, a canary was cut off and declared dead, and the roll chose another. When the first returned, both were patched at once.
 
 **Cause.** The first host kept its mark as a canary, and the mark was its permission.

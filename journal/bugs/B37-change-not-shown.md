@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After a job's first cell had finished, its bandwidth was doubled and it was given a window. Moves obeyed, and every answer showed the old limits.
 
 **Cause.** A part that has ended takes no changes, and the joined job showed the first part's request.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** `ferry hosts`, `safe-to-reboot` and the question that `declare-dead` asks all said "0 guests" of a host that ran three. Going through the other readers of a report found a twin: a job with a selector left out any host that its leader had not heard, and completed.
 
 **Cause.** Both read the last report to this leader, and there was none.

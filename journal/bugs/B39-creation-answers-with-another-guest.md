@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** `ferry vm create` for a name that was in use, on another host and with another workload, printed the old guest and exited with 0.
 
 **Cause.** A repeated request was recognised by the guest's description, which had neither the host nor the workload.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** In four seeds. In 681092320 a host won its guest back from a liar, was wrongly declared dead, and its running guest stayed `lost`. In 680712450 a creation was called failed while a repeat of its order was on its way. In 930107562 a guest was deleted as lost in mid-move, both its hosts returned, and it was shown in a false conflict. In 930137342 a host claimed a guest in mid-patch to a new leader, and a cancellation then opened it.
 
 **Cause.** A host forfeited a guest that it had once disputed. A refusal was taken as final before the host had answered later orders. A lost move was not attached again when its deleted guest came back, so the destination looked like a stranger. And a leader took a guest on a host in mid-patch as proof that its own record was old.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After a cut, a path came back with a round trip of 0.65 s, or with a full and deep queue. The move went through 22 epochs in 30 s and got no page.
 
 **Cause.** Several waits were shorter than such a path. A dial closed each socket 450 ms after its SYN, and ended with its epoch after 1.5 s. An attempt at a controller got 300 ms.

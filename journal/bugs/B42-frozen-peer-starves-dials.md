@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Beside ten moves from a frozen agent, a move between two healthy hosts got no page in the 30 s after its cut had healed.
 
 **Cause.** A frozen agent's kernel accepts connections, and each stalled handshake holds one of the host's two turns for 250 ms. Those dials were all urgent and never ended, and urgent dials always went before bulk ones.

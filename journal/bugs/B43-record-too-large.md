@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A roll's record grew past 1.5 MiB in a large cell. The leader repeated the write, kept its lease, answered nothing, and said that it was ready.
 
 **Cause.** Nothing bounded a record, and every failure of a write was taken for an outage. The rework had stopped noting guests that are only presumed lost, which was the first way there. Lost guests, failed hosts and the request itself still add up.

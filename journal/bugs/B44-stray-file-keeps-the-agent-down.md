@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** With a note in `guests/`, an empty `pid` or `identity`, or no `format` file, each new agent exited at once, and every split guest on the host stayed blocked. A copy of a guest's folder did the same, and a named pipe made the agent hang.
 
 **Cause.** An error about any one entry ended the agent. It restored only files that were missing, and did so from a descriptor of the very file that had been emptied.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** In three ways. A move had been prepared for a roll that was then paused under a new leader, or put off. A `migrate` job booked for next week kept its guest, and the dry run left that guest out. And the only room was kept for a large guest that could not move.
 
 **Cause.** Each was a claim that outlasted its owner's ability to use it.

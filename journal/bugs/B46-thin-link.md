@@ -2,6 +2,8 @@
 
 **Partly fixed.** With less than about 35 kbit/s for each move, moves can take over 10 s to resume after a heal. With 19 kbit/s, the last split guest waits 9 to 11 s, and the last pre-copy 20 to 26 s.
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** In `storm-too-thin.json`, 80 moves resume on 1.5 Mbit/s. In four runs the slowest took 17, 20, 27 and 27 s, and 27 s in hybrid mode.
 
 **Cause.** However low the ration, every move had a turn each 4 s. That and the hosts' reports filled the link, so first pages waited out TCP's timeouts, and the probes that followed added handshakes.

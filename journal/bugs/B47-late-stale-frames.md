@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A stream hung for 65 s and then delivered 160 kB of an old epoch. Memory was unharmed, but no frame was counted.
 
 **Cause.** A fenced lane was reset after 60 s, and left no trace. The kernel would also have given it up after 120 s without an answer.

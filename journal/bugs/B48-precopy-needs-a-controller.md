@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** With no controller up, a source's agent restarted during a pre-copy. The guest ran on and passes went on, but it was never handed over.
 
 **Cause.** The leader's permission to hand over was not in the source's record, so a new agent had to assume that it had been withdrawn.

@@ -2,6 +2,8 @@
 
 **Partly fixed.** Where both agents get the CPU less often than every 1.6 s, a move with no blocked vCPU can take over 10 s to resume. With a blocked vCPU, that goes for every 3.3 s.
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** It was seen once, at 18.5 s, and had no script. The new one stops and continues the two agents in turn. With a period of 3 s, a resume took 10.5 s. We did not reproduce the 18.5 s, whose period is unknown.
 
 **Cause.** An established lane doesn't count its own agent's stop as silence, but a handshake did. The destination woke after its time limit, and gave up a connection whose answer lay unread in its socket.

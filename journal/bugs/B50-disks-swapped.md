@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Two of a VM's disks traded names. The move completed, and the VM's writes to its system disk overwrote its data disk. It was the same under libvirt.
 
 **Cause.** There were three. All of a VM's disk files carried the same mark, so each passed for any other. The source only checked that QEMU had a file open, and not as which disk. And block devices, whose names are the likeliest to differ between hosts, were not checked at all; nor were backing files.

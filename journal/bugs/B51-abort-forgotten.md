@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A move was aborted while its hosts were cut off, and the controller crashed. The next leader let the move go on, and it handed its guest over.
 
 **Cause.** The abort was only in the leader's memory.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After the store was emptied a webhook skipped events, a loss among them, or got none for as long as a clock had once been ahead. It also got none while the one controller that posts could not reach it.
 
 **Cause.** The sender kept its place in memory, and stored it only after a post. No other controller ever posted.

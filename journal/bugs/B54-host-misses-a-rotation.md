@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** With signing keys kept offline, `ferry status` showed no host lagging after `switch`. And a move whose source was behind a dead switch for two steps never resumed.
 `ferry keys rotate` had since learnt to refuse such a step, but `--force` still stranded the guest.
 

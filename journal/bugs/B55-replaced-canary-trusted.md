@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A canary suited none of the roll's guests, so the next host was tried. The first was now the roomiest host, and got the next new guest, so two hosts carried guests on unproven firmware.
 
 **Cause.** Only a host that was soaking was a last resort.

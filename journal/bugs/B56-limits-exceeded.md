@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After the store was emptied, a guest was moved while another of its budget of one was split between two silent hosts. A move that waited was let go to a host that a new policy forbade. And with `--max-in-flight 1` and three cells, three moves ran at once.
 
 **Cause.** A leader counted only the moves that it knew of. It looked at the rules again only for `never_move`. And every cell got at least one place of the ceiling.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A move with a cap of 20 Mbit/s took 36, or 38 in hybrid mode.
 
 **Cause.** Pages that a vCPU waited for were neither capped nor counted.

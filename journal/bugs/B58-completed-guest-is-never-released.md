@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Both hosts said that the move was completed, and the agent called the guest running. But its image was still registered with its userfaultfd, which nobody read, so it stopped at the first page that was held and not mapped.
 
 **Cause.** The thread that installs the last page releases the guest only after it has let go of the migration's lock. Meanwhile another thread could end the move. The host then cleared the record from which the next agent would have repeated the release.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The guest's old process had died, and the source's agent was then restarted. A check from outside found it at `1594943`.
 
 **Cause.** An image lived only as long as a process held it.

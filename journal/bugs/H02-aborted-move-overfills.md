@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A host of 1,600 MiB held up to 1,960 MiB. A check from outside found it at `1594943`.
 
 **Cause.** Room was returned before the memory was free.

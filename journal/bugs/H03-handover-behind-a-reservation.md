@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After its destination's agent restarted, a small guest stayed frozen for up to 8 s behind 2 GiB. A check from outside found it at `1594943`.
 
 **Cause.** The new agent reserved the image again, though it was whole.

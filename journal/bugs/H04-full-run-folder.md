@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The host was called silent, and its running guest could be declared lost. A check from outside found it at `1594943`.
 
 **Cause.** The agent could not save its new leader's term, so it refused that leader.

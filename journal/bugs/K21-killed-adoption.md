@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, which read the code of version 0.2.
+
 **How it showed.** It was admitted in the documents of 0.2, and never reproduced.
 
 **Cause.** `ferry vm adopt` had `ferry-qemu` stop the original VM, and only that process would have resumed it.

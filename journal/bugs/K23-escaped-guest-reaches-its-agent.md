@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, which read the code of version 0.2.
+
 **How it showed.** A model guest with no seccomp filter read the host's key and state, and opened its agent's memory and its own control block for writing. When that block was truncated, the agent died of SIGBUS. A real VM is not concerned: libvirt runs its QEMU as another user, and QEMU is given no control block.
 
 **Cause.** A model guest runs as the agent's user, and its own filter was all that confined it. Only the image's mapping was guarded against SIGBUS.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A restart of the controller's unit ended the patch command. The host was given guests between the firmware's two reboots. A check from outside found it at `1594943`.
 
 **Cause.** A run whose end no leader had seen counted as a success, and the unit killed the controller's children.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** etcd paused for 5 s, the patch command then exited with 1, and the canary passed. A check from outside found it at `1594943`.
 
 **Cause.** The leader's term ended, and the next took a result that it had not seen for a success.

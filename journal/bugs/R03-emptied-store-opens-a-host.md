@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The store was emptied in mid-patch, and the next job gave that host guests. A check from outside found it at `1594943`.
 
 **Cause.** Only the store knew of the patch.

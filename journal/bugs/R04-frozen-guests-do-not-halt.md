@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Firmware that spared the canary froze 16 of 20 guests. A check from outside found it at `1594943`.
 
 **Cause.** Only the canary was watched.

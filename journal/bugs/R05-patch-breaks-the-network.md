@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** 9 of 10 hosts lost their main network, and were heard only over the fallback. A check from outside found it at `1594943`.
 
 **Cause.** Only the canary was watched.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** After a halt, the runbook's urgent evacuation sent every survivor to other patched hosts. A check from outside found it at `1594943`.
 
 **Cause.** The planner did not know that the patch was in doubt.

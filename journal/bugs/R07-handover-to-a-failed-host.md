@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Pre-copies that were under way handed over 9 s after their destination's cordon. A check from outside found it at `1594943`.
 
 **Cause.** A destination was judged only when the move was planned.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** `ferry evacuate r0` exited with 0 and left six guests in r0, on a host that had been rebooted meanwhile. A check from outside found it at `1594943`.
 
 **Cause.** Every host booted open.

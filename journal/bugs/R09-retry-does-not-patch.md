@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The patch never ran again, and a host with guests was listed as patching. A check from outside found it at `1594943`.
 
 **Cause.** A retry went straight to the health check of a host that already showed the level.

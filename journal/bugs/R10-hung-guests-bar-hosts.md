@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Three guests that had hung beforehand got three healthy hosts cordoned. A check from outside found it at `1594943`.
 
 **Cause.** Their failed moves were counted against the destinations.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The guest stayed split at 2 Mbit/s, and no command helped. A check from outside found it at `1594943`.
 
 **Cause.** A job that was being cancelled could not be changed.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Hosts froze 25 s after their patch. All 24 were flashed, and the job showed as finished with every guest down. A check from outside found it at `1594943`.
 
 **Cause.** Only the canary was watched, and holding one cell did not hold the others.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The patch bricked that kind, and 6 of 6 hosts died. A check from outside found it at `1594943`.
 
 **Cause.** One canary stood for the whole fleet.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Cards came back at 2% of their speed, and guests stalled for 22 s each. A check from outside found it at `1594943`.
 
 **Cause.** Nothing looked at a patched host's speed.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** The roll flashed a host a second after the restore. A check from outside found it at `1594943`.
 
 **Cause.** A leader could not tell a restored store from the one that it replaced.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** 1,308 of 6,000 hosts were down at once, to finish in under 6 hours of a 48-hour window. A check from outside found it at `1594943`.
 
 **Cause.** No default bounded the hosts that are down.

@@ -3,22 +3,24 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (3)
+## Open (1)
 | | |
 | --- | --- |
-| [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
-| [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
-| [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
+| [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeds, and the VM runs on |
 
-## Partly fixed (4)
+## Partly fixed (8)
 | | |
 | --- | --- |
 | [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
 | [B8](B08-second-machine-destroys-a-split-guest.md) | a second machine with a host's key said that an image was gone, and a split guest was destroyed |
 | [B13](B13-damaged-disk-passes-for-sound.md) | a damaged disk passed for a sound one |
-| [B28](B28-former-host-hides-a-loss.md) | a former host's stolen key had a dead guest shown as running |
+| [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
+| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
+| [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
+| [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
+| [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 
-## Fixed (111)
+## Fixed (150)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -46,6 +48,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B25](B25-revoked-key-stays-connected.md) | a revoked key that sent only heartbeats was never dropped |
 | [B26](B26-strangers-use-up-places.md) | connections with no credentials locked operators out of the API, or kept a member out of the store |
 | [B27](B27-invented-cells.md) | one host's key could invent cells, which took the fleet's ceiling for good |
+| [B28](B28-former-host-hides-a-loss.md) | a former host's stolen key had a dead guest shown as running |
 | [B29](B29-loss-dropped-after-a-restore.md) | after a restore a loss was acknowledged and dropped, and a deleted guest was announced as lost |
 | [B30](B30-evacuation-leaves-a-guest.md) | an evacuation completed while its host had a guest, or the only copy of its pages |
 | [B31](B31-silent-cell.md) | after the store was lost, a silent cell did not exist, and "all" left it out |
@@ -65,7 +68,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B45](B45-jobs-that-never-end.md) | an urgent evacuation waited for ever behind a job that stood still |
 | [B47](B47-late-stale-frames.md) | stale frames that woke after a minute were not counted |
 | [B48](B48-precopy-needs-a-controller.md) | a source that restarted in pre-copy needed a controller to finish |
-| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [B50](B50-disks-swapped.md) | a moved VM wrote to its other disk if two disks' paths were swapped |
 | [B51](B51-abort-forgotten.md) | a confirmed abort was forgotten by the next leader |
 | [B52](B52-after-move-command.md) | a controller's restart dropped after-move commands, or let one overtake its before-move command |
@@ -105,30 +107,69 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [S6](S06-wrong-stall.md) | the reported stall was wrong |
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [alarm-outlives-its-member](alarm-outlives-its-member.md) | once a member of a full store had restarted, nothing could lift the alarm |
+| [api-doctor-fails-beside-a-dead-controller](api-doctor-fails-beside-a-dead-controller.md) | with the example health command, one dead controller failed every patched host |
+| [api-exit-4-after-a-change](api-exit-4-after-a-change.md) | `ferry` exited with 4, "nothing changed", from commands that had changed something |
+| [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
+| [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
+| [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
+| [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
+| [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
+| [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
+| [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
+| [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
+| [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [jobs-failed-patch-forgotten](jobs-failed-patch-forgotten.md) | a patch command that failed while its leader changed did not halt the roll |
 | [jobs-frozen-hosts](jobs-frozen-hosts.md) | firmware that froze each whole host once reached every host |
+| [jobs-full-folder](jobs-full-folder.md) | a full /dev/shm lost the word that a patch had failed |
 | [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
+| [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
+| [jobs-old-health-check](jobs-old-health-check.md) | the health check of an earlier attempt opened a host after its second patch |
+| [jobs-restored-evacuation](jobs-restored-evacuation.md) | an evacuation from a backup completed while one of its hosts ran a guest |
+| [jobs-restored-roll-opens-a-host](jobs-restored-roll-opens-a-host.md) | a paused roll from a backup opened a host that had been closed since |
 | [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
+| [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
 | [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
+| [libvirt-blockpull-crash](libvirt-blockpull-crash.md) | Ferry's questions could crash a QEMU whose `virsh blockpull` was ending |
+| [libvirt-checkpoints](libvirt-checkpoints.md) | a move dropped a VM's checkpoints without a word |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
+| [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
+| [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
+| [libvirt-panic-unseen](libvirt-panic-unseen.md) | VMs that panicked on a patch were shown as running, and the roll completed |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
+| [libvirt-suspended-uefi](libvirt-suspended-uefi.md) | a suspended VM's UEFI variables did not reach its new host's file |
+| [libvirt-suspended-vm-without-disks](libvirt-suspended-vm-without-disks.md) | after an aborted move, a suspended VM never took its disks back |
+| [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
+| [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
+| [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |
+| [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
+| [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
+| [status-job-metrics-go-back](status-job-metrics-go-back.md) | a running job's metrics fell when one cell's part of it ended |
+| [status-labels-after-a-restore](status-labels-after-a-restore.md) | a restore put old labels back on a guest that had moved since |
+| [status-loss-in-a-backup](status-loss-in-a-backup.md) | a restored backup showed a running guest as lost |
 | [status-lost-move-count](status-lost-move-count.md) | a lost move showed no page missing, beside its missing ranges |
 | [status-lost-pages-after-a-restore](status-lost-pages-after-a-restore.md) | a lost move was shown without its missing pages |
+| [status-new-subject-unannounced](status-new-subject-unannounced.md) | a second lost guest was never paged if the first was deleted at that moment |
+| [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
+| [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
+| [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
+| [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |

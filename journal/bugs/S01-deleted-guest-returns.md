@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** Its old source had been cut off. Under the next leader the guest came back, and kept that host from being safe to reboot. A check from outside found it at `1594943`.
 
 **Cause.** Deletions were not stored.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** No cell had a leader, and `ferry-store status` exited with 0. A check from outside found it at `1594943`.
 
 **Cause.** etcd's alarms were never read.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** It showed three green tiles beside 36 hung guests, and there was no event or webhook. A check from outside found it at `1594943`.
 
 **Cause.** The CLI, the dashboard and the alerts each judged for themselves.

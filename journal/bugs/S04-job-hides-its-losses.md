@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** `ferry jobs` showed LOST 0 with 54 lost, and a job that had lost its only guest was `completed`. A halt also said that guests were lost while all of them ran. A check from outside found it at `1594943`.
 
 **Cause.** A job's counts were raised by its moves, and never looked at again.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** It said that a job would finish after its window had ended, "11 s left" for five minutes, and "Nothing needs attention" with a controller and its store member dead. A check from outside found it at `1594943`.
 
 **Cause.** The estimate went by the pace since the job began, and nothing watched the control plane.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** A freeze of 3.2 s was reported as 74 ms, and a move of 40 s was given 53 s of stall. A check from outside found it at `1594943`.
 
 **Cause.** The figure left out the blackout, and counted each fault message as a vCPU.

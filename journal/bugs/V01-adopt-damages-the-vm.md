@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** IDE disks and CD-ROMs vanished at once, and the boot order, sector size and identity at the next reboot. A check from outside found it at `1594943`.
 
 **Cause.** Ferry described the hardware in its own terms, and dropped what those lacked.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check from outside, of version 0.2.
+
 **How it showed.** It froze for up to 3.2 s. With direct I/O that was 0.2 s. A check from outside found it at `1594943`.
 
 **Cause.** QEMU flushed the host's cache of its disks while it was stopped.

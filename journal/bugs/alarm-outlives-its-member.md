@@ -13,3 +13,5 @@
 **Test.** `alarm_outlives_its_member` failed before, and passed 5 runs of 5 after.
 
 **Cost.** None.
+
+**Review.** A tester tried to break it on real processes, with alarms from a backup and a member down, and it held.

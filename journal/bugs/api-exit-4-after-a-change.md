@@ -13,3 +13,5 @@
 **Test.** `exit_4_after_a_change`, with `retry`, `resume` and `token`. All five cases failed in the one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A change that is refused just after an election may exit with 3 although nothing changed. Running it again gives 4.
+
+**Review.** A tester saw plain refusals still give 4. Identical requests at the same time may give 3.

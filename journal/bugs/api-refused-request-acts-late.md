@@ -13,3 +13,5 @@
 **Test.** `refused_request_acts_late`, with `evacuate` and with `resume`. Each failed in the one run without the fix, and passed 5 runs of 5 with it. `ARefusalKeepsOutOnlyEarlierCopiesOfItsRequest` is the unit test.
 
 **Cost.** A refusal takes one more question to the leaders. If one of them does not answer, the client gets 503, with the reason for the refusal. Commands between controllers have two new fields.
+
+**Review.** A tester tried refusals, and the reuse of a refused key, with two cells, and it held.

@@ -13,3 +13,5 @@
 **Test.** `cordon_by_selector_leaves_out_an_unheard_host` failed in the one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A command with a selector lists the hosts once more.
+
+**Review.** A tester read it, and found no gap.

@@ -1,4 +1,4 @@
-# An anti-affinity group with a control character in its name was not kept apart
+# api-unprintable-group: an anti-affinity group with a control character in its name was not kept apart
 
 **Fixed.**
 

@@ -1,4 +1,4 @@
-# The dashboard's "Start all the same" was always refused
+# dashboard-start-all-the-same: the dashboard's "Start all the same" was always refused
 
 **Fixed.**
 

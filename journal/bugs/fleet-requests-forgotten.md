@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A developer who went through every request that changes something.
+
 **How it showed.** Each request that changes something was gone through, after [B16](B16-uncordon-forgotten.md). Cordons, labels, retries, skips, deletions, aborts, declarations of death, and a job's submission, pause, resume, cancel and change were stored before their answer. A verification was not, and nor was its result, even `corrupt`. After a settlement, the next leader believed the losing host again: it showed the guest there until the true host was heard, and then the same conflict.
 
 **Cause.** They were only in the leader's memory.
@@ -13,3 +15,5 @@ A creation is still not carried over. If its order had not reached the host, the
 **Test.** `verification_is_forgotten`, `Confirmed.AVerificationAndItsResult…` and `Lies.ASettlementOutlastsItsLeader…` fail without the fix. `Lies.AnOldSettlementLosesNoGuest…` and `HostGuests.AVerificationWhoseResult…` guard it against an old store.
 
 **Cost.** Four more fields in a guest's record, and two writes for each verification.
+
+**Review.** A tester tried to break it on real processes: a verification outlasted a cut, an election, a move and a restore. Settlements were only read.

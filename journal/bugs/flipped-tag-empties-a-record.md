@@ -13,3 +13,5 @@
 **Test.** `flipped_tag_empties_a_record`, in a store of three and with `alone`. Each failed before, and passed 5 runs of 5 after. `seal_test.cc` has the rule.
 
 **Cost.** None.
+
+**Review.** A tester ran it with a store of one, and read that 0.2 writes no empty value.

@@ -1,4 +1,4 @@
-# An escaped model guest could still empty another guest's image, and change its agent's files' modes
+# guest-opens-for-nothing: an escaped model guest could still empty another guest's image, and change its agent's files' modes
 
 **Fixed.**
 
@@ -13,3 +13,5 @@
 **Test.** `escaped_guest_truncates_by_opening`. All three of its attempts succeeded before the fix, in 2 runs of 2. It passed 5 runs of 5 after it.
 
 **Cost.** A `--guest-program` can't list the agent's folders, or those above them.
+
+**Review.** A tester read it, and found no gap.

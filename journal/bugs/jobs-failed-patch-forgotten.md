@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The check of the promises.
+
 **How it showed.** [The check of the promises](../../tests/promises/README.md) had to excuse it (P69). A patch failed while its controller was frozen or restarting. The next leader ran it again, and if that run succeeded the roll went on.
 While that controller was down, the roll also patched other hosts.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check by somebody who played an operator.
+
 **How it showed.** [An operator's check](../independent-check-0.3.md#a-second-operator) froze each patched host for 6 s. Each freeze held the roll, each hold ended, and the roll completed.
 
 **Cause.** A silence that had passed counted for nothing, since a switch's reboot looks the same at the host.

@@ -1,4 +1,4 @@
-# A full /dev/shm lost the word that a patch had failed
+# jobs-full-folder: a full /dev/shm lost the word that a patch had failed
 
 **Fixed.**
 

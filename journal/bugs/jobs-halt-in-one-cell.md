@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The check of the promises.
+
 **How it showed.** [The check of the promises](../../tests/promises/README.md) saw it with seed 36007 (P85). A guest died on a host of one cell, and the job was shown as `halted`.
 The other cell began a patch 2.3 s later, and then a move to that host.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A second reader of an earlier fix.
+
 **How it showed.** A second reader attacked the fix of [B33](B33-refused-job-runs.md). One cell had stored its part of a roll, and the other's leader died. The controller that was submitting it froze for 3 s, and the job was cancelled through another.
 When the first woke, it sent the missing part, which took a host down (P22, P56). A client's repeat did the same to a paused job.
 
@@ -16,3 +18,5 @@ Its developer then found that the late part of an evacuation still closed its ho
 The reader's own script must win a race with a lease, so it is not in the suite; it was run by hand.
 
 **Cost.** A late part starts up to half a second later, and only while all the job's cells have leaders. A paused job may be shown as running for that half second. The command between controllers, and a job's record, each have a new field.
+
+**Review.** A tester ran a pause, a cancellation and a refusal against it, once each, and it held.

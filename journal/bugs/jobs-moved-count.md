@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The check of the promises.
+
 **How it showed.** [The check of the promises](../../tests/promises/README.md) saw it in each of its first three runs (P18). An evacuation said that it had moved 1 guest of 4.
 That guest was deleted, and the evacuation then said 0 of 3.
 

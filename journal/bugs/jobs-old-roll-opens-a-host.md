@@ -1,4 +1,4 @@
-# A roll on an old store opened a host that an evacuation had closed since
+# jobs-old-roll-opens-a-host: a roll on an old store opened a host that an evacuation had closed since
 
 **Partly fixed.**
 

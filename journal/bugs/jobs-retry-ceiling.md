@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The developers; the controller's reference had admitted it.
+
 **How it showed.** A roll with `--max-hosts-down 1` over two cells had two hosts down, after a failed host of the first cell was retried. The controller's reference admitted it.
 
 **Cause.** The next cell had taken over the first one's share, and the first used it again as soon as it had work.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A second reader of an earlier fix.
+
 **How it showed.** A second reader found it by reading. A host lost power while it waited for its turn, and was retried while it was away. When it booted, it counted as patched.
 
 **Cause.** `host retry` took any empty host that was away to be in the middle of its patch.

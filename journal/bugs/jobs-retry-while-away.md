@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A second reader of an earlier fix.
+
 **How it showed.** A second reader skipped a canary that was away in mid-patch, and retried it while the next was being patched. With `--max-hosts-down 1`, the command then ran on both (P71).
 
 **Cause.** Such a host goes straight to the phase of its patch, and the ceiling was checked only on the way there.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The simulator.
+
 **How it showed.** The simulator's seed 940012219, with `--intruders 30`. A guest fitted nowhere, and a `migrate` job wanted it on a dead host. The roll chose the guest's host and gave it back twice a second, and neither job ended.
 
 **Cause.** The fix of B45. Such a `migrate` job gave its guest up to the roll only while the host was being emptied. So a host that waited looked empty, and one that was chosen did not. Each change began both jobs' wait for room again.

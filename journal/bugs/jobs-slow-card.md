@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A check by somebody who played an operator.
+
 **How it showed.** [An operator's check](../independent-check-0.3.md#a-second-operator) slowed a patched host's card to a fiftieth after its first move. The roll was never held.
 
 **Cause.** Only the best rate since the patch counted, so one fast moment cleared a host for good.

@@ -1,4 +1,4 @@
-# A move dropped a VM's checkpoints without a word
+# libvirt-checkpoints: a move dropped a VM's checkpoints without a word
 
 **Fixed.**
 

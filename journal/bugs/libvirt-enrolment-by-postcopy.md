@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A developer who read the code of real VMs, and then proved it on running processes.
+
 **How it showed.** It was suspected from reading the code, and then run. Once libvirt switched to post-copy, the destination's QEMU ended with "postcopy_place_page: File exists", and the original stayed paused.
 
 **Cause.** QEMU's own post-copy drops each outdated page by punching a hole in the destination's RAM. Ferry's library makes every such punch succeed and do nothing, for the sake of balloons. So the outdated pages stayed, and the VM could have run on them.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A developer who read the code of real VMs, and then proved it on running processes.
+
 **How it showed.** A VM was told to reboot, and was moved while it shut down. On its new host it powered off, and Ferry showed it as `shut_down`.
 
 **Cause.** Without a guest agent, libvirt reboots a VM by pressing its power button and resetting it once it is off. Only the source's libvirtd remembers the second half.
@@ -11,3 +13,5 @@
 **Test.** `rebooting_vm_is_left_off`. Before the fix the VM stayed off.
 
 **Cost.** A `virsh reboot` or `virsh shutdown` that the guest ignores delays its move by 5 minutes.
+
+**Review.** A tester did this after the destination had been prepared. The move was aborted, and went through later.

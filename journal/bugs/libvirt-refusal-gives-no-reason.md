@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The suite, under load.
+
 **How it showed.** Under load, `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy` failed 1 run of 50. The copy was refused, as promise 1 demands,
 but `virsh migrate` said only "failed to connect to monitor socket: Connection refused". So the operator was not told that the VM may be running elsewhere.
 

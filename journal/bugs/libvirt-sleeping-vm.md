@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** A developer who read the code of real VMs, and then proved it on running processes.
+
 **How it showed.** A VM in ACPI's state S3 was moved. The move completed, and the VM was reset on its destination.
 
 **Cause.** QEMU 7.2 marks such a VM as running when it saves it, but carries out the waking only afterwards, on the source. It sends no `STOP` as a VM falls asleep, so Ferry took it for a running one.
@@ -11,3 +13,5 @@
 **Test.** `sleeping_vm_is_reset_by_its_move`, whose guest is a boot sector. Before the fix it was reset once.
 
 **Cost.** A sleeping VM holds up its host's evacuation until somebody wakes it.
+
+**Review.** A tester did this after the destination had been prepared. The move was aborted, and went through later.

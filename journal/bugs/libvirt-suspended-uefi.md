@@ -1,4 +1,4 @@
-# A suspended VM's UEFI variables did not reach its new host's file
+# libvirt-suspended-uefi: a suspended VM's UEFI variables did not reach its new host's file
 
 **Fixed.**
 

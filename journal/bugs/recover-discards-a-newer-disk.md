@@ -15,3 +15,5 @@ if the disk in `previous/` holds more.
 **Test.** `recover_discards_a_newer_disk`, with `lagging`, `empty` and `rejoining`. Each failed before, and passed 5 runs of 5 after. `restart_test.cc` has the rule.
 
 **Cost.** `recover` waits for the members that answer to read their disks. To begin from a less complete disk on purpose, the operator must first move the other's `current/` away.
+
+**Review.** A tester tried to break it on real processes, in eight recoveries of three and five members with lagging, empty or damaged disks. Each named the right member, and lost nothing.

@@ -1,4 +1,4 @@
-# After a restore, a running guest got 404 if the backup had its host as dead
+# status-dead-in-a-backup: after a restore, a running guest got 404 if the backup had its host as dead
 
 **Fixed.**
 
@@ -13,3 +13,5 @@
 **Test.** `backup_calls_a_live_host_dead` failed 2 runs of 2 before the fix, and passed 5 of 5 after it. It also shows that a new declaration is believed after an election.
 
 **Cost.** After a restore, each listed host that is still dead must be declared so again, or unlisted, before a guest can be created. The 503 names the host.
+
+**Review.** A tester read it, and found no gap.

@@ -1,4 +1,4 @@
-# After a restore, a guest was called deleted while it ran
+# status-deletion-after-a-restore: after a restore, a guest was called deleted while it ran
 
 **Fixed.**
 

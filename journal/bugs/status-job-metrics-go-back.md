@@ -1,4 +1,4 @@
-# A running job's metrics fell when one cell's part of it ended
+# status-job-metrics-go-back: a running job's metrics fell when one cell's part of it ended
 
 **Fixed.**
 

@@ -1,4 +1,4 @@
-# A restore put old labels back on a guest that had moved since
+# status-labels-after-a-restore: a restore put old labels back on a guest that had moved since
 
 **Fixed.**
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by.** The check of the promises.
+
 **How it showed.** [The check of the promises](../../tests/promises/README.md) saw it with seed 36019 (P7): 0 pages missing, and ranges of 3,714 pages. The move had in truth completed.
 
 **Cause.** The loss of a guest that is being deleted is not retracted, but the destination's later figures overwrite the count and leave the ranges.

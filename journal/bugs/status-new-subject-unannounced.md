@@ -13,3 +13,5 @@
 **Test.** `concern_changes_its_subject_unannounced` failed in the one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A concern whose subjects keep changing gives more events, up to one a second.
+
+**Review.** A tester had one lost guest take another's place, and that was announced.

@@ -1,4 +1,4 @@
-# A page about the store was never cleared if its controller restarted
+# status-outage-never-cleared: a page about the store was never cleared if its controller restarted
 
 **Fixed.**
 

@@ -1,4 +1,4 @@
-# Two backups to one file ruined it, though one said that it had saved the store
+# store-overlapping-backups: two backups to one file ruined it, though one said that it had saved the store
 
 **Fixed.**
 

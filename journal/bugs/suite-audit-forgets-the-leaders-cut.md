@@ -2,6 +2,8 @@
 
 **Fixed.** The fault was the check's.
 
+**Found by.** The suite, when it was run again and again.
+
 **How it showed.** `test_audit_drills.py::test_the_promises_hold` failed 1 run of 93, on `a_loss_is_presumed_only_after_silence`. That cause fits a failure in CI, whose record was not kept.
 
 **Cause.** A leader was cut off for 2 s, and a host's agent was killed before the leader had heard it again. The host was truly unheard for the 5 s that the drills ask,

@@ -2,6 +2,8 @@
 
 **Fixed.** The fault was the lab's.
 
+**Found by.** CI.
+
 **How it showed.** CI failed `test_frozen_host[destination-HYBRID]`, which "waited 180 s in vain for the event 'paused'". Its logs show the move completing 64 ms after the handover.
 
 **Cause.** Linux gives a process's SIGSTOP to one thread, and the others run until that one has had a core. The rest of a hybrid move takes only milliseconds.

@@ -2,6 +2,8 @@
 
 **Fixed.** The fault was the lab's, and no second copy of a guest ever ran.
 
+**Found by.** CI.
+
 **How it showed.** CI failed `test_no_start_restore_migration_or_reboot_of_a_host_runs_a_second_copy`, which "waited 180 s in vain for the autostart to fail".
 The test guards promise 1, so we first suspected Ferry. But the rebooted host's agent had logged that libvirt's socket did not exist.
 

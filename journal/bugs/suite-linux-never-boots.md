@@ -2,6 +2,8 @@
 
 **Fixed.** The fault is in QEMU 7.2's emulator. It struck before any move, and the lab now avoids it.
 
+**Found by.** CI.
+
 **How it showed.** CI failed `linux-roll-hybrid` and `test_a_busy_vm_moves_there_and_back`, each of which waited in vain for a guest to boot. The first kept its console:
 the second processor answered other interrupts, but had had no tick since early in the boot. The other kept none, so we only infer that its cause was the same. `linux-every-phase` had once failed so too.
 
@@ -16,3 +18,5 @@ Our earlier guess, the kernel's check of its timer, was not the cause.
 **Test.** `test_the_labs_linux_maps_its_devices_before_its_second_processor_runs` fails without the fix. A boot that fails now shows its console in every test.
 
 **Cost.** None. Every guest has all its processors before it is ready, and so for every move.
+
+**Review.** A tester found the change of the lab as strict: both of a guest's vCPUs were busy before and after a move, and with B1's bug put back its unit case and its case of huge pages still failed. The case of merged pages and the soaks were not run so.

@@ -2,6 +2,8 @@
 
 **Fixed.** The faults were the tests'.
 
+**Found by.** The suite under load, and its readers.
+
 **How it showed.** The first five rows were seen under load. The others were found by reading.
 
 | test | cause | fix |

@@ -2,6 +2,8 @@
 
 **Partly fixed.** On hosts that are very short of CPU, moves have stayed near 1 Mbit/s each for 10 s after an outage. The causes that were found are fixed, but this form does not come on demand, so it may remain.
 
+**Found by.** The suite, under load.
+
 **How it showed.** `storm-thinnest` failed in both modes in one run of the small scenarios, while the machine was losing about 40% of its CPU to its host. All ten moves of one host
 sent 0.8 to 1.1 Mbit/s for 10 s after the link was mended, where the lab demands 1.25. `storm-giants` and `storm-thin-resets` had [crawled before](../test-time.md#scenarios-that-starve-their-neighbours), on a starved machine.
 
