@@ -184,18 +184,21 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `former_host_hides_a_loss` demanded `lost` within 20 s ([B28](bugs/B28-former-host-hides-a-loss.md)) | 0.3 leaves a dispute to an operator | it demands `conflict` and a concern, and `lost` with its event within 20 s of the settlement | not the same claim, as the loss now waits for a settlement; as strict for "never plainly running" |
 | `images: a_host_that_reboots_at_another_address…` had a power probe | on a slow machine the probe admitted the new boot before the test had seen the old one missed | no probe, so only the declaration can admit it | stricter |
 | `precopy: a_precopy_outlasts_its_sources_agent_with_no_order_but_its_handover_waits` | it demanded [B48](bugs/B48-precopy-needs-a-controller.md): no handover after a restart until a controller repeats the order | the same scene and assertions after an order to wait, and a second test in which the move finishes with no order | as strict: the held case keeps every assertion |
-| The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held. A third reader then found that a move which never finished still passed, so every committed move must now have finished or ended by then. The one record that was still kept holds. This check accepts a case that the old one refused, by design; its last change has had no review |
+| The audit's `completed_means_done`, between two samples | on a busy machine no sample was taken in the half second after a job had rightly completed | only then is the next sample believed, unless a guest still ran there | **mended:** it also passed a source that had stopped its guest and still served pages. No move from that host may now finish over half a second after the answer. Both kept records were judged again, and this check held. A third reader then found that a move which never finished still passed, so every committed move must now have finished or ended by then. The one record that was still kept holds. This check accepts a case that the old one refused, by design; a fourth reader found its last change sound |
 | `test_starved_scenarios.py`, for the load that the scenarios lost when they were run apart | (it is new) | two scenarios run beside a neighbour that fills memory on every core | **mended:** the burst now lasts 10 s, as those did in which the two had failed, and must begin during the run. So it is as strict for those two. It is **not as strict** as the old order for the other scenarios, which met such load by chance and now never do, nor for stages that overlapped |
 | `store: members_wait_for_an_operator_when_a_log_is_damaged` | it demanded that one damaged log keep two sound members down, which is [B13](bugs/B13-damaged-disk-passes-for-sound.md) | one test demands that they go on with every write and that the disk is kept; another keeps the old demand where the damaged disk has writes that they lack | as strict: both also end by checking every confirmed write |
 | Tests that ran `ferry-store recover` while other members were stopped | it is now refused then ([B10](bugs/B10-higher-number-wipes-the-store.md)) | they pass `--others-are-gone`, and one also checks the refusal | as strict: those members really are stopped |
 | The reproducers of [B54](bugs/B54-host-misses-a-rotation.md) and B21 | `ferry keys rotate` now refuses a step that a host is not ready for, so they could not set their scenes | those of B54 pass `--force`, and one now demands both that the host is listed and that its move resumes; that of B21 waits until each step is allowed | as strict or stricter |
-| `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMoved…` and `test_a_job_counts_a_guest_that_dies_after_its_move` | they demanded that the count of moved guests fall, which breaks [P18](bugs/jobs-moved-count.md) | they demand that it stays, with the same loss, total and failure as before; the first also checks the next leader | |
-| `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` | the hook that it used [became a gate](bugs/B09-patches-after-a-cancel.md) | the same scene and demand, through the gate | |
-| `Verdicts.ADeletedGuestDoesNotComeBackFromAnOldDisk` | it deleted its guest as soon as the source had kept its image, and did not look at the reply. If that report was still on its way, the guest was moving and the deletion was refused; one more order ([B31](bugs/B31-silent-cell.md)) changed the rig's delays and showed that | it first waits for the loss, and demands that the deletion is accepted | |
+| `Jobs.AGuestThatDiesAfterItsMoveIsLostAndNotMoved…` and `test_a_job_counts_a_guest_that_dies_after_its_move` | they demanded that the count of moved guests fall, which breaks [P18](bugs/jobs-moved-count.md) | they demand that it stays, with the same loss, total and failure as before; the first also checks the next leader | stricter: the counts are still exact, and the next leader is checked too |
+| `HostCommand.DropsARunThatIsNoLongerWantedWhenItsTurnComes` | the hook that it used [became a gate](bugs/B09-patches-after-a-cancel.md) | the same scene and demand, through the gate | as strict |
+| `Verdicts.ADeletedGuestDoesNotComeBackFromAnOldDisk` | it deleted its guest as soon as the source had kept its image, and did not look at the reply. If that report was still on its way, the guest was moving and the deletion was refused; one more order ([B31](bugs/B31-silent-cell.md)) changed the rig's delays and showed that | it first waits for the loss, and demands that the deletion is accepted | stricter |
 | `unheard_hosts_guest_is_not_found`, when its bug was fixed | it had only one form, and one request | five forms and five requests | a reviewer found it broader, but it had lost its watch of 5 s. That is back |
-| `Lies.AGuestThatWasDeletedWhereALiarHadIt…` | its liar's claim is now a conflict ([B28](bugs/B28-former-host-hides-a-loss.md)), and such a guest can't be deleted | the same scene and demand, for a guest whose record has no key, as after a restore | |
-| `Seal.AValueOfAnOlderReleaseIsTakenAsItIs` | it demanded that an empty value pass for one of 0.2, which is [a bug](bugs/flipped-tag-empties-a-record.md) | the other values as before, and a new test demands that an empty one is damage | |
-| The lab's operator began a new store on the first member that it trusted | `recover` [now refuses](bugs/recover-discards-a-newer-disk.md) if another disk is more complete | it then recovers on the member that the refusal names; any other refusal still ends the run | |
-| `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |
-| The chaos run's check for leftovers | an agent now keeps the file `past` for good ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | that one file is allowed, up to the size of its 256 entries | |
-| `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |
+| `Lies.AGuestThatWasDeletedWhereALiarHadIt…` | its liar's claim is now a conflict ([B28](bugs/B28-former-host-hides-a-loss.md)), and such a guest can't be deleted | the same scene and demand, for a guest whose record has no key, as after a restore | as strict: only the record's key is cleared, and the case with a key has a new test |
+| `Seal.AValueOfAnOlderReleaseIsTakenAsItIs` | it demanded that an empty value pass for one of 0.2, which is [a bug](bugs/flipped-tag-empties-a-record.md) | the other values as before, and a new test demands that an empty one is damage | as strict: the one value that was dropped now has the opposite demand |
+| The lab's operator began a new store on the first member that it trusted | `recover` [now refuses](bugs/recover-discards-a-newer-disk.md) if another disk is more complete | it then recovers on the member that the refusal names; any other refusal still ends the run | as strict in what is judged. A second such refusal does not end the run at once; the store then stays down |
+| `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | not the same claim, but as strict as the promise: one exact state, with an event and a concern. Another test still demands `lost` where a host tells of the death |
+| The chaos run's check for leftovers | an agent now keeps the file `past` for good ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | that one file is allowed, up to the size of its 256 entries | as strict: one file, by name, with a bound on its size |
+| The rule of P22 in tests/promises | it blamed Ferry for a job that an accepted abort had cancelled before the store went back | it looks for that abort in the whole record | as strict as the promise: the abort must still be of that job's move, not refused, and asked before the answer |
+| The mutant `resume-on-timeout` | the line that it changed had moved | the same change, at a new place | as strict |
+| The lab's Linux booted on two processors | [QEMU's emulator could lose its timer](bugs/suite-linux-never-boots.md) | the second starts once the devices are mapped | as strict: both are busy before and after a move, and with B1's bug put back, the two of its cases that were run still failed |
+| `retried_while_away_is_patched_beside_another`, as first written | its watch began before the host was heard | it watches for 5 s from then, where it had 15 s from power-on, and demands that the patch runs later | adequate, but shorter |

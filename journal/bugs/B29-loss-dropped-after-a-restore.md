@@ -24,3 +24,5 @@ If the host is dead, or has lost or outrun that list, nothing can tell a deletio
 
 **A failure in the suite.** `loss_is_dropped_after_a_restore` once could not set its scene, and waited in vain for the destination's outcome. Since [the fix of B8](B08-second-machine-destroys-a-split-guest.md),
 a rebooted source no longer tells its destination that the image is gone, and the script had relied on that. It was ported, and has passed since. Nobody else has checked that port for strictness.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

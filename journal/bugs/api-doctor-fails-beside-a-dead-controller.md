@@ -13,3 +13,5 @@
 **Test.** `shipped_health_command_fails_beside_a_dead_controller` failed in the one run without the fix, and passed 5 runs of 5 with it. `test_the_example_patch_command_is_safe_to_repeat` now also runs with every other connection broken.
 
 **Cost.** A script that needs every path to work must read `doctor`'s warnings. With a wrong SSH key, `patch-host` waits for its time limit, as its first step always did.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `odd_anti_affinity_group_shares_a_host` failed before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** None.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -15,3 +15,5 @@ The controller itself obeys its old files until it is given the new ones, as the
 **Test.** `controller_misses_an_install`, with `retire` and `token`. Each failed before, and passed 5 runs of 5 after.
 
 **Cost.** The concern shows while a new `ca.pem` or list of tokens is being installed, and for good if controllers are meant to have different tokens. A SHA-256 of the tokens file is in each controller's heartbeat in the store.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

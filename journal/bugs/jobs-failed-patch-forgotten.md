@@ -20,3 +20,5 @@ And the hold ended when a dead controller's lock expired. Now whoever erases suc
 **Cost.** A controller that dies in mid-patch holds the roll until it is back and those runs have ended, its hosts are skipped, or they fail by the patch deadline, which is an hour. Like any hold, that keeps guests from the patched hosts.
 There is a new kind of key in the store, kept for about an hour, and a new field in a host's record. A lock's value now names its job and attempt. A run that somebody kills, or whose machine reboots, leaves no word, and is run again if its controller is back within the time limit. After that even a good run counts as failed.
 A health command whose result was not seen is still simply run again, since it only asks how the host is now.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `full_folder_loses_a_failed_patch` failed before the fix, with and without `already`. Each passed 5 runs of 5 after it.
 
 **Cost.** A full `/dev/shm` on a controller halts a roll. A run that is killed from outside leaves its draft there.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `replacement_controller_opens_a_host_in_mid_patch` failed in all three of the tester's runs, and passed 5 runs of 5 after the fix. It passes on seeing the concern, so `Rolls.ALeaderThatLacksThePatchCommand…` tests the hold.
 
 **Cost.** To drop one of those commands in mid-roll, cancel the roll and submit it again. A job's record has two new fields. The commands around a move are only compared.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

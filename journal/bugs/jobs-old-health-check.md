@@ -13,3 +13,5 @@
 **Test.** `old_health_check_passes_a_later_patch` failed in both of the tester's runs, and passed 5 runs of 5 after the fix.
 
 **Cost.** None.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

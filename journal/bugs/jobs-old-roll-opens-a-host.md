@@ -15,3 +15,5 @@
 **Test.** `old_roll_reopens_an_evacuated_host` failed before the fix. It passed 5 runs of 5 after it, also with `resume`. With `late` it shows what is left.
 
 **Cost.** That host is no longer shown as safe, and needs a retry or an uncordon.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `restored_evacuation_ends_with_a_full_host` failed in both of the tester's runs, and passed 5 runs of 5 in each mode after the fix.
 
 **Cost.** A restored evacuation waits for a host that it had emptied, if that is now silent.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

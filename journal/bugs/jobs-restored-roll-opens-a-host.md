@@ -13,3 +13,5 @@
 **Test.** `restored_roll_reopens_a_host`, also with `cordon` and with `cordon cancel`. Each failed in the one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** After a restore, those hosts stay out of service until the roll is resumed. If it is cancelled, they count as failed, and need an uncordon.
+
+**Review.** By reading, a tester found that it holds for hosts that are being patched or checked, and that cancelling such a roll still reopens a host that the backup has as emptying. That was not run.

@@ -15,3 +15,5 @@ A tester then found that an election undid this: to a new leader, a host whose e
 **Test.** `election_patches_a_retried_host_beside_another` failed in both of that tester's runs, and passed 5 runs of 5 after the second fix. `retried_while_away_is_patched_beside_another` ran both commands before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** A host's record has a new field. That host is closed while it waits, so one host more than the ceiling may be out of service.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `rack_of_the_hosts_file_is_ignored` failed in both of the tester's runs, and passed 5 runs of 5 after the fix.
 
 **Cost.** None. Lists and selectors still go by the agent's word.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

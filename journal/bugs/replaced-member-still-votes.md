@@ -14,3 +14,5 @@ At first they looked only once after each start, and a tester of the fix had the
 **Test.** `replaced_member_still_votes`, with `address` and `fewer`, and `returned_member_votes_for_ever`. Each failed before, and passed 5 runs of 5 after.
 
 **Cost.** A member that is left out of the others' lists by mistake is removed even if it runs. It joins again once the lists are corrected. An old machine that is left running joins and is removed by turns.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `job_metrics_forget_a_finished_cell` failed before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** A leader lists all the jobs that it keeps each second, and not only the active ones.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `backup_calls_a_running_guest_lost` failed in both of the tester's runs, and passed 5 runs of 5 in each mode after the fix. `Restored.ALossInTheBackupIsInDoubt…` covers a true loss.
 
 **Cost.** After a restore, each lost guest that was not yet deleted is announced again.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

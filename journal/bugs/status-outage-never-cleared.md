@@ -13,3 +13,5 @@
 **Test.** `store_outage_is_never_cleared` failed before the fix, and passed 5 runs of 5 after it. It sets the variable itself.
 
 **Cost.** A controller that is run some other way needs that variable. A restart within 10 minutes of an outage's end posts `cleared` once more.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.

@@ -14,4 +14,4 @@
 
 **Cost.** After a restart, `cleared` can come later. A cell that has had no leader since then delays it for the concerns of all cells.
 
-**Review.** A tester of this fix found that "Controllers are dead" was still cleared, since a new process takes every stored heartbeat for a fresh one. That now waits until each subject's heartbeat has been seen to change. `restarted_controller_clears_a_dead_one` failed in the one run before that, and passed 5 runs of 5 after it.
+**Review.** A tester of this fix found that "Controllers are dead" was still cleared, since a new process takes every stored heartbeat for a fresh one. That now waits until each subject's heartbeat has been seen to change. `restarted_controller_clears_a_dead_one` failed in the one run before that, and passed 5 runs of 5 after it. A tester tried to break its latest fix by reading, and it held.

@@ -13,3 +13,5 @@
 **Test.** `overlapping_backups_ruin_the_file` failed before the fix, and passed 5 runs of 5 after it. No test reaches the checksum or the earlier sync.
 
 **Cost.** A backup waits for another, and fails after 2 minutes of that. Machines that share a folder must share its locks too.
+
+**Review.** A tester tried to break its latest fix by reading, and it held.
