@@ -69,6 +69,16 @@ bool has_taken(const records::Host& host, const Stay& stay) {
   return taken != host.taken_from().end() && taken->second == stay.written_at;
 }
 
+// Whether the other cell has taken over our record of the host, as it is stored now.
+Result<bool> has_taken_ours(store::Client& store, const CellId& cell, const Stay& stay) {
+  const auto taken = stay.record.taken_from().find(cell.value);
+  if (taken == stay.record.taken_from().end()) return false;
+  const auto ours = store.commit(
+      store::Transaction().read({store::keys::records(cell) + "host/" + stay.record.name()}));
+  if (!ours) return fail(ours.error());
+  return !ours->entries.empty() && ours->entries[0].written_at == taken->second;
+}
+
 bool is_closed(const records::Host& host) {
   return host.cordoned() || host.evacuated() || host.quarantined() || host.declared_dead();
 }
@@ -78,10 +88,11 @@ uint64_t times_lifted(const records::Host& host) {
 }
 
 // A cordon holds unless the other record knows of a lifting that its own does not.
-void take_over(const records::Host& from, records::Host& to) {
+// `is_later` says that `from` has itself taken over `to` as it is now, and so knows all of it.
+void take_over(const records::Host& from, records::Host& to, bool is_later) {
   const uint64_t theirs = times_lifted(from), ours = times_lifted(to);
   if (theirs < ours) return;
-  const bool keeps = theirs == ours;
+  const bool keeps = theirs == ours && !is_later;
   if (from.cordoned() || !keeps) to.set_cordon_reason(from.cordon_reason());
   to.set_cordoned(from.cordoned() || (keeps && to.cordoned()));
   to.set_evacuated(from.evacuated() || (keeps && to.evacuated()));
@@ -129,9 +140,17 @@ Result<Guests> guests_in(store::Client& store, const CellId& cell) {
   return guests;
 }
 
-// `cells` are all that have had the host, this one too.
+// A loss, or its retraction, leaves the generation as it was.
+bool differ_on_a_loss(const records::Vm& one, const records::Vm& other) {
+  const std::set lives{one.life(), other.life()};
+  return one.generation() == other.generation() && one.host() == other.host() &&
+         lives.contains(records::Vm::ALIVE) && lives.contains(records::Vm::LOST);
+}
+
+// `cells` are all that have had the host, this one too. `is_return`: that cell had it from ours.
 Result<> take_guests(store::Client& store, const std::string& host, const Guests& guests,
-                     const std::vector<CellId>& cells, Records& all, Changes& changes) {
+                     const std::vector<CellId>& cells, bool is_return, Records& all,
+                     Changes& changes) {
   for (records::Vm theirs : guests.all) {
     if (theirs.host() != host) continue;
     // One that was moving or in dispute may be elsewhere, so only its host can say.
@@ -146,7 +165,8 @@ Result<> take_guests(store::Client& store, const std::string& host, const Guests
     const bool is_known = all.contains(key) && all.at(key).has_vm();
     if (!is_known && !is_there) continue;
     records::Vm& ours = *all[key].mutable_vm();
-    if (is_there && (!is_known || theirs.generation() > ours.generation())) {
+    if (is_there && (!is_known || theirs.generation() > ours.generation() ||
+                     (is_return && differ_on_a_loss(theirs, ours)))) {
       theirs.clear_moved_by();  // they are that cell's counts
       theirs.clear_counted_lost_by();
       ours.Swap(&theirs);
@@ -207,10 +227,18 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     std::vector<CellId> cells{cell};
     for (const Stay& stay : its_stays) cells.push_back(stay.cell);
     bool has_news = false;
+    bool is_as_stored = true;
     for (const Stay& stay : its_stays) {
       if (has_taken(before, stay)) continue;
       has_news = true;
-      take_over(stay.record, ours);
+      const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
+      const bool is_superseded = std::ranges::any_of(its_stays, came_after);
+      if (!is_superseded) {
+        const Result<bool> is_later = has_taken_ours(store, cell, stay);
+        if (!is_later) return fail(is_later.error());
+        take_over(stay.record, ours, *is_later && is_as_stored);
+        is_as_stored = false;
+      }
       // The record must not have changed between our reading it and its release.
       const auto released = store.commit(
           store::Transaction()
@@ -223,14 +251,15 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
         continue;
       }
       (*ours.mutable_taken_from())[stay.cell.value] = stay.written_at;
-      const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
-      if (std::ranges::any_of(its_stays, came_after)) continue;
+      if (is_superseded) continue;
       if (!guests.contains(stay.cell)) {
         Result<Guests> found = guests_in(store, stay.cell);
         if (!found) return fail(found.error());
         guests[stay.cell] = std::move(*found);
       }
-      const Result<> taken = take_guests(store, name, guests[stay.cell], cells, all, changes);
+      const bool is_return = stay.record.taken_from().contains(cell.value);
+      const Result<> taken =
+          take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);
       if (!taken) return fail(taken.error());
     }
     // After its guests, in case the write is cut short.
