@@ -275,6 +275,24 @@ Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
   return !stays->empty();
 }
 
+Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId& cell,
+                                             const HostsFile& listed,
+                                             const std::set<std::string>& hosts) {
+  const auto stays = stays_elsewhere(store, cell, hosts);
+  if (!stays) return fail(stays.error());
+  std::set<std::string> held;
+  for (const auto& [name, its_stays] : *stays) {
+    for (const Stay& stay : its_stays) {
+      // Such a cell may have been only a slip in the file.
+      if (!listed.cells.contains(stay.cell) && stay.record.incarnation() == 0) continue;
+      const auto released = store.commit(store::Transaction().read({release_of(stay)}));
+      if (!released) return fail(released.error());
+      if (released->entries.empty()) held.insert(name);
+    }
+  }
+  return held;
+}
+
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited) {
   for (const std::string& key : awaited) {
     const auto found = store.commit(store::Transaction().read({key}));

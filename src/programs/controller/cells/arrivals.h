@@ -37,6 +37,10 @@ Result<> catch_up_with(store::Client& store, const CellId& other, const std::str
 
 Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
                                     const std::set<std::string>& hosts);
+// Those of the hosts that another cell has taken over, and has not released.
+Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId& cell,
+                                             const HostsFile& listed,
+                                             const std::set<std::string>& hosts);
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
 
 }  // namespace ferry::controller

@@ -89,10 +89,18 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     all[key] = std::move(record);
   }
 
+  // A host that is taken out of the file stays with the cell that had it last.
+  std::set<std::string> unlisted;
+  for (const auto& [host, home] : were_away) {
+    if (!listed.homes.contains(host)) unlisted.insert(host);
+  }
+  const auto held = held_elsewhere(store, cell, listed, unlisted);
+  if (!held) return fail(held.error());
+
   std::set<std::string> away;
   for (const auto& [key, record] : all) {
     const std::string& host = record.host().name();
-    if (!record.has_host() || !listed.is_elsewhere(host, cell)) continue;
+    if (!record.has_host() || !(listed.is_elsewhere(host, cell) || held->contains(host))) continue;
     away.insert(host);
     tell_job(all, record.host(), changes);
     hand_over_counts(all, host, changes);
@@ -132,6 +140,7 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
   for (const std::string& key : guests) {
     if (!all.at(key).has_vm()) continue;
     const records::Vm& guest = all.at(key).vm();
+    if (held->contains(guest.host())) continue;  // no cell is going to say that it has arrived
     guests_away.emplace(guest.spec().vm(), guest.host());
     guests_away.emplace(wire::name_of(guest.spec()), guest.host());
   }
