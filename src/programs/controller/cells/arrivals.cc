@@ -94,6 +94,13 @@ void take_over(const records::Host& from, records::Host& to, bool is_later) {
   if (theirs < ours) return;
   const bool keeps = theirs == ours && !is_later;
   if (from.cordoned() || !keeps) to.set_cordon_reason(from.cordon_reason());
+  // A failed patch comes with a cordon, and is lifted with it.
+  if (from.cordoned() && !from.patch_failure().empty()) {
+    if (from.phase() == records::Host::FAILED) to.set_phase(records::Host::FAILED);
+    to.set_patch_failure(from.patch_failure());
+  } else if (to.cordoned() && !keeps) {
+    to.clear_patch_failure();
+  }
   to.set_cordoned(from.cordoned() || (keeps && to.cordoned()));
   to.set_evacuated(from.evacuated() || (keeps && to.evacuated()));
   to.set_quarantined(from.quarantined() || (keeps && to.quarantined()));
