@@ -216,7 +216,7 @@ Result<> catch_up_with(store::Client& store, const CellId& other, const std::str
 }
 
 Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFile& listed,
-                         Records& all, Changes& changes) {
+                         const std::set<CellId>& led, Records& all, Changes& changes) {
   std::set<std::string> hosts;
   for (const auto& [host, home] : listed.homes) {
     if (home == cell) hosts.insert(host);
@@ -252,8 +252,10 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
               .if_written_at(store::keys::records(stay.cell) + "host/" + name, stay.written_at)
               .read({release_of(stay)}));
       if (!released) return fail(released.error());
-      if (listed.cells.contains(stay.cell) && (!released->succeeded || released->entries.empty())) {
+      const bool exists = listed.cells.contains(stay.cell) || led.contains(stay.cell);
+      if (exists && (!released->succeeded || released->entries.empty())) {
         arrivals.unreleased.insert(name);
+        arrivals.awaited_cells.insert(stay.cell);
         arrivals.awaited.push_back(release_of(stay));
         continue;
       }

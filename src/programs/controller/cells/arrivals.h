@@ -26,11 +26,12 @@ struct Arrivals {
   std::set<std::string> hosts;       // of which another cell has a record
   std::set<std::string> unreleased;  // not to be heard yet, as they may have a cordon that we lack
   std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
+  std::set<CellId> awaited_cells;
 };
 
 // Both edit `all`, and add the same to `changes`.
 Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFile& listed,
-                         Records& all, Changes& changes);
+                         const std::set<CellId>& led, Records& all, Changes& changes);
 // Forgets those of a returning host's guests that the other cell has deleted or moved on.
 Result<> catch_up_with(store::Client& store, const CellId& other, const std::string& host,
                        Records& all, Changes& changes);

@@ -73,7 +73,8 @@ void keep_last_of_each(Changes& changes) {
 }  // namespace
 
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
-                                        const CellId& cell, const HostsFile& listed) {
+                                        const CellId& cell, const HostsFile& listed,
+                                        const std::set<CellId>& led) {
   Result<std::vector<store::Entry>> entries = records.load();
   if (!entries) return fail(entries.error());
   const size_t prefix = store::keys::records(cell).size();
@@ -117,7 +118,7 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
       if (!caught_up) return fail(caught_up.error());
     }
   }
-  Result<Arrivals> arrivals = welcome(store, cell, listed, all, changes);
+  Result<Arrivals> arrivals = welcome(store, cell, listed, led, all, changes);
   if (!arrivals) return fail(arrivals.error());
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
 

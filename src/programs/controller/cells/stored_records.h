@@ -22,7 +22,9 @@ struct SoundRecords {
 // A host that the hosts file gives to another cell is left out, with its guests: this cell would
 // never hear of them again, and so would call them lost. The file may be wrong, so they stay in the
 // store. If the host comes back, only a guest that another cell has deleted or moved is forgotten.
+// `led` are the cells that exist, whether or not this controller's file has them.
 Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords& records,
-                                        const CellId& cell, const HostsFile& listed);
+                                        const CellId& cell, const HostsFile& listed,
+                                        const std::set<CellId>& led);
 
 }  // namespace ferry::controller
