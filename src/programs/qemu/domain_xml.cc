@@ -101,9 +101,13 @@ std::string with_backing_chains(const std::string& live, const std::string& loca
   return to_text(document);
 }
 
-std::string with_overlays(const std::string& definition, const std::string& live) {
+std::string with_overlays(const std::string& definition, const std::string& live,
+                          const std::string& earlier) {
   const pugi::xml_document document = parse_xml(definition);
   const pugi::xml_document running = parse_xml(live);
+  // If the definition leaves out an overlay that was already in use, somebody has rolled that back.
+  const std::vector<std::string> old_tops = select(
+      parse_xml(earlier), "domain/devices/disk/source/@file | domain/devices/disk/source/@dev");
   bool has_changed = false;
   for (const pugi::xpath_node& each : document.select_nodes("domain/devices/disk")) {
     pugi::xml_node disk = each.node();
@@ -111,6 +115,7 @@ std::string with_overlays(const std::string& definition, const std::string& live
     for (const pugi::xpath_node& other : running.select_nodes("domain/devices/disk")) {
       const pugi::xml_node top = other.node();
       if (select_one(top, "target/@dev") != select_one(disk, "target/@dev") ||
+          std::ranges::count(old_tops, select_one(top, "source/@file | source/@dev")) > 0 ||
           std::ranges::count(
               select(top, ".//backingStore/source/@file | .//backingStore/source/@dev"), path) ==
               0) {
