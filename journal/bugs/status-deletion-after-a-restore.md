@@ -12,4 +12,6 @@
 
 **Test.** `deletion_misses_a_guest_that_moved_since_the_backup` failed before the fix, and passed 5 runs of 5 after it. `Restored.ADeletionWaitsForTheHostThatTheGuestMayHaveMovedTo` adds elections.
 
+A tester of this fix found the same for a guest that the backup had as lost, and whose loss had been retracted since. That deletion now waits too. `deletion_misses_a_guest_that_a_backup_has_as_lost` failed before that, and passed 5 runs of 5 after it.
+
 **Cost.** Deleting a guest that the leader has not seen takes until every host of its cell has answered or been declared dead. A guest's record has a new field.
