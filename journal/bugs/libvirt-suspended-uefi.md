@@ -8,8 +8,8 @@
 
 **Cause.** The variables come with the devices' state, but QEMU writes them to their file only when the VM next runs.
 
-**Fix.** A suspended VM waits to move, with that reason, if its variables are in libvirt's own folder, which each host has for itself.
+**Fix.** A suspended VM waits to move, with that reason, if it has UEFI variables. At first that held only for libvirt's own folder, and a tester showed that any other may be local too.
 
-**Test.** `suspended_vm_leaves_its_uefi_variables_behind` failed before the fix, and passed 5 runs of 5 after it.
+**Test.** `suspended_vm_leaves_its_uefi_variables_behind` failed before the fix, and passed 5 runs of 5 after it. `suspended_vm_leaves_variables_in_a_local_folder` covers another folder.
 
 **Cost.** Such a VM holds up an evacuation until it is resumed.
