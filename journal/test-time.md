@@ -164,3 +164,9 @@ The patched stage has never run whole, and it gives 67 runs a new way to fail. C
 To take it up, apply the patch and see the stage pass twice.
 
 The small scenarios of 100 s or more now start before the other small ones, since `linux-fallback` ran alone for the stage's last 84 s. The rest of its 24 minutes is mostly the eight runs that each need the whole machine.
+
+## The scenarios run last
+*2027-01-06*
+
+On a machine that was losing up to 40% of its CPU time, the scenarios took 42 minutes, where they had taken 26, and [two ran out of time](bugs/transport-stolen-cores.md). That left the other stages unheard.
+So the scenarios now come last. Each stage still has the machine to itself, and no load has changed.
