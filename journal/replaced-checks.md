@@ -208,3 +208,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |
 | The chaos run's check for leftovers | an agent now keeps the file `past` for good ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | that one file is allowed, up to the size of its 256 entries | |
 | `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that, and have had no review |
+| `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | |

@@ -20,7 +20,7 @@ from tests.lab import system
 from tests.lab.__main__ import DEMO, DEMOS
 from tests.lab.linux import image
 from tests.lab.plan import Plan, placement
-from tests.integration.rigs.known_issues import expect_failure_if_moves_only_crawled
+from tests.integration.rigs import known_issues
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16
@@ -64,6 +64,7 @@ class Entry:
         self.options += ["--report", self.report]
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
+        self.stolen_share = 0
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
         real_vms = sum(guest.is_linux for guest in self.plan.guests.values())
         data_gib = sum(guest.data_bytes for guest in self.plan.guests.values()) / 2**30
@@ -127,7 +128,10 @@ class Scheduler:
 
     def _run(self, entry):
         command = [sys.executable, "-m", "tests.lab", "run", entry.path, *entry.options]
+        stolen_before, wanted_before = known_issues.processor_ticks()
         done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+        stolen, wanted = known_issues.processor_ticks()
+        entry.stolen_share = (stolen - stolen_before) / max(wanted - wanted_before, 1)
         entry.outcome.set_result(done)
         with self._changed:
             self._free_cores += entry.cores
@@ -143,8 +147,10 @@ def scheduler(request):
 
 @pytest.mark.parametrize("run", list(runs()))
 def test_scenario(scheduler, run):
-    outcome = scheduler.entries[run].outcome.result()
+    entry = scheduler.entries[run]
+    outcome = entry.outcome.result()
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
-    expect_failure_if_moves_only_crawled(scheduler.entries[run].report)
+    known_issues.expect_failure_if_moves_only_crawled(entry.report)
+    known_issues.expect_failure_if_only_slow_on_stolen_cores(entry.report, entry.stolen_share)
     assert outcome.returncode == 0, outcome.stderr + outcome.stdout

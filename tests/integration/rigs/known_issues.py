@@ -1,11 +1,17 @@
 """Open bugs that a test of something else meets now and then."""
 
 import json
+import re
+from pathlib import Path
 
 import pytest
 
 # The scenarios in which journal/bugs/transport-crawl.md has been seen.
 _MAY_CRAWL = ("storm-thinnest", "storm-thin-resets", "storm-giants")
+# And those for journal/bugs/transport-stolen-cores.md, each with a wait that its faults can't explain.
+_MAY_BE_SLOW = {"drain-rack": 30, "one-guest-8gib": 2}
+_OUT_OF_TIME = r"the job had not ended after \d+ s"
+_LEAST_STOLEN = 0.1
 
 
 def expect_failure_if_moves_only_crawled(report_path):
@@ -14,3 +20,24 @@ def expect_failure_if_moves_only_crawled(report_path):
     violations = report.get("violations")
     if violations and report["name"] in _MAY_CRAWL and all("only crawled" in v for v in violations):
         pytest.xfail(f"a known issue: {violations[0]}")
+
+
+def processor_ticks():
+    """How long this machine's host has kept its cores waiting, and how long they have had work."""
+    line = Path("/proc/stat").read_text().split()
+    user, nice, system, _, _, interrupts, soft_interrupts, stolen = map(int, line[1:9])
+    return stolen, user + nice + system + interrupts + soft_interrupts + stolen
+
+
+def expect_failure_if_only_slow_on_stolen_cores(report_path, stolen_share):
+    """A guest that hung, any other violation, or a machine that had its cores still fails the test."""
+    report = json.loads(report_path.read_text() or "{}") if report_path.exists() else {}
+    left = [v for v in report.get("violations", []) if not re.fullmatch(r"fault .* never fired", v)]
+    if (
+        len(left) == 1
+        and re.fullmatch(_OUT_OF_TIME, left[0])
+        and stolen_share >= _LEAST_STOLEN
+        and report["longest_block_s"] < _MAY_BE_SLOW.get(report["name"], 0)
+        and report["wire_bytes"] > 2**31
+    ):
+        pytest.xfail(f"a known issue: {left[0]}, with {stolen_share:.0%} of the CPU time stolen")
