@@ -3,10 +3,11 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (1)
+## Open (2)
 | | |
 | --- | --- |
 | [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeds, and the VM runs on |
+| [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Partly fixed (8)
 | | |
@@ -20,7 +21,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 
-## Fixed (150)
+## Fixed (158)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -113,7 +114,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
+| [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
+| [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
+| [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
+| [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
+| [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
@@ -140,6 +146,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
 | [libvirt-blockpull-crash](libvirt-blockpull-crash.md) | Ferry's questions could crash a QEMU whose `virsh blockpull` was ending |
 | [libvirt-checkpoints](libvirt-checkpoints.md) | a move dropped a VM's checkpoints without a word |
+| [libvirt-command-meets-the-stop](libvirt-command-meets-the-stop.md) | a command of libvirt's that met a VM's stop ended the VM, or lost its writes |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
@@ -149,6 +156,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-panic-unseen](libvirt-panic-unseen.md) | VMs that panicked on a patch were shown as running, and the roll completed |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
+| [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
 | [libvirt-suspended-uefi](libvirt-suspended-uefi.md) | a suspended VM's UEFI variables did not reach its new host's file |

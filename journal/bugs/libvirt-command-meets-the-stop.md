@@ -1,4 +1,4 @@
-# A command of libvirt's that met a VM's stop ended the VM, or lost its writes
+# libvirt-command-meets-the-stop: a command of libvirt's that met a VM's stop ended the VM, or lost its writes
 
 **Fixed.**
 

@@ -1,4 +1,4 @@
-# A suspended VM could never move once its disk was grown, for a false reason
+# libvirt-resized-while-suspended: a suspended VM could never move once its disk was grown, for a false reason
 
 **Fixed.**
 

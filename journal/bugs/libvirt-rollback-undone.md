@@ -1,4 +1,4 @@
-# A move undid a rollback in a VM's definition
+# libvirt-rollback-undone: a move undid a rollback in a VM's definition
 
 **Fixed.**
 
