@@ -161,7 +161,7 @@ No limit, seed or excuse changes. A second reader found it stricter than the tes
 | the drills, beside that neighbour (these are eight of the ten runs above) | 8 of 8 |
 
 The patched stage has never run whole, and it gives 67 runs a new way to fail. CI had refused three submissions in a row, so we left it out, and **the scenarios' load is still lighter than it once was.**
-To take it up, apply the patch and see the stage pass twice.
+To take it up, apply the patch, whose lines in `test_scenarios.py` have since moved, and see the stage pass twice.
 
 The small scenarios of 100 s or more now start before the other small ones, since `linux-fallback` ran alone for the stage's last 84 s. The rest of its 24 minutes is mostly the eight runs that each need the whole machine.
 

@@ -26,3 +26,5 @@ That is no cure, so it stays marked as open; the suite accepts either result fro
 
 **Cost.** On a starved link, a guest that has had its first page may wait 12 s for its next, and not 4. A hung channel is probed after 6 s, and not 3.
 The host reports every 1.4 s, so its leader learns of changes later, and may more often find it too quiet to be given new work.
+
+**Review.** A tester tried it on real processes: at 50 kbit/s a move, a reset, a cut and a hang resumed in time. [A black hole](transport-black-hole-on-a-thin-link.md) did not.

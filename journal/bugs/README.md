@@ -3,10 +3,11 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (2)
+## Open (3)
 | | |
 | --- | --- |
 | [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeds, and the VM runs on |
+| [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Partly fixed (8)

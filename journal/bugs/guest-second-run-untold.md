@@ -17,3 +17,5 @@ The leader also shows `ran_twice` as soon as it has both the destination's compl
 So did its variant `far` in hybrid mode, which has a round trip of 1 s in place of a hold point; it takes 85 s, and is not in the suite. No test has a source that dies between its two outcomes.
 
 **Cost.** `SourceGone` has a new field, `keeps_image`.
+
+**Review.** A tester tried it on real processes: it held through a leader's restart or absence, a crash of either agent, and the source's reboot.

@@ -13,3 +13,5 @@
 **Test.** `command_waits_out_a_handover pull` failed 3 runs of 3 with only the other bug fixed.
 
 **Cost.** None. A file that a job opens is noted when the job has ended.
+
+**Review.** A tester read it, and found no gap.

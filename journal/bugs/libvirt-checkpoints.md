@@ -13,3 +13,5 @@
 **Test.** `move_drops_checkpoints` failed before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** Such a VM holds up an evacuation until its checkpoints are deleted. To keep them, save their XML, delete only their `--metadata`, and `--redefine` them on the new host; that has not been tried.
+
+**Review.** A tester read it, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `disk_grown_in_mid_move_refuses_writes` failed 2 runs of 2 before the fix.
 
 **Cost.** One more question to QEMU before the stop. A VM's state has a new field.
+
+**Review.** A tester tried it on real processes: a raw file that was grown behind QEMU's back moved within three tries. [A suspended VM](libvirt-resized-while-suspended.md) did not.

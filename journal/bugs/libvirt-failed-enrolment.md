@@ -13,3 +13,5 @@
 **Test.** `failed_enrolment_is_called_a_loss` failed 2 runs of 2 before the fix, and its form `cut` 1 of 1.
 
 **Cost.** None. A migration that libvirt gives up in the moment after the destination has loaded it is still shown as an end of the guest; that was not tried.
+
+**Review.** A tester tried it on real processes: an aborted enrolment, its repeat and an evacuation held.

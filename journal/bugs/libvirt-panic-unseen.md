@@ -13,3 +13,5 @@
 **Test.** `panicked_vms_do_not_halt_a_roll` failed 2 runs of 2 before the fix.
 
 **Cost.** Such a VM can't move until it is reset or ended, since a move would hide its crash. A guest's status has a new field.
+
+**Review.** By reading, a tester found that it holds, but perhaps not for a panic in the milliseconds before the stop.

@@ -13,3 +13,5 @@
 **Test.** `move_undefines_a_vm_that_is_being_saved` failed 4 runs of 4 before the fix.
 
 **Cost.** Two more calls to libvirt before each stop.
+
+**Review.** A tester tried it on real processes: a `save` that waited out a refused handover kept the definition.

@@ -13,3 +13,5 @@
 **Test.** `suspended_vm_is_left_without_disks` failed 3 runs of 3 before the fix, and its form `replaced` 2 of 2. `test_a_suspended_vm_stays_suspended_wherever_it_goes` moves such a VM again.
 
 **Cost.** It rests on side effects of two commands, which were tried only with QEMU 7.2. QEMU still refuses `virsh save` until such a VM has been resumed.
+
+**Review.** A tester tried it on real processes: two aborts and then a move held, with an iothread, a backing chain, and SCSI, shareable and CD drives. By reading, a full `/tmp` keeps the disks from being taken back; that was not run.

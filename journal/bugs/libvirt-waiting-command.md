@@ -13,3 +13,5 @@
 **Test.** `command_waits_out_a_handover resize` and `snapshot` each failed 2 runs of 2 before the fix.
 
 **Cost.** Each return of a definition costs four more rounds of questions to libvirt. While a source can't take its disks back, calls that need its QEMU wait.
+
+**Review.** A tester tried it on real processes: a waiting `blockcommit --pivot` and a waiting `save` held. The same tester found [a command that meets the stop](libvirt-command-meets-the-stop.md), and [a rollback that this fix undid](libvirt-rollback-undone.md).

@@ -31,3 +31,5 @@ The three scenarios above are therefore still expected to fail if crawls are all
 
 **Cost.** None was seen. In one run each, before and after, `crowded-uplink` took 73 and 75 s and `busy-network` 34 and 33 s, and their faults' 99th percentiles did not rise.
 A crowd whose own queue outlasts a beat would now tolerate it, and its faults would wait longer.
+
+**Review.** A tester read the changes to the pacer and the ration, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `precopy_waits_on_the_fallback` and `Finding.AMoveThatCannotGoOnWhereItIsReturnsAsSoonEachTime` fail without the fix. The case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** Such a move follows a flapping main network back and forth, with a new epoch each time. Its guest runs on at the source meanwhile.
+
+**Review.** A tester tried it on real processes: seven outages, some flapping, each resumed in 2.0 to 2.2 s.
