@@ -202,10 +202,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The mutant `resume-on-timeout` | the line that it changed had moved | the same change, at a new place | as strict |
 | The lab's Linux booted on two processors | [QEMU's emulator could lose its timer](bugs/suite-linux-never-boots.md) | the second starts once the devices are mapped | as strict: both are busy before and after a move, and with B1's bug put back, the two of its cases that were run still failed |
 | `retried_while_away_is_patched_beside_another`, as first written | its watch began before the host was heard | it watches for 5 s from then, where it had 15 s from power-on, and demands that the patch runs later | adequate, but shorter |
-| `Lies.AGuestThatWasDeletedWhereALiarHadIt…` | its liar's claim is now a conflict ([B28](bugs/B28-former-host-hides-a-loss.md)), and such a guest can't be deleted | the same scene and demand, for a guest whose record has no key, as after a restore | |
-| `Seal.AValueOfAnOlderReleaseIsTakenAsItIs` | it demanded that an empty value pass for one of 0.2, which is [a bug](bugs/flipped-tag-empties-a-record.md) | the other values as before, and a new test demands that an empty one is damage | |
-| The lab's operator began a new store on the first member that it trusted | `recover` [now refuses](bugs/recover-discards-a-newer-disk.md) if another disk is more complete | it then recovers on the member that the refusal names; any other refusal still ends the run | |
-| `Restored.AGuestWhoseHostHasRebootedIsLost` | the leader sees just the same if the guest was deleted first, so it demanded a false loss ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | it demands `presumed_lost`, with an event and a concern; a new test demands no loss for the deleted twin | |
-| The chaos run's check for leftovers | an agent now keeps the file `past` for good ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | that one file is allowed, up to the size of its 256 entries | |
 | `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that, and have had no review |
 | `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | |
