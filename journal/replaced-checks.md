@@ -203,4 +203,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The lab's Linux booted on two processors | [QEMU's emulator could lose its timer](bugs/suite-linux-never-boots.md) | the second starts once the devices are mapped | as strict: both are busy before and after a move, and with B1's bug put back, the two of its cases that were run still failed |
 | `retried_while_away_is_patched_beside_another`, as first written | its watch began before the host was heard | it watches for 5 s from then, where it had 15 s from power-on, and demands that the patch runs later | adequate, but shorter |
 | `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that, and have had no review |
-| `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | |
+| `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | **mended:** a move that hung for good was excused too. Pages must now flow to the end, as the reviewer proposed |

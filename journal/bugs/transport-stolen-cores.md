@@ -4,7 +4,7 @@
 
 **Found by.** The suite, on a VM whose host was busy.
 
-**How it showed.** In one run of the scenarios at `a0e2bb1`, `drain-rack` and `one-guest-8gib` ran out of time, and the other 87 passed. `one-guest-8gib` sent 470 Mbit/s on a link of 10 Gbit/s. All five promises held in both.
+**How it showed.** In one run of the scenarios at `a0e2bb1`, `drain-rack` and `one-guest-8gib` ran out of time, and the other 87 passed. `one-guest-8gib` sent 470 Mbit/s on a link of 10 Gbit/s. The lab saw no promise broken, but it can't replay the memory of the four guests that were still moving.
 We did not measure the stolen time during those two runs. Three minutes after the second, the host was taking a third of the machine's CPU time.
 
 It comes on demand under [stolen_cores.py](../experiments/stolen_cores.py), which takes each of four cores away for 4 ms at a time, 40% of the time. The machine was busy with other work too.
@@ -20,6 +20,7 @@ It comes on demand under [stolen_cores.py](../experiments/stolen_cores.py), whic
 **What was tried.** No fix, for lack of time. A log of the pacer's rounds under that script would tell the two apart.
 
 **Test.** Those two scenarios are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time, over 2 GiB was sent, and no guest waited longer than its faults explain.
+Pages must also have flowed to the end: a guest got one in the last 2 s, and none had been blocked or stopped for that long.
 A fault that the job never reached is a part of that symptom. Any other violation fails them, and their limits are unchanged. The script is not in the suite, since it would disturb the tests beside it.
 
 **Cost.** None.

@@ -6,6 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.lab.check.history import History
+from tests.lab.records import Records
+
 # The scenarios in which journal/bugs/transport-crawl.md has been seen.
 _MAY_CRAWL = ("storm-thinnest", "storm-thin-resets", "storm-giants")
 # And those for journal/bugs/transport-stolen-cores.md, each with a wait that its faults can't explain.
@@ -29,7 +32,20 @@ def processor_ticks():
     return stolen, user + nice + system + interrupts + soft_interrupts + stolen
 
 
-def expect_failure_if_only_slow_on_stolen_cores(report_path, stolen_share):
+def _pages_flowed_to_the_end(output):
+    """Whether, as the job's time ran out, a guest had just got a page, and none had stood for 2 s."""
+    history = History(Records(Path(re.search(r"the records are in (\S+)", output)[1])))
+    lately = history.job_end - 2
+    lives = [life for each in history.lives.values() for life in each]
+    runs = [[run for life in each for run in life.runs] for each in history.lives.values()]
+    return (
+        any(lately < end <= history.job_end for life in lives for _, end in life.waits)
+        and not any(since < lately for life in lives for since, _ in life.blocked)
+        and not any(each and each[-1].stop and each[-1].stop < lately for each in runs)
+    )
+
+
+def expect_failure_if_only_slow_on_stolen_cores(report_path, output, stolen_share):
     """A guest that hung, any other violation, or a machine that had its cores still fails the test."""
     report = json.loads(report_path.read_text() or "{}") if report_path.exists() else {}
     left = [v for v in report.get("violations", []) if not re.fullmatch(r"fault .* never fired", v)]
@@ -39,5 +55,6 @@ def expect_failure_if_only_slow_on_stolen_cores(report_path, stolen_share):
         and stolen_share >= _LEAST_STOLEN
         and report["longest_block_s"] < _MAY_BE_SLOW.get(report["name"], 0)
         and report["wire_bytes"] > 2**31
+        and _pages_flowed_to_the_end(output)
     ):
         pytest.xfail(f"a known issue: {left[0]}, with {stolen_share:.0%} of the CPU time stolen")
