@@ -13,3 +13,5 @@
 **Test.** `old_death_returns_with_a_host`, in two forms. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** One more read of the store for each host that returns.
+
+**Review.** By reading, a second reader found a likely gap, which was not run. A host goes to another cell and back, and a loss is then recorded or retracted. If the other cell's hosts file alone claims the host for a moment, its older verdict can replace that one at the next election.
