@@ -4,7 +4,8 @@ It judges nothing: rules.py does that, from the record alone. The record is a li
 
     call      a request to one controller, or one run of the CLI: op, subject, value, asked, answered, status, answer
     fault     kind, targets; it took effect between `began` and `landed`, and was over by `ended`
-    patch     one run of the patch command; health: one of the health command; hook: one of the command before or after a move
+    patch     one run of the patch command; hook: one of the command before or after a move
+    health    one run of the health command that passed; ill: one that failed
     webhook   the ids of the events in one delivery
     calm      a time with no faults, and how soon guests, the API and the store were seen to work in it
     life      one guest process, from the kernel's process list and the guest's own record
@@ -46,6 +47,7 @@ REAL_MIB = 256
 POPULATION = 14
 STORM_S = 25
 RUNS, HEALTH, HOOKS = sandbox.ROOT / "runs", sandbox.ROOT / "health", sandbox.ROOT / "hooks"
+ILL = sandbox.ROOT / "ill"
 RULES = {"budgets": [{"name": "quorum", "selector": "tier=db", "max_moving": 1}]}
 # What --without can leave out. Each but the last two sets the scene of a known bug.
 SCENES = (
@@ -116,7 +118,8 @@ class Recorder:
         )  # no patch command: the client reboots the hosts that the roll offers
         if self.by_hand:
             del flags["patch-command"]
-        sick = "test $(($$ % 13)) = 0 && exit 1; " * ("failed_patch" not in without)
+        sick = f"test $(($$ % 13)) = 0 && echo $1 $(date +%s.%N) >>{ILL} && exit 1; "
+        sick *= "failed_patch" not in without
         flags["health-command"] = shell_script(
             "check",
             f"sleep 0.2; while test -e {SLOW_CHECK}; do sleep 0.1; done; {sick}echo $1 $(date +%s.%N) >>{HEALTH}",
@@ -1665,8 +1668,9 @@ class Recorder:
         for client in clients:
             client.join()
         self.come_to_rest(draw)
-        for line in HEALTH.read_text().splitlines() if HEALTH.exists() else []:
-            self.add("health", host=line.split()[0], time=float(line.split()[1]))
+        for kind, log in (("health", HEALTH), ("ill", ILL)):
+            for line in log.read_text().splitlines() if log.exists() else []:
+                self.add(kind, host=line.split()[0], time=float(line.split()[1]))
         for line in HOOKS.read_text().splitlines() if HOOKS.exists() else []:
             script, vm, move, step, moment = line.split()
             self.add(

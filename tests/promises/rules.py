@@ -885,6 +885,18 @@ def a_guest_is_where_it_is_shown(h):
             yield "at rest, a process is not in the listing", f"{process['vm']} on {process['host']} is shown as {[vm['state'] for vm in vms]}"
 
 
+def is_only_in_a_backup(h, first, view):
+    """A backup was restored between the two views, and the later one says that nothing else tells of the guest."""
+    return (
+        view.item["state"] == "presumed_lost"
+        and view.item.get("reason", "").startswith("only a restored backup names it")
+        and any(
+            loss["restored"] and first.asked < loss["began"] < view.answered
+            for loss in h.entries["loss"]
+        )
+    )
+
+
 @rule(30)
 def lost_is_true_and_final(h):
     for uid, views in h.views["vm"].items():
@@ -905,6 +917,7 @@ def lost_is_true_and_final(h):
                 view.item["state"] not in ("lost", "deleting")
                 and not h.called_dead(name, first.answered)
                 and not h.deletion_asked(name, view.answered)
+                and not is_only_in_a_backup(h, first, view)
             ):
                 yield "lost was not final", f"{name} was lost {h.told(first)}, and is {view.item['state']} {h.told(view)}"
 
@@ -1680,14 +1693,31 @@ def a_patched_host_is_checked(h):
             yield "a patched host got a guest before its health command had passed", f"{run['host']} got {life['vm']} at {h.at(life['created'])}"
 
 
+def may_have_been_cut_short(h, run):
+    """The command takes a moment to read its exit status, and its machine may have lost power in that."""
+    return any(
+        fault["began"] < run["ended"] + 0.5 and fault["landed"] > run["ended"] - 0.1
+        for (kind, target), faults in h.faults.items()
+        if kind == "power_off" and target[0] == "c"
+        for fault in faults
+    )
+
+
 @rule(69)
 def a_roll_halts_at_the_first_harm(h):
     for job, _, runs in h.rolls():
-        # A new leader can't learn how an earlier run exited, so it goes by a run of its own.
-        repeated = lambda run: h.control_troubled(run["began"], run["ended"]) and any(
-            other["host"] == run["host"] and other["began"] > run["began"] for other in runs
-        )
-        failures = [run for run in runs if run["exit"] and not repeated(run)]
+        failures = [run for run in runs if run["exit"] and not may_have_been_cut_short(h, run)]
+        for failure, run in itertools.product(failures, runs):
+            if (
+                run["host"] == failure["host"]
+                and run["began"] > failure["ended"]
+                and not between(h.calls["retry", run["host"]], failure["ended"], run["began"])
+                and not any(
+                    loss["ended"] > failure["began"] and loss["began"] < run["began"]
+                    for loss in h.whole.entries["loss"]
+                )
+            ):
+                yield "a patch that had failed was run again unasked", f"{job} failed on {run['host']} at {h.at(failure['ended'])}, and patched it at {h.at(run['began'])}"
         harms = [(run["ended"], run["host"], "a patch had failed") for run in failures]
         for uid, view in every_view(h, "vm"):
             state, host = view.item["state"], view.item.get("host")
@@ -1836,16 +1866,30 @@ def a_completed_roll_has_patched_once(h):
                     yield "a roll did not take a patched host back", f"{host} was patched at {h.at(run['ended'])}, and is {view.item['state']} {h.told(view)}"
     failed = {
         (f["host"], view.item["request"].get("patch_level"))
-        for _, view in every_view(h, "job")
+        for _, view in every_view(h.whole, "job")
         for f in view.item.get("failures", [])
     }
+
+    def failed_and_was_retried(job, a, b):
+        host, start, end = a["host"], a["began"], b["began"]
+        has_failed = (
+            (host, a["level"]) in failed
+            or any(one["host"] == host and start < one["time"] < end for one in h.entries["ill"])
+            or any(
+                f" {host} (" in call["answer"].get("error", "")
+                for call in h.whole.calls["resume", job]
+                if refused(call) and start < call["answered"] and call["asked"] < end
+            )
+        )
+        return has_failed and between(h.calls["retry", host], start, end)
+
     for job, request, runs in h.rolls():
         for a, b in itertools.combinations(runs, 2):
             if (
                 a["host"] == b["host"]
                 and a["exit"] == 0
                 and a["level"] == request.get("patch_level")
-                and (a["host"], a["level"]) not in failed
+                and not failed_and_was_retried(job, a, b)
             ):
                 if not h.control_troubled(
                     a["began"], b["began"]

@@ -327,6 +327,7 @@ lie(71)(
 lie(72)(
     lambda h: ((request, {"patch_level": "level0"}) for _, request, _ in completed(h, "rolling"))
 )
+lie(72)(lambda h: ((call, {"status": 409}) for call in h.calls["retry"] if done(call)))
 lie(79)(lambda h: ((reading, {"verdict": {"ok": False}}) for reading in h.entries["reading"]))
 lie(21)(
     lambda h: (
