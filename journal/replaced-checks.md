@@ -207,3 +207,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | not yet reviewed |
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | not yet reviewed |
 | The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | not yet reviewed |
+| `damage_outvotes_the_sound_member` let the damaged member's `ferry-store` run throughout, and watched the sound one for 10 s | the damaged member [now finds its own damage](bugs/B13-damaged-disk-passes-for-sound.md), and could stop before the scene was set | that process is held until the damage has been copied. The sound member must keep its disk until every member votes and has the write | meant to be stricter: the old programs pass the old check and fail this one. Not yet reviewed |

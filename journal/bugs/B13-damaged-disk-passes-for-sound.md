@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that usually takes seconds. But it can go unfound for good, and the wrong answers go on: if the damage comes between any member's start or rejoin and the next whole pass, if a member that was away copies it, or if the damaged member alone carried out a write and the store is idle.
+**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that takes seconds. If the damaged record has been overwritten and dropped from the store's history by then, and another member has just rejoined or has copied the damage, nothing may say which member is wrong. `ferry-store status` then shows that they differ, and the wrong answers go on.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -24,26 +24,32 @@ etcd's own two checks compare one hash of the whole database, so they can't say 
 So a running member now also compares each page that it reads with the others' at the same revision. If a majority of the store agree on another page, it stops, sets its disk aside and catches up.
 A tester of that fix then had a returning member copy the damage in a snapshot, and the two outvoted the sound one. So a member has a say only once it has agreed with the judging member for a whole pass since it last joined.
 The sound member now keeps its disk, but the other two go on with the damage. By reading, a member that was only cut off, and so keeps its say, can still be sent such a snapshot; the sound disk then goes to `set-aside/`.
-That rule has a price, which another tester found by reading. If the damage comes after a member has started or rejoined, and before the next whole pass, the two never agree, so the newcomer never gets its say. In a store of three the one say that is left is no majority.
+Until the check that is described below, that rule had a price, which another tester found by reading. If the damage comes after a member has started or rejoined, and before the next whole pass, the two never agree, so the newcomer never gets its say. In a store of three the one say that is left is no majority.
 The damaged member then answers without a confirmed write for as long as it runs, though all three are up and nobody has copied the damage. Nothing logs the difference. A pass takes about 2 s in a small store and longer in a large one, and a member that fails to answer for one page must wait for the next pass.
 By reading, the first form of the comparison found this damage. The rule was kept all the same: here two disks still hold the write, and without the rule no running member did. No count of votes can mend both, since a sound newcomer and a copy of the damage look alike.
 The first tester also found that a member which has carried out a write that the others refused is found out late, or in an idle store never, since they have not reached its revision.
 So the comparison shortens the usual case, and does not end the bug. Only a second member's word for every answer would. That was not built: it would add a round trip to every call,
 and a controller that reaches only one member could do nothing.
 
-**What to try next.** When a page differs from that of any member, with a say or not, log that, show it in `ferry-store status`, and have the member check its own database as it does at a start. That check compares each record's revision with the place where it is filed,
-so the damaged member and a copy of it would each convict themselves, with no vote, while the record is still there. It was not built, for lack of time to test it: `read_database` also fails on a sound file that keeps changing, which must not stop a member, and two members that stop at once cost the majority.
+**A check that needs no vote.** Each record is filed under its revision, so a changed revision shows in the member's own database. Now, when a page differs from that of any member, with a say or not, the member logs `records_differ`, shows that in `ferry-store status`,
+and checks its whole database. The damaged member and a copy of it each convict themselves. It checks a copy that etcd takes at one moment, and only one that has arrived whole, so a busy or slow member can't be taken for damaged.
+Two members that stopped at once would cost the majority, so each first has itself removed from the voters, and the sound one goes on.
+A member that is ahead now compares the page again at a revision that the others have reached. And before a member gives way to a majority it checks their databases too, since one that was only cut off keeps its say.
+
+That leaves the time until the next pass, and damage whose record has been overwritten and then dropped with the history, which takes 30 s or more. Such damage is still outvoted if both others have a say. Otherwise the difference is only shown.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
 `lone_damaged_database_is_served` failed before the seals and passes unchanged; as its records have no seal, it is the log that shows the damage there. `test_store_records.py` damages a real controller's records, and `seal_test.cc` flips every bit.
 `running_member_skips_a_write later` failed before the comparison, and passed 5 runs of 5 with it. Since the rule about a say, it waits for a whole pass before its damage, which is [less strict](../replaced-checks.md). `damage_outvotes_the_sound_member` failed with the first form of the comparison, and passed 5 runs of 5 after. In the former without `later`, the pass is held back, which shows what is left: that case is expected to fail, and did so in 20 runs of 20.
-`early_damage_is_never_found` has the damage that comes before that pass, and is expected to fail too. It did so in 7 runs of 7. With `CONTROL=1`, which lets the pass come first, it passed its one run.
+`early_damage_is_never_found` has the damage that comes before that pass. It failed in 7 runs of 7 before the check that needs no vote. `member_that_is_ahead_is_not_outvoted` failed its one run before that check, and so did
+`damage_outvotes_the_sound_member`, which now demands that every member ends with the write, alone and with `cut_off`. All four passed 5 runs of 5 with it. `early_damage_is_never_found erased` has the damage whose record is gone, and is expected to fail.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
 Each value is 20 bytes longer, and 0.2 can't read it. A running member spends up to a twentieth of its time reading its records and the others', so a pass takes longer than it did. One damaged record keeps a store of one down until it is restored or emptied,
 and stops a member even if that costs the majority.
+A member that sees a difference holds a copy of its database in memory while it checks that, for up to a twentieth of its time. One that finds damage so may answer for some 8 s more, if it can't be removed from the voters.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

@@ -2,6 +2,7 @@
 then outvote the only sound member, which gives up its disk. No member has the confirmed write any more, and the status is 0.
 
 Breaks P15 of tests/promises: one disk of three was damaged. CONTROL=1 flips nothing.
+With `cut_off` as an argument the second member is frozen instead, and so keeps its say.
 """
 
 from store_scenes import *
@@ -14,8 +15,15 @@ def check():
     until(lambda: store.try_put("s0", fence), "a write")
     leader = re.search(r"(s\d) leader", states(store))[1]
     sound, away = (name for name in store.addresses if name != leader)
+    logged = lambda name, event: store.log(name).read_text().count(f'"event":"{event}"')
+    if "cut_off" in sys.argv:
+        until(lambda: logged(sound, "records_agree") >= 2, "both others to have a say", 60)
+        store.signal(away, signal.SIGSTOP)
     store.churn(leader, 10_400)  # as in any store that has run for a while, the log has been cut
-    store.stop(away)
+    if "cut_off" not in sys.argv:
+        store.stop(away)
+    # Its etcd runs on, and it can't find the damage before that has been copied.
+    store.processes[leader].send_signal(signal.SIGSTOP)
     path = etcd_file(store, leader, "snap/db")
     for mark in ("first-mark", "second-mark"):  # after these the database is still
         until(lambda: store.try_put(sound, encoded(mark)), "a write")
@@ -45,8 +53,14 @@ def check():
 
     until(guarded_write, "the transaction")
     store.confirmed.add(key)
-    store.start(away)
-    until(lambda: store.status().returncode == 0, "every member to vote", 60)
+    if "cut_off" in sys.argv:
+        store.signal(away, signal.SIGCONT)
+        until(lambda: lacking_at(store, away) is not None, f"{away} to catch up", 90)
+    else:
+        votes = logged(away, "voting")
+        store.start(away)
+        until(lambda: logged(away, "voting") > votes, f"{away} to vote", 90)
+    store.processes[leader].send_signal(signal.SIGCONT)
 
     def keep_writing():  # as controllers do
         while True:
@@ -54,11 +68,14 @@ def check():
             time.sleep(0.01)
 
     in_background(keep_writing)
-    if within(10, lambda: "differ from" in store.log(sound).read_text()):
+    gave_way = lambda: "differ from" in store.log(sound).read_text() or logged(sound, "set_aside")
+    all_have_it = lambda: all(lacking_at(store, name) == [] for name in store.addresses)
+    is_mended = within(150, lambda: gave_way() or all_have_it() and store.status().returncode == 0)
+    if gave_way():
         return f"only {leader} was damaged, and {sound} gave way"
-    read = lambda: [keys] if (keys := lacking_at(store, sound)) is not None else None
-    if lost := until(read, "a read")[0]:
-        return f"only {leader} was damaged, and {sound} lacks {lost}"
+    if not is_mended:
+        lost = {name: lacking_at(store, name) for name in store.addresses}
+        return f"only {leader} was damaged, and the members lack {lost}: {states(store)}"
 
 
 main(check)

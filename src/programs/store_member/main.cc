@@ -54,6 +54,7 @@ Exit show_members(Client& client, const Json& given) {
   const auto statuses = ask_for_statuses(settings, Detail::kBrief);
   boost::json::array members;
   size_t voting = 0;
+  bool all_agree = true;
   std::string alarm;
   std::vector<EtcdMember> unlisted;
   for (const auto& member : settings.members) {
@@ -74,6 +75,10 @@ Exit show_members(Client& client, const Json& given) {
         std::erase_if(unlisted, [](const EtcdMember& other) { return other.is_learner; });
         state = status->is_leader ? "leader" : "follower";
         ++voting;
+        if (const auto& others = reported->differs_from(); !others.empty()) {
+          state += fmt::format(", but its records differ from {}'s", fmt::join(others, "'s and "));
+          all_agree = false;
+        }
       }
     }
     members.push_back({{"name", member.name},
@@ -97,7 +102,8 @@ Exit show_members(Client& client, const Json& given) {
                         "(NOSPACE means that it is out of space: run 'ferry-store clear-alarm')");
   }
   if (voting == 0) return complain(Exit::kFailed, "the store has no majority");
-  return voting == settings.members.size() && unlisted.empty() ? Exit::kOk : Exit::kNotYet;
+  const bool is_whole = voting == settings.members.size() && unlisted.empty() && all_agree;
+  return is_whole ? Exit::kOk : Exit::kNotYet;
 }
 
 Exit clear_alarm(Client& client, const Json& given) {
