@@ -13,3 +13,5 @@
 **Test.** `cancel_reopens_a_safe_host` fails at `1594943`, and passed 5 runs of 5. `Verdicts.ACancelDoesNotReopenAHostThatThisLeaderHasNotHeard` is its unit test.
 
 **Cost.** A host that is silent when its evacuation is cancelled stays cordoned until an operator uncordons it.
+
+**Review.** On real processes, with the safe host's agent down and a new leader, a tester cancelled a roll, skipped the host in another, and cancelled evacuations, one after a further election. The host stayed closed, and refused a guest each time.

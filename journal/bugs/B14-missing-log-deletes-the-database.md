@@ -13,3 +13,5 @@
 **Test.** `missing_log_deletes_the_database` lost 20 writes before, and passed 5 runs of 5 after.
 
 **Cost.** Such a member waits for `ferry-store recover`. Wholly empty data folders still start a new store, since nothing then remembers the old one.
+
+**Review.** On real processes, a tester emptied the log's folder, cut the log to nothing, and removed it together with the disk's mark. The member never started empty, and `recover` brought back all 20 writes. Without its database it started with all of them. With both gone it waited too, and `recover` then made an empty store.

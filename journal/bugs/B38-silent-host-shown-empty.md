@@ -13,3 +13,5 @@
 **Test.** `silent_host_is_listed_as_empty` and `selector_leaves_out_a_silent_host` each failed before the fix, and passed at least 5 runs of 5. `ASilentHostIsShownWithItsRecordedGuestsAndLabels` is the unit test.
 
 **Cost.** A listed host that has never reported blocks jobs whose selector may pick it, until it reports, is declared dead, or is left out by name. A host's record has a new field.
+
+**Review.** On real processes, a tester moved guests to and from a host, deleted one, cut the host off and restarted the leader twice. Its guests and memory were shown rightly, and an evacuation waited for it. Selectors were not tried.

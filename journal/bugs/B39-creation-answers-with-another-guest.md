@@ -13,3 +13,5 @@
 **Test.** `create_answers_with_another_guest` failed before the fix, and passed 6 runs of 6. `OnlyTheSameRequestToCreateIsARepeat` is the unit test.
 
 **Cost.** Repeating the creation of a guest that an earlier version made gets 409. `VmSpec` has a new field.
+
+**Review.** On real processes, a tester repeated a creation with another host, cell, number of vCPUs, label or workload: at once, after a move, and after every controller had restarted. Only the true repeat was accepted. In 10 races of four requests for one name, over two cells, exactly one was accepted each time.

@@ -13,3 +13,5 @@
 **Test.** `failed_patch_stays_in_the_old_cell` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester carried a failed host through three cells and back. The failure stayed with it, the next roll took it for unpatched, and the failure did not return once the host had passed or been uncordoned. A host that changed its cell during its health check was checked again. One flaw was seen, once: if the host is uncordoned elsewhere and returns while its first roll is still halted, that roll refuses to be resumed, and gives an empty failure as the reason.

@@ -13,3 +13,5 @@
 **Test.** `cordon_is_lost_while_a_cell_is_merged` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** The hosts of a merged or renamed cell are not heeded until its leader has read the file, like any others that change their cell.
+
+**Review.** On real processes, a tester had the old cell confirm a cordon in mid-merge, and killed its leader before that had read the file. The cordon held, in that one run. A neighbouring case did not: after a slip in one controller's file, the next election undid a later cordon or uncordon.

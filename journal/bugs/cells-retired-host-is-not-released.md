@@ -13,3 +13,5 @@
 **Test.** `retired_host_is_never_heard_in_another_cell` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** The old cell has an election, as for any other host that leaves.
+
+**Review.** On real processes, a tester retired a cordoned host and listed it in another cell four times over, through three cells, with a leader killed while it was in none. It was heard each time, and kept its cordon.

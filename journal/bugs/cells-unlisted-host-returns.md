@@ -13,3 +13,5 @@
 **Test.** `unlisted_host_brings_back_old_guests` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Each election reads the other cells' records of hosts once more, if the cell has set aside a host that is in no cell. If a slip gives a host to another real cell and its line is then removed, that cell keeps it, unheard, until the line is put back.
+
+**Review.** On real processes, a tester gave a host with a guest to another cell four times, through three cells. Each time it was then taken out of the file, and every controller was killed in turn. The host and its guest were always listed once, in their last cell. They also were after each of 210 random steps, among them changes of cell, slips, moves and deletions.

@@ -13,3 +13,5 @@
 **Test.** `command_meets_the_stop`, with `resize` and with `snapshot`. Each failed its one run before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** libvirt's commands wait from a few milliseconds earlier. There are three more questions to QEMU before the stop, while the VM still runs.
+
+**Review.** On real VMs, a tester gave a snapshot, a disk's hot-plug or `virsh blkdeviotune --live` at moments around the stop, in 30 moves. No VM ended, and each snapshot and hot-plug either failed or aborted the move. But `blkdeviotune` succeeded and was lost 5 times, in a window of about 10 ms after the last look at the domain's XML.

@@ -13,3 +13,5 @@
 **Test.** `resized_suspended_vm_never_moves`: the tester's form of it failed before the fix, and it passed 5 runs of 5 after it.
 
 **Cost.** It holds up an evacuation until it is resumed.
+
+**Review.** On real VMs, a tester made other changes to a suspended VM after an aborted move. It moved after a reset, and was shown as waiting after a disk's hot-plug. But after `virsh desc`, `blkdeviotune` or an external snapshot, each move was refused because the domain had changed since its offer, which was not so.

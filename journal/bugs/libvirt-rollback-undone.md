@@ -13,3 +13,5 @@
 **Test.** `move_undoes_a_rollback_in_the_definition`: the tester's form of it failed before the fix, and it passed 5 runs of 5 after it.
 
 **Cost.** None.
+
+**Review.** On real VMs, a rollback lasted through two moves, and through an aborted one. But a tester found that it was undone if the snapshot had been taken within about 4 s of a move. While libvirt kept that snapshot, a rollback 20 s later was undone too.

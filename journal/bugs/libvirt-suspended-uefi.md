@@ -13,3 +13,5 @@
 **Test.** `suspended_vm_leaves_its_uefi_variables_behind` failed before the fix, and passed 5 runs of 5 after it. `suspended_vm_leaves_variables_in_a_local_folder` covers another folder.
 
 **Cost.** Such a VM holds up an evacuation until it is resumed.
+
+**Review.** On a real VM, a tester suspended it after the offer, and six times within 80 ms after the order for its handover. Each move was aborted with that reason, and the variables stayed. None of those tries fell in the stop itself.

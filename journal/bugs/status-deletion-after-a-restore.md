@@ -15,3 +15,5 @@
 A tester of this fix found the same for a guest that the backup had as lost, and whose loss had been retracted since. That deletion now waits too. `deletion_misses_a_guest_that_a_backup_has_as_lost` failed before that, and passed 5 runs of 5 after it.
 
 **Cost.** Deleting a guest that the leader has not seen takes until every host of its cell has answered or been declared dead. A guest's record has a new field.
+
+**Review.** On real processes, a tester restored a backup that had the guest as lost, and killed the leader once before the deletion and twice during it. In that one run the deletion waited for the silent host, and was carried out on its return.
