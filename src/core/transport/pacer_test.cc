@@ -242,6 +242,30 @@ TEST_F(PacerTest, ABusyHostIsNotTakenForAFullLink) {
   EXPECT_GT(used, 0.5);
 }
 
+// The kernel does not make up for the time in which its timer was late, so half the pace is sent.
+TEST_F(PacerTest, AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem) {
+  noise = [this] { return from_seconds(between(20e-6, 1e-3)); };
+  double delivered = 0;
+  const Time began = now;
+  while (now < began + 3s) {
+    run(from_seconds(between(1e-3, 5e-3)) + kTick);
+    delivered += flows[0].delivered;
+    now += from_seconds(between(1e-3, 5e-3));
+  }
+  EXPECT_GT(delivered / to_seconds(now - began), 0.35 * link_rate);
+}
+
+TEST_F(PacerTest, TheQueueIsShortAgainOnceAHostHasItsCoresBack) {
+  for (int standstill = 0; standstill < 300; ++standstill) {
+    run(2ms);
+    now += 4ms;
+  }
+  run(1s);
+  run(1s);
+  EXPECT_GT(use, 0.9);
+  EXPECT_LT(mean_queue, 300us);
+}
+
 TEST_F(PacerTest, AStallTooShortForAPauseIsNotTakenForASlowLink) {
   run(1s);
   stall(400ms);
