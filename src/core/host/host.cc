@@ -34,7 +34,7 @@ void Host::on_leaders_orders(const wire::Orders& orders) {
 
 void Host::obey(const wire::Orders& orders) {
   for (const std::string& id : orders.acknowledged_outcomes()) outcomes_.acknowledge(id);
-  state_.set_service(orders.service());
+  state_.set_service(orders.service(), orders.closed_at());
   for (const auto& order : orders.remove()) remove(order);
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);

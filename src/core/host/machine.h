@@ -29,7 +29,7 @@ class Machine {
 
   // The saved state survives an agent's restart, but not a reboot. Returns false on failure.
   virtual bool save_state(const wire::Report& state) = 0;
-  // Keeps stays_closed, closed_by_* and the cell for the next boot. A host whose disk has died must
+  // Keeps stays_closed, closed_* and the cell for the next boot. A host whose disk has died must
   // still be able to say that it is safe, so this may fail silently: the store remembers it too.
   virtual void save_closed(const wire::Report& state) = 0;
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.

@@ -70,6 +70,7 @@ void Disk::save_closed(const wire::Report& state) {
   mark.set_cell(state.cell());
   mark.set_closed_by_term(state.closed_by_term());
   mark.set_closed_by_sequence(state.closed_by_sequence());
+  mark.set_closed_at(state.closed_at());
   MutexLock lock(mutex_);
   // A leader repeats its orders until they are answered, so a long wait for each would never end.
   const bool was_closed = mark_ && state.stays_closed();

@@ -19,7 +19,7 @@ class Disk {
     std::vector<wire::Outcome> outcomes;
     wire::Past past;
     std::string patch_level;
-    std::optional<wire::Report> closed;  // with its cell and closed_by_*, if they are known
+    std::optional<wire::Report> closed;  // with its cell and closed_*, if they are known
   };
 
   explicit Disk(Runtime& runtime);

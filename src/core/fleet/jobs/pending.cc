@@ -24,7 +24,25 @@ bool still_holds(const Model& model, const Host& host, const Pending& pending) {
              std::pair(pending.term(), pending.sequence());
 }
 
+// The host knows of a cordon or an evacuation that its record has lost. It is cordoned again, so
+// that no job opens it, whether that is an old one or a new one.
+void keep_forgotten_closing(Model& model, const Host& host) {
+  records::Host& record = model.edit(host).record;
+  record.set_closed_at(host.report->closed_at());
+  if (record.cordoned() && !record.cordon_reason().empty()) return;
+  const std::string reason = "it was cordoned or evacuated by an order that the store has lost";
+  cordon_host(model, host, reason);
+  model.announce("host", "cordoned", host.name() + " stays closed: " + reason)
+      .set_host(host.name());
+}
+
 }  // namespace
+
+void record_closing(Model& model, const Host& host) {
+  records::Host& record = model.edit(host).record;
+  const auto now = static_cast<uint64_t>(std::max(model.unix_time(), 0.0) * 1000);
+  record.set_closed_at(std::max(now, record.closed_at() + 1));
+}
 
 void record_reopening(Model& model, const Host& host) {
   HostIntent& intent = model.edit(host);
@@ -47,6 +65,9 @@ void resume_pending(Model& model, const Host& host) {
   if (record.has_vouched() && record.vouched().term() != model.leadership.term.value &&
       !still_holds(model, host, record.vouched())) {
     model.edit(host).record.clear_vouched();
+  }
+  if (host.report->cordoned() && host.report->closed_at() > record.closed_at()) {
+    keep_forgotten_closing(model, host);
   }
   if (!record.has_reopening() || host.intent->reopen) return;
   const Pending pending = record.reopening();

@@ -7,6 +7,9 @@
 
 namespace ferry::fleet {
 
+// Dates an operator's cordon or evacuation. The host keeps the date until it is opened, so that no
+// older record can open it.
+void record_closing(Model& model, const Host& host);
 void record_reopening(Model& model, const Host& host);
 void cancel_reopening(HostIntent& intent);
 void record_vouching(Model& model, const Host& host);

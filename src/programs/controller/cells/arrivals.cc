@@ -90,6 +90,7 @@ uint64_t times_lifted(const records::Host& host) {
 // A cordon holds unless the other record knows of a lifting that its own does not.
 // `is_later` says that `from` has itself taken over `to` as it is now, and so knows all of it.
 void take_over(const records::Host& from, records::Host& to, bool is_later) {
+  to.set_closed_at(std::max(from.closed_at(), to.closed_at()));
   const uint64_t theirs = times_lifted(from), ours = times_lifted(to);
   if (theirs < ours) return;
   const bool keeps = theirs == ours && !is_later;
