@@ -208,3 +208,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | not yet reviewed |
 | The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | not yet reviewed |
 | `damage_outvotes_the_sound_member` let the damaged member's `ferry-store` run throughout, and watched the sound one for 10 s | the damaged member [now finds its own damage](bugs/B13-damaged-disk-passes-for-sound.md), and could stop before the scene was set | that process is held until the damage has been copied. The sound member must keep its disk until every member votes and has the write | meant to be stricter: the old programs pass the old check and fail this one. Not yet reviewed |
+| `old_roll_reopens_an_evacuated_host late`, when [its bug](bugs/jobs-old-roll-opens-a-host.md) was fixed | it was not wrong, but once it passed it watched for a whole minute | it waits up to that minute for the old roll to end or halt, and then watches for 10 s. It still fails without the fix | not yet reviewed |

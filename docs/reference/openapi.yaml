@@ -69,6 +69,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: One host
+      description: "It is called safe to reboot only if it has said so since this request came, which may take 3.5 s to find out. Reboot on this answer alone: any other shows what was last heard, which may be of the boot before."
       responses: &host
         "200": {description: The host, content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -1,6 +1,6 @@
 # jobs-old-roll-opens-a-host: a roll on an old store opened a host that an evacuation had closed since
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by.** A tester of [an earlier fix](jobs-restored-roll-opens-a-host.md).
 
@@ -10,10 +10,12 @@
 
 **Fix.** With no patch command, a roll calls a host safe in one boot only. So a leader that finds it safe in another, under an earlier leader's record, fails the host, which stays closed.
 
-**What is left.** If the old store comes back only after that first reboot, the host is closed and has rebooted, exactly as after the roll's own patch, and it is opened. The order that a host names as its latest closing can't tell the two apart, since an ordinary election renews it too. A host would have to count on its disk how often it was opened, and the record keep that count; that change of the protocol has not been made. By reading, a roll with a patch command patches such a host again, and then opens it.
+**What was left.** If the old store came back only after that first reboot, the host was closed and had rebooted, exactly as after the roll's own patch, and it was opened. Only the store knew that an operator had closed it. Two twins had that cause too. A tester of the operator's tools found that a new roll opened such a host after a restore. And a lead from an earlier review proved true: cancelling a restored roll or evacuation lifted a later cordon.
 
-**Test.** `old_roll_reopens_an_evacuated_host` failed before the fix. It passed 5 runs of 5 after it, also with `resume`. With `late` it shows what is left.
+**The second fix.** Each cordon and evacuation gets a date, `closed_at`, which rises whatever the clock does. The leader stores it and then tells the host, which keeps it until it is opened, on its disk if it was called safe. A leader that first hears a host with a later date than its record's cordons it, and says why. No job opens a cordoned host.
 
-**Cost.** That host is no longer shown as safe, and needs a retry or an uncordon.
+**What it does not cover.** A cordon that never reached its host is lost with the store. So is that of a host which reboots without having been called safe. An agent of an earlier build keeps no date, and is treated as before. A roll still patches a host that it finds closed in this way, as it does any evacuated host.
 
-**Review.** A tester tried to break its latest fix by reading, and it held.
+**Test.** `old_roll_reopens_an_evacuated_host` failed before the first fix, and passed 5 runs of 5 after it, also with `resume`. Its `late` form, `new_roll_opens_an_evacuated_host_after_a_restore`, and `old_job_lifts_a_later_cordon` with and without `roll`, each failed without the second fix, and passed 5 runs of 5 with it. `old_job_lifts_a_later_cordon control` shows that a cordon which was lifted does not come back.
+
+**Cost.** A host that the first fix fails is no longer shown as safe, and needs a retry or an uncordon. After the store is lost, a host that was being evacuated needs an uncordon even if the evacuation is submitted again and cancelled. Orders, reports, the file `closed` and a host's record have a new field.

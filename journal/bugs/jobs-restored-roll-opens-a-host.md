@@ -14,4 +14,4 @@
 
 **Cost.** After a restore, those hosts stay out of service until the roll is resumed. If it is cancelled, they count as failed, and need an uncordon.
 
-**Review.** By reading, a tester found that it holds for hosts that are being patched or checked, and that cancelling such a roll still reopens a host that the backup has as emptying. That was not run.
+**Review.** By reading, a tester found that it holds for hosts that are being patched or checked, and that cancelling such a roll still reopens a host that the backup has as emptying. That proved true, and [is fixed](jobs-old-roll-opens-a-host.md).

@@ -47,7 +47,9 @@ def check():
         until(lambda: fleet.call("GET", "/v1/hosts/r0h0")[1].get("reachable"), "the host", 60)
         within(10, lambda: fleet.get(f"jobs/{job}")["halted"])
         fleet.reboot("r0h0")
-    if not within(60 if "late" in sys.argv else 10, lambda: state() == "in_service"):
+    else:
+        until(lambda: fleet.get(f"jobs/{job}")["state"] != "running", "the old roll's end", 60)
+    if not within(10, lambda: state() == "in_service"):
         return None
     fleet.boot("web", "r0h0")
     return (

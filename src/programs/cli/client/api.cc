@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRestBetweenRounds = 250ms;
 constexpr Duration kLongestSilence = 16s;
 constexpr Duration kStreamSilenceLimit = 3s;  // a stream sends an empty line every second
+constexpr Duration kHostSilenceLimit = 4s;    // a leader may have to ask the host itself
 constexpr long kMalformed = 400;
 constexpr long kNotFound = 404;
 
@@ -136,7 +137,9 @@ Json Api::get(const std::string& path, const Query& query) {
 }
 
 std::optional<Json> Api::find(const std::string& path) {
-  const auto response = send({.url = path});
+  HttpRequest request{.url = path};
+  if (path.starts_with("/v1/hosts/")) request.silence_limit = kHostSilenceLimit;
+  const auto response = send(std::move(request));
   if (response.status == kNotFound) return std::nullopt;
   return answer_in(response);
 }

@@ -61,6 +61,7 @@ void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   }
   search.set_migration(call->id);
   if (call->request.target.path.starts_with("/v1/hosts/")) search.set_host(call->id);
+  search.set_asks_host(search.has_host() && call->request.method == "GET");
   const std::string noun = search.has_host() ? "host" : "migration";
   call->parts.leaders.find(search, [=](const Answer& answer) {
     if (has_subject(answer)) return on_found(answer);
