@@ -360,6 +360,7 @@ components:
       properties:
         next: {type: string, description: Present if there is more; pass it as `after`}
         unavailable_cells: {type: array, items: {type: string}}
+        undecided_hosts: {type: array, items: {type: string}, description: "Hosts that `selector` leaves out only because they have never been heard, so that their labels are not known. Every page has them all"}
     Counts: {type: object, description: "`total`, and a count for each state that occurs", additionalProperties: {type: integer}}
     Status:
       type: object

@@ -67,7 +67,7 @@ void Host::recall(const wire::Outcome& outcome) {
 wire::Report Host::report() {
   state_.record_service();
   // Wait for migrations as well as guests: a source needs to hear our refusal to resume its guest.
-  if (guests_.empty() && migrations_.empty()) state_.note_empty();
+  if (guests_.empty() && migrations_.empty() && !machine_.has_dying_guests()) state_.note_empty();
   wire::Report report = state_.report();
   for (const auto& [key, guest] : guests_) *report.add_guests() = guest->report();
   for (const auto& [id, migration] : migrations_) {

@@ -41,6 +41,8 @@ class Machine {
   // The size of every image on the host, from reserve() or its adoption until the kernel has freed
   // it, which can be minutes after its guest is gone. Zero if freeing takes no time.
   virtual uint64_t pages_held() const { return 0; }
+  // Whether a guest's process has been killed, but has yet to end. The end calls report_soon().
+  virtual bool has_dying_guests() const { return false; }
   // Makes an empty image and a blank control block, without starting a process.
   virtual Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) = 0;
   // Allocates only a control block. A host that can't take a guest needs one to record its refusal

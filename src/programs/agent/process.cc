@@ -118,6 +118,17 @@ pid_t Process::hypervisor() const {
   return field == std::string::npos ? 0 : std::max(0, std::atoi(&info[field + sizeof "Pid:"]));
 }
 
+std::vector<Process> Process::with_hypervisor() const {
+  std::vector<Process> both;
+  Fd copy(::fcntl(fd(), F_DUPFD_CLOEXEC, 0));
+  if (!copy || ::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) != 0) return both;
+  both.push_back(Process(std::move(copy), pid_));
+  if (const pid_t qemu = hypervisor(); qemu != 0) {
+    if (auto found = find(qemu); found && *found) both.push_back(std::move(**found));
+  }
+  return both;
+}
+
 // The process has just been seen to exist, so its id still names its own group.
 void Process::signal_group(int signal) const {
   if (::syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) {
