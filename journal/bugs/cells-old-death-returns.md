@@ -16,4 +16,4 @@
 
 **Review.** By reading, a second reader found a likely gap, which was not run. A host goes to another cell and back, and a loss is then recorded or retracted. If the other cell's hosts file alone claims the host for a moment, its older verdict can replace that one at the next election.
 
-A tester then showed that gap on real processes, in 3 runs of 3: a running guest whose loss had been retracted was shown as lost while its host was silent. Without the slip it was not.
+A tester then showed that gap on real processes, in 3 runs of 3: a running guest whose loss had been retracted was shown as lost while its host was silent. Without the slip it was not. It is now [fixed](cells-old-verdict-returns.md).

@@ -64,9 +64,14 @@ std::string release_of(const Stay& stay) {
   return store::keys::records(stay.cell) + kAway + stay.record.name();
 }
 
+// The revision of that cell's record when this one last took it over; zero if it never did.
+int64_t taken_at(const records::Host& host, const CellId& from) {
+  const auto taken = host.taken_from().find(from.value);
+  return taken == host.taken_from().end() ? 0 : taken->second;
+}
+
 bool has_taken(const records::Host& host, const Stay& stay) {
-  const auto taken = host.taken_from().find(stay.cell.value);
-  return taken != host.taken_from().end() && taken->second == stay.written_at;
+  return taken_at(host, stay.cell) == stay.written_at;
 }
 
 // Whether the other cell has taken over our record of the host, as it is stored now.
@@ -155,7 +160,8 @@ bool differ_on_a_loss(const records::Vm& one, const records::Vm& other) {
          lives.contains(records::Vm::ALIVE) && lives.contains(records::Vm::LOST);
 }
 
-// `cells` are all that have had the host, this one too. `is_return`: that cell had it from ours.
+// `cells` are all that have had the host, this one too. `is_return`: that cell has had it from ours
+// since we last had it from that cell, so its verdicts are the later ones.
 Result<> take_guests(store::Client& store, const std::string& host, const Guests& guests,
                      const std::vector<CellId>& cells, bool is_return, Records& all,
                      Changes& changes) {
@@ -267,7 +273,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
         if (!found) return fail(found.error());
         guests[stay.cell] = std::move(*found);
       }
-      const bool is_return = stay.record.taken_from().contains(cell.value);
+      const bool is_return = taken_at(stay.record, cell) > taken_at(before, stay.cell);
       const Result<> taken =
           take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);
       if (!taken) return fail(taken.error());
