@@ -96,6 +96,7 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   Progress& progress = migration->progress.value_;
   (at_source ? seen.source : seen.destination).seen = true;
   (at_source ? progress.source : progress.destination) = &report;
+  seen.was_finishing |= !at_source && report.state() == wire::FINISHING;
   if (report.committed() && seen.committed_at == 0) {
     seen.committed_at = model_.ask(*migration->destination);
   }
@@ -185,6 +186,13 @@ void Observer::note_second_run(const Host& host, const wire::MigrationSpec& spec
   event.set_migration(spec.id());
 }
 
+// The destination may have lost power before it could end the move, or have told an earlier leader.
+bool Observer::has_all_arrived(const Migration& migration) {
+  const MigrationObserved& seen = observed(migration);
+  return seen.was_finishing || seen.destination.result == Outcome::COMPLETED ||
+         migration.progress->figures.state() == api::Migration::completed;
+}
+
 void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   const wire::MigrationSpec& spec = outcome.migration();
   const Outcome::Result result = outcome.result();
@@ -201,8 +209,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   auto& side = at_source ? seen.source : seen.destination;
   if (std::exchange(side.result, result) == result) return;
   side.reason = outcome.reason();
-  if (seen.destination.result == Outcome::COMPLETED &&
-      seen.source.reason == wire::kRanAfterCommit) {
+  if (seen.source.reason.starts_with(wire::kRanAfterCommit) && has_all_arrived(*migration)) {
     note_second_run(*migration->source, migration->spec);
   }
   if (!at_source && result == Outcome::ABORTED && seen.committed_at > 0) {

@@ -1,0 +1,15 @@
+# guest-second-run-of-a-dead-guest: a guest that had run twice was never said to have, if it died before its source was heard
+
+**Fixed.**
+
+**Found by.** A reader of the code. Its developer then ran it.
+
+**How it showed.** A guest was resumed on its source when its destination had every page. It then died, was deleted, or lost its host, before the source was heard. Its move stayed `completed`, and no event told that its disks may have had two writers (P111).
+
+**Cause.** The proof of completion went with the guest, so the source was told that its destination was dead. It ended the move with that reason, and said nothing of the mark on its image.
+
+**Fix.** Such a source gives both reasons. The leader then calls a completed move `ran_twice`, and announces it, even if the destination lost power before it could end the move, or told an earlier leader.
+
+**Test.** `second_run_of_a_dead_guest_is_never_told`, in four forms. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
+
+**Cost.** None.
