@@ -147,6 +147,20 @@ const wire::GuestCondition& condition_of(const Vm& vm) {
   return image ? image->condition() : wire::GuestCondition::default_instance();
 }
 
+std::string why_unfinished(const Migration& migration) {
+  const wire::MigrationReport* side = migration.progress->destination;
+  if (migration.status->ended() || !side || !side->committed() || side->pages_missing() > 0 ||
+      !migration.destination->status->reachable) {
+    return "";
+  }
+  const Vm& vm = **migration.vm;
+  const wire::GuestCondition& condition = condition_of(vm);
+  if (condition.trouble() == wire::GuestCondition::NONE) return "";
+  return fmt::format("{} has all of {}, but {} keeps its image until the guest has run there ({})",
+                     migration.destination->name(), vm.name(), migration.source->name(),
+                     condition.reason());
+}
+
 std::vector<const Vm*> waiting_guests(const Model& model, const Job& job) {
   std::vector<const Vm*> guests;
   const Vm* migrant = find(model.vms(), job.record->vm());
@@ -259,6 +273,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
           std::min(model.silence(*migration.source), model.silence(*migration.destination));
       view.set_reason("neither host can be heard");
       if (status.committed) view.set_paused_for_s(view.paused_for_s() + to_seconds(unheard));
+    } else if (const std::string why = why_unfinished(migration); !why.empty()) {
+      view.set_reason(why);
     } else if (migration.intent->awaits_approval) {
       view.set_reason("waiting for the command that runs before each move");
     } else if (!status.committed && !migration.intent->released && migration.intent->ours()) {
