@@ -2,6 +2,7 @@
 
 The store was lost while that host was down, so its labels are not known. A job with the same selector is refused with 409.
 The host returns in service, and is given a guest. With `control` the store is kept.
+With `api` it is `GET /v1/hosts?selector=` that must tell of the host.
 """
 
 from promise_scenes import *
@@ -17,6 +18,11 @@ def check():
         empty_the_store(fleet)
     heard = lambda: [h["reachable"] for h in fleet.call("GET", "/v1/hosts")[1].get("items", [])]
     until(lambda: heard() == [True, False, True], "the other hosts", 60)
+    if "api" in sys.argv:
+        page = fleet.get("hosts?selector=hardware=bad")
+        assert [host["id"] for host in page.pop("items")] == ["r0h0"]
+        assert "undecided_hosts" not in fleet.get("hosts?selector=hardware=bad,name!=r0h1")
+        return page.get("undecided_hosts") != ["r0h1"] and f"the list says nothing of r0h1: {page}"
     listed = must_ferry(fleet, "hosts --selector hardware=bad")
     done = fleet.ferry("host cordon --selector hardware=bad")
     power_on()

@@ -91,6 +91,20 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
   answer.mutable_known_names()->Add(known.begin(), known.end());
 }
 
+// Names the hosts that a list leaves out only because their labels are not known.
+void note_undecided(const fleet::Cell& cell, fleet::Query query, Answer& answer) {
+  const std::string selector = std::exchange(query.selector, "");
+  if (selector.empty()) return;
+  query.after.clear();
+  query.limit = SIZE_MAX;
+  for (const api::Host& host : cell.hosts(query)) {
+    const wire::Labelled subject{host.labels(), host.id(), host.rack(), host.cell()};
+    if (host.incarnation() == 0 && !wire::selects_unlabelled(selector, subject)) {
+      answer.add_undecided_hosts(host.id());
+    }
+  }
+}
+
 }  // namespace
 
 Answer look_up(const fleet::Cell& cell, const Question& question) {
@@ -103,6 +117,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       break;
     case Question::kHosts:
       add(answer.mutable_hosts(), cell.hosts(to_query(question.hosts())));
+      note_undecided(cell, to_query(question.hosts()), answer);
       break;
     case Question::kVms:
       add(answer.mutable_vms(), cell.vms(to_query(question.vms())));
