@@ -48,6 +48,8 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
   const offline = !!error || age > SILENCE_LIMIT_S;
   const isOverview = route.page === "" || (route.page === "jobs" && !!route.id);
   const worst = offline || isOverview ? undefined : status?.concerns[0];
+  const cells = offline ? [] : (status?.cells ?? []);
+  const leaderless = cells.filter((cell) => !cell.available).map((cell) => cell.id);
   const main = useRef<HTMLElement>(null);
 
   useEffect(() => {
@@ -77,6 +79,12 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
       {worst && (
         <p class={`banner ${toneOfState(worst.severity)}`}>
           <Icon tone={toneOfState(worst.severity)} /> <a href={link("")}>{worst.title}</a>
+        </p>
+      )}
+      {leaderless.length > 0 && (
+        <p class="banner warning">
+          <Icon tone="warning" /> No leader answers for {leaderless.join(", ")}. The lists below
+          leave out the hosts, guests, migrations and jobs there.
         </p>
       )}
       <main ref={main} tabIndex={-1} class={offline ? "stack stale" : "stack"}>

@@ -78,6 +78,18 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     expect(page.url()).toBe(`${origin}/#/`);
   });
 
+  test("says that a list leaves out a cell with no leader", async () => {
+    const other = await openTab(`${origin}/#token=${readOnlyToken.trim()}`);
+    const headers = { Authorization: `Bearer ${readOnlyToken.trim()}` };
+    const status = await (await other.request.get(`${origin}/v1/status`, { headers })).json();
+    status.cells.push({ id: "far", available: false });
+    await other.route("**/v1/status", (route) => route.fulfill({ json: status }));
+    await other.getByRole("region", { name: "Headline" }).waitFor();
+    await other.goto(`${origin}/#/guests?state=lost`);
+    await other.getByText(/No leader answers for .*far/).waitFor();
+    await other.close();
+  });
+
   test("starts, by keyboard, only a job that has had its dry run", async () => {
     await page.keyboard.press("7");
     await dryRun("all");
