@@ -19,6 +19,9 @@ def check():
     heard = lambda: [h["reachable"] for h in fleet.call("GET", "/v1/hosts")[1].get("items", [])]
     until(lambda: heard() == [True, False, True], "the other hosts", 60)
     if "api" in sys.argv:
+        # The old store's leader may still answer, and knows the labels.
+        is_forgotten = lambda: not int(fleet.get("hosts/r0h1").get("incarnation", 0))
+        until(lambda: is_forgotten() and heard() == [True, False, True], "the next leader", 60)
         page = fleet.get("hosts?selector=hardware=bad")
         assert [host["id"] for host in page.pop("items")] == ["r0h0"]
         assert "undecided_hosts" not in fleet.get("hosts?selector=hardware=bad,name!=r0h1")
