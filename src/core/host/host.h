@@ -38,6 +38,7 @@ class Host {
   // Records which real VMs this host can run. The agent calls it after each probe of the
   // hypervisor.
   void set_hypervisor(const wire::Hypervisor& hypervisor);
+  void on_patch_level(const std::string& level);  // as its file has it now
 
   void on_attached(const GuestPtr& guest);
   // An adopted guest's records can be read, and show that it never answered the last agent either.

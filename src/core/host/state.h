@@ -27,6 +27,7 @@ class State {
   void note_empty();
   // Returns true if the description changed.
   bool set_hypervisor(const wire::Hypervisor& hypervisor);
+  bool note_patch_level(const std::string& level);  // whether the report has changed
 
   const std::string& name() const { return state_.host(); }
   const std::string& cell() const { return state_.cell(); }
@@ -42,6 +43,7 @@ class State {
 
   Machine& machine_;
   wire::Report state_;
+  std::optional<std::string> first_level_;
   wire::Orders::Service service_ = wire::Orders::UNCHANGED;  // the last that was ordered
 };
 

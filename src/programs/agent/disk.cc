@@ -44,6 +44,11 @@ Result<> replace_mark(const std::filesystem::path& file, const std::optional<std
   return saved;
 }
 
+std::string read_level(const std::filesystem::path& file) {
+  const std::string text = read_file(file).value_or("");
+  return migration::printable(text.substr(0, text.find('\n')));
+}
+
 }  // namespace
 
 Disk::Disk(Runtime& runtime) : runtime_(runtime), folder_(runtime.options.data_dir / "outcomes") {}
@@ -52,9 +57,8 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
   const auto promise = std::make_shared<std::promise<Contents>>();
   const std::shared_future<Contents> contents = promise->get_future();
   thread_.post([this, promise] {
-    const std::string level = read_file(runtime_.options.patch_level_file).value_or("");
     promise->set_value({read_outcomes(folder_), read_past(runtime_.options.data_dir / kPastFile),
-                        migration::printable(level.substr(0, level.find('\n'))),
+                        read_level(runtime_.options.patch_level_file),
                         read_mark(runtime_.options.data_dir / kClosedFile)});
   });
   if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
@@ -63,6 +67,15 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
     runtime_.host.post([contents, on_late] { on_late(contents.get()); });
   });
   return std::nullopt;
+}
+
+void Disk::watch_level(std::function<void(std::string)> on_read) {
+  if (runtime_.options.patch_level_file.empty()) return;
+  thread_.after(1s, [this, on_read = std::move(on_read)] {
+    runtime_.host.post(
+        [on_read, level = read_level(runtime_.options.patch_level_file)] { on_read(level); });
+    watch_level(on_read);
+  });
 }
 
 void Disk::save_closed(const wire::Report& state) {

@@ -27,6 +27,8 @@ class Disk {
   // Gives nothing if it takes longer than `patience`. `on_late` then gets the contents when they
   // come, on the host's thread.
   std::optional<Contents> read(Duration patience, std::function<void(Contents)> on_late);
+  // From now on, `on_read` gets the patch level once a second, on the host's thread.
+  void watch_level(std::function<void(std::string)> on_read);
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
   void save(const wire::Outcome& outcome) { write(folder_ / outcome.id(), &outcome); }
   void erase(const std::string& id) { write(folder_ / id, nullptr); }

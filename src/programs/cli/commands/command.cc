@@ -38,6 +38,19 @@ std::string mistake(const CLI::App& program, const CLI::ParseError& error) {
   return fmt::format("{} '{}'", kind, unused.front());
 }
 
+// A command hands a flag that it lacks to its parent, where only the list would obey it.
+void refuse_filters_of_a_list(const CLI::App& command) {
+  const CLI::App* parent = command.get_parent();
+  if (parent == nullptr || parent->get_parent() == nullptr || command.get_name() == "list") return;
+  const auto is_list = [](const CLI::App* each) { return each->get_name() == "list"; };
+  if (parent->get_subcommands(is_list).empty()) return;
+  for (const CLI::Option* option : parent->get_options()) {
+    if (option->count() > 0) {
+      throw CLI::ValidationError(option->get_name() + " would filter only the list there");
+    }
+  }
+}
+
 }  // namespace
 
 Exit complain(Exit code, const std::string& why) {
@@ -64,6 +77,13 @@ CLI::Validator at_least(double least) {
   return CLI::Validator(check, "");
 }
 
+CLI::Validator not_empty() {
+  const auto check = [](const std::string& given) -> std::string {
+    return given.empty() ? "must not be empty" : "";
+  };
+  return CLI::Validator(check, "");
+}
+
 Command Command::add_command(const std::string& name, const std::string& description,
                              Action action) {
   Command command(*app.add_subcommand(name, description), client_);
@@ -74,9 +94,7 @@ Command Command::add_command(const std::string& name, const std::string& descrip
 Command Command::add_command_on(const std::string& kind, const std::string& name,
                                 const std::string& description, Action action) {
   Command command = add_command(name, description, std::move(action));
-  command.add(kind, "", "id")->required()->check([](const std::string& given) {
-    return given.empty() ? "must not be empty" : "";
-  });
+  command.add(kind, "", "id")->required()->check(not_empty());
   return command;
 }
 
@@ -148,6 +166,7 @@ void Command::add_timeout() {
 Exit Command::run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
+    refuse_filters_of_a_list(chosen(app));
   } catch (const CLI::Success& help_or_version) {
     app.exit(help_or_version);
     return Exit::kOk;

@@ -1,0 +1,17 @@
+# hosts-level-file: a host went on reporting a patch level that its file no longer had
+
+**Partly fixed.** A patch that neither reboots its host nor restarts the agent is taken for one that never ended, and its roll halts.
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A patch was taken off a host, which rewrote its level file. A roll to that level then exited with 0 at once, and ran nothing. In a second scene a patch command wrote the new level and exited with 0, and the roll failed the host as not back from its patch.
+
+**Cause.** The agent read the file only when it started.
+
+**Fix.** It now reads the file once a second. If that differs from the level at its start while the host is open, it reports no level, so a roll patches the host.
+
+It does not report the new level, which leaves the second scene as it was. A command may write the level and only arrange the reboot, and the agent can't tell that from a patch that needs none. Opening the host then would let the reboot kill guests. Restarting the agent, or `ferry host patched`, ends such a patch.
+
+**Test.** `level_file_is_read_only_at_start` fails without the fix and passes with it. With `forward` it is expected to fail.
+
+**Cost.** One small read a second. A change in the last second before a roll, or on a closed host, is not seen until the host is open or its agent restarts.
