@@ -1,6 +1,8 @@
 #include "io/store/cell_records.h"
 
+#include <algorithm>
 #include <set>
+#include <span>
 #include <sstream>
 #include <thread>
 #include <utility>
@@ -15,11 +17,47 @@ constexpr size_t kMaxChanges = Transaction::kMaxSteps - 1;  // one step moves th
 constexpr size_t kFullTransactionBytes = 512 * kKiB;        // etcd takes 1.5 MiB
 constexpr size_t kPieceBytes = 512 * kKiB;
 const std::string kPieces = "pieces/";
+const std::string kUnfinished = "unfinished";
 // Begins a list of pieces' keys. No protobuf message begins with a zero byte.
 const std::string kListOfPieces("\0pieces", 7);
 
 std::string fence_value(const std::string& term_name, uint64_t transactions) {
   return term_name + "/" + std::to_string(transactions);
+}
+
+using Changes = std::vector<CellRecords::Change>;
+
+// Those from `first` to the result go into one transaction.
+Changes::const_iterator end_of_transaction(Changes::const_iterator first,
+                                           Changes::const_iterator end) {
+  std::set<std::string_view> touched;  // etcd refuses a key twice in one transaction
+  size_t bytes = 0;
+  for (; first != end && touched.size() < kMaxChanges && bytes < kFullTransactionBytes &&
+         touched.insert(first->key).second;
+       ++first) {
+    if (first->value) bytes += first->value->size();
+  }
+  return first;
+}
+
+Transaction as_transaction(const std::string& prefix,
+                           std::span<const CellRecords::Change> changes) {
+  Transaction transaction;
+  for (const auto& [key, value] : changes) {
+    value ? transaction.put(prefix + key, *value) : transaction.erase({prefix + key});
+  }
+  return transaction;
+}
+
+Result<Changes> changes_in(const std::string& unfinished) {
+  etcd::TxnRequest request;
+  if (!request.ParseFromString(unfinished)) return fail("an unfinished write can't be read");
+  Changes changes;
+  for (const etcd::RequestOp& step : request.success()) {
+    changes.push_back(step.has_put() ? CellRecords::Change{step.put().key(), step.put().value()}
+                                     : CellRecords::Change{step.delete_range().key()});
+  }
+  return changes;
 }
 
 }  // namespace
@@ -46,7 +84,17 @@ Result<std::vector<Entry>> CellRecords::load() {
   auto entries = persist([&] { return client_.list(Keys::under(keys::records(cell_))); });
   // This empty transaction fails unless the records came from the same store that elected us.
   if (auto fenced = commit({}); !fenced) return fail(fenced.error());
-  return entries ? join_pieces(std::move(*entries)) : entries;
+  if (entries) entries = join_pieces(std::move(*entries));
+  if (!entries) return entries;
+  const auto unfinished =
+      std::ranges::find(*entries, keys::records(cell_) + kUnfinished, &Entry::key);
+  if (unfinished == entries->end()) return entries;
+  // Nothing has been written since, so it does no harm to repeat the part that was stored.
+  Result<Changes> changes = changes_in(unfinished->value);
+  if (!changes) return fail(changes.error());
+  changes->push_back({kUnfinished});
+  if (auto finished = write(in_pieces(*changes)); !finished) return fail(finished.error());
+  return load();
 }
 
 Result<std::vector<Entry>> CellRecords::join_pieces(std::vector<Entry> entries) {
@@ -96,24 +144,24 @@ std::vector<CellRecords::Change> CellRecords::in_pieces(const std::vector<Change
   return steps;
 }
 
-Result<> CellRecords::apply(const std::vector<Change>& whole_changes) {
-  const std::vector<Change> changes = in_pieces(whole_changes);
-  const std::string prefix = keys::records(cell_);
-  for (auto next = changes.begin(); next != changes.end();) {
-    Transaction transaction;
-    std::set<std::string_view> touched;  // etcd refuses a key twice in one transaction
-    size_t bytes = 0;
-    for (; next != changes.end() && touched.size() < kMaxChanges && bytes < kFullTransactionBytes &&
-           touched.insert(next->key).second;
-         ++next) {
-      if (next->value) {
-        transaction.put(prefix + next->key, *next->value);
-        bytes += next->value->size();
-      } else {
-        transaction.erase({prefix + next->key});
-      }
+Result<> CellRecords::apply(const std::vector<Change>& changes) {
+  Changes steps = in_pieces(changes);
+  if (changes.size() < 2 || end_of_transaction(steps.begin(), steps.end()) == steps.end()) {
+    return write(steps);
+  }
+  Changes guarded =
+      in_pieces({{kUnfinished, as_transaction("", changes).request().SerializeAsString()}});
+  std::ranges::move(steps, std::back_inserter(guarded));
+  std::ranges::move(in_pieces({{kUnfinished}}), std::back_inserter(guarded));
+  return write(guarded);
+}
+
+Result<> CellRecords::write(const std::vector<Change>& steps) {
+  for (auto next = steps.begin(); next != steps.end();) {
+    const auto first = std::exchange(next, end_of_transaction(next, steps.end()));
+    if (auto committed = commit(as_transaction(keys::records(cell_), {first, next})); !committed) {
+      return committed;
     }
-    if (auto committed = commit(std::move(transaction)); !committed) return committed;
   }
   return {};
 }

@@ -19,6 +19,10 @@ namespace ferry::store {
 //
 // A value may have any size. One that is too large for etcd is written in pieces, under keys of
 // their own, and replaces the old value only when its own key is made to name those pieces.
+//
+// A leader loads all of a write or none of it. One that needs several transactions is first stored
+// as a single value, which goes when the write is over. If load() finds that, it finishes the
+// write.
 class CellRecords {
  public:
   struct Change {
@@ -43,6 +47,7 @@ class CellRecords {
  private:
   std::vector<Change> in_pieces(const std::vector<Change>& changes);
   Result<std::vector<Entry>> join_pieces(std::vector<Entry> entries);
+  Result<> write(const std::vector<Change>& steps);
   Result<> commit(Transaction transaction);
   template <typename Attempt>
   auto persist(Attempt attempt) -> decltype(attempt());

@@ -84,6 +84,46 @@ TEST_F(Records, AWriteThatIsCutShortLeavesTheOldValueWhole) {
   EXPECT_EQ(store.values.size(), 1u);
 }
 
+TEST_F(Records, ALeaderLoadsAllOfAWriteOrNoneOfIt) {
+  using Values = std::map<std::string, std::string>;
+  const std::string prefix = keys::records(CellId("cell"));
+  for (const size_t job_bytes : {size_t{10}, size_t{700 * kKiB}}) {
+    Values before{{prefix + "gone", "old"}, {prefix + "job/j", std::string(job_bytes, 'a')}};
+    Values after{{prefix + "job/j", std::string(job_bytes, 'b')}};
+    std::vector<CellRecords::Change> changes{{"gone"}};
+    for (int vm = 0; vm < 300; ++vm) {
+      changes.push_back(
+          {"vm/" + std::to_string(vm), after[prefix + "vm/" + std::to_string(vm)] = "new"});
+    }
+    changes.push_back({"job/j", after[prefix + "job/j"]});
+    const auto next_leader_loads = [&](int commits) {
+      store.commits_left = commits;
+      records.emplace(store, CellId("cell"), "term" + std::to_string(++terms));
+      Values loaded;
+      for (const Entry& entry : records->load().value_or(std::vector<Entry>())) {
+        loaded[entry.key] = entry.value;
+      }
+      return loaded;
+    };
+    for (int commits = 0; commits < 10; ++commits) {
+      for (int commits_of_next = 0; commits_of_next < 8; ++commits_of_next) {
+        store.values.clear();
+        next_leader_loads(1000);
+        ASSERT_TRUE(records->apply({{"gone", "old"}, {"job/j", before[prefix + "job/j"]}}));
+        store.commits_left = commits;
+        const bool was_confirmed = records->apply(changes).has_value();
+        next_leader_loads(commits_of_next);  // and is cut short too
+        const Values loaded = next_leader_loads(1000);
+        ASSERT_TRUE(loaded == after || (!was_confirmed && loaded == before)) << commits;
+        std::vector<CellRecords::Change> erasures;
+        for (const auto& [key, value] : loaded) erasures.push_back({key.substr(prefix.size())});
+        ASSERT_TRUE(records->apply(erasures));
+        ASSERT_EQ(store.values.size(), 1u);  // the fence
+      }
+    }
+  }
+}
+
 TEST_F(Records, AWriteThatIsRefusedForGoodIsNotRepeated) {
   store.commits_left = 0;
   const Result<> applied = records->apply({{"job/j", "small"}});
