@@ -13,13 +13,16 @@ That breaks P17. `ferry-store status` named the member to recover, but said that
 It knows that if its etcd has run ever since it voted in a majority. When every member answers and none has the other voter's disk, it stops etcd, adds that voter's removal to its log in a new term,
 marks the log as committed, and starts again. The store keeps its id, so no job is paused.
 
-The members still wait for `recover`, with nothing lost, if the last voter has restarted too, or if its log has a change of voters that it does not know to be committed. The second needs the disk to be lost in the
-moment in which the learner is promoted, and was not seen.
+The members still wait for `recover`, with nothing lost, if the last voter has restarted too.
+
+At first they also waited if the disk was lost in the moment in which the learner was promoted, since the last voter's log then has a change of voters that it does not know to be committed.
+Up to that change no other log can contradict its own, for the same reason as above. So it now marks its log as committed that far and no further, and starts again. It and the new voter are then a majority of three.
 
 A tester of the fix showed that it does not reach a store of five, which has four voters during a rejoin. If two of them are lost, the more complete of the other two has every confirmed write.
 But neither can know that alone: both would have to stop, and agree which goes on. That was not built, since a mistake in it would lose writes, and the bug only costs time.
 
 **Test.** `two_of_five_disks_lost_during_a_rejoin` shows what is left, and is expected to fail. `disk_lost_while_a_member_catches_up`, alone and with `damaged`, failed before, and passed 5 runs of 5 after. With `old` it checks that a last voter which has restarted does not go on.
+`disk_lost_as_a_learner_is_promoted` failed before that last change, and passed 5 runs of 5 after.
 Under load, a member lost its disk 49 times within 1.2 s of the start of another's rejoin. The last voter went on alone in 18 of those, every member voted again within 14 s, and no confirmed write was missing.
 
 **Cost.** Until the learner has caught up, a confirmed write is on one disk only, as it is after `recover`. `ferry-store run` now writes to etcd's log, which only `recover` did, and to a copy.
