@@ -12,8 +12,11 @@ On a member with a new disk it emptied the whole store. That breaks P15.
 **Fix.** Without `--from`, it compares its disk with that of each member that answers. If one may hold more, even a damaged one, it refuses and names the most complete. It also refuses on a member that had not yet caught up,
 if the disk in `previous/` holds more.
 
-**Test.** `recover_discards_a_newer_disk`, with `lagging`, `empty` and `rejoining`. Each failed before, and passed 5 runs of 5 after. `restart_test.cc` has the rule.
+A tester then saw, by reading, that `--others-are-gone` also covered a member that was silent for just a second. On real members, the newest disk was passed over so. Without `--from`, `recover` now names the silent members, and goes on asking them for 5 s.
+One that is silent for longer is taken to be gone, as the operator said.
 
-**Cost.** `recover` waits for the members that answer to read their disks. To begin from a less complete disk on purpose, the operator must first move the other's `current/` away.
+**Test.** `recover_passes_over_a_slow_member` failed before that change, and passed 5 runs of 5 after. `recover_discards_a_newer_disk`, with `lagging`, `empty` and `rejoining`. Each failed before, and passed 5 runs of 5 after. `restart_test.cc` has the rule.
+
+**Cost.** `recover` waits for the members that answer to read their disks, and 5 s for those that are gone. To begin from a less complete disk on purpose, the operator must first move the other's `current/` away.
 
 **Review.** A tester tried to break it on real processes, in eight recoveries of three and five members with lagging, empty or damaged disks. Each named the right member, and lost nothing.
