@@ -38,6 +38,8 @@ A member that is ahead now compares the page again at a revision that the others
 
 That leaves the time until the next pass, and damage whose record has been overwritten and then dropped with the history, which takes 30 s or more. Such damage is still outvoted if both others have a say. Otherwise the difference is only shown.
 
+**What to try next.** Have a controller take a second member's word for every answer, as above. Nothing less ends the wrong answers before the next pass.
+
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
 `lone_damaged_database_is_served` failed before the seals and passes unchanged; as its records have no seal, it is the log that shows the damage there. `test_store_records.py` damages a real controller's records, and `seal_test.cc` flips every bit.

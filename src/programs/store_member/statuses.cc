@@ -3,21 +3,40 @@
 #include <future>
 #include <set>
 
+#include "base/clock.h"
 #include "programs/cli/client/http.h"
 
 namespace ferry::store_member {
+namespace {
+
+constexpr Duration kLongestReadingOfADisk = 300s;
+
+// A large disk takes long to read, so we wait for as long as its member answers other questions.
+HttpRequest request_for_log(HttpRequest brief, const std::string& url) {
+  brief.silence_limit = 3s;
+  HttpRequest request = brief;
+  request.url = url;
+  request.silence_limit = 10s;
+  request.keep_waiting = [brief, deadline = now() + kLongestReadingOfADisk] {
+    return now() < deadline && std::async(std::launch::async, fetch, brief).get().has_value();
+  };
+  return request;
+}
+
+}  // namespace
 
 std::vector<MemberStatus> ask_for_statuses(const StoreSettings& settings, Detail detail,
                                            const std::string& query) {
   const bool with_log = detail == Detail::kWithLog;
   std::vector<std::future<Result<HttpResponse>>> answers;
   for (const auto& member : settings.members) {
+    const HttpRequest brief{.url = member.url(kStatusPortOffset) + "/" + query,
+                            .ca_file = settings.tls_dir / "ca.pem",
+                            .identity = settings.tls_dir,
+                            .silence_limit = 1s};
     answers.push_back(std::async(
         std::launch::async, fetch,
-        HttpRequest{.url = member.url(kStatusPortOffset) + (with_log ? "/log" : "/") + query,
-                    .ca_file = settings.tls_dir / "ca.pem",
-                    .identity = settings.tls_dir,
-                    .silence_limit = with_log ? 10s : 1s}));
+        with_log ? request_for_log(brief, member.url(kStatusPortOffset) + "/log" + query) : brief));
   }
   std::vector<MemberStatus> statuses;
   for (size_t index = 0; index < answers.size(); ++index) {

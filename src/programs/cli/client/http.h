@@ -21,6 +21,9 @@ struct HttpRequest {
   Duration silence_limit = 2s;     // for connecting, and between any two parts of the answer
   // If set, it gets a successful answer's lines as they arrive, and the body stays empty.
   std::function<void(std::string_view line)> on_line;
+  // If set, it is asked whenever the silence limit is reached, and may grant that time once more.
+  // It must not call fetch() on the same thread.
+  std::function<bool()> keep_waiting;
 };
 
 struct HttpResponse {
