@@ -65,6 +65,16 @@ TEST(PacerRate, ALinkThatStaysSlowIsBelieved) {
   EXPECT_LT(host.rate(), 400e3);
 }
 
+TEST(PacerRate, ACapIsNotTakenForAStandstill) {
+  Host host;
+  host.pacer.set_capped(true);
+  for (int fetch = 0; fetch < 200; ++fetch) {
+    host.now += 16ms;
+    host.pacer.on_sample(1, {64 * kPageBytes, 0, kLeastRoundTrip, kLeastRoundTrip}, host.now);
+  }
+  EXPECT_LT(host.rate(), 1.6 * 64 * kPageBytes / 16e-3);
+}
+
 TEST(PacerRate, ASlowFlowWhoseAnswersComeInPairsSpeedsUpAgain) {
   Host host;
   host.run(3s, 200e3);

@@ -30,6 +30,7 @@ class Window {
   // The size of the next fetch, or 0 if it must wait for an answer or for ready_at().
   uint64_t allowance(Time now) const;
   Time ready_at() const { return ready_at_; }
+  bool is_capped() const { return cap_mbit_ != 0; }
   bool is_rationed() const { return ration_bytes_per_s_ != 0; }
   bool is_starved() const { return is_starvation(ration_bytes_per_s_); }
   uint64_t in_flight() const { return in_flight_; }
