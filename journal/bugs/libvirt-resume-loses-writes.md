@@ -1,0 +1,16 @@
+# libvirt-resume-loses-writes: `virsh resume` on a move's waiting copy made the moved VM lose disk writes
+
+**Fixed.**
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** During a move the destination shows a paused domain, and somebody resumed it. The VM, still on its source, wrote to its disk and read that back. The move completed, and the VM then read zeros there. Nothing was reported.
+It takes qcow2 on storage whose locks the hosts don't share. It was shown with NBD, and by reading holds for RBD, iSCSI and block devices too.
+
+**Cause.** QEMU's `cont` takes the disks over even while the VM waits for its state, and reads qcow2's tables then. The Load does not read them again. Ferry took back only the start of the vCPUs.
+
+**Fix.** From the start of an incoming QEMU until its Load has ended, the preloaded library changes one byte of each `cont` that it reads from libvirt. QEMU then refuses it as an unknown command, and `virsh resume` fails.
+
+**Test.** `resume_on_the_destination_loses_writes`, in both modes, fails without the fix and passes with it.
+
+**Cost.** The error that `virsh` prints, about a command `con-`, is obscure. A handover has one more exchange with the library.
