@@ -1,26 +1,37 @@
 # transport-stolen-cores: moves are several times slower on a machine that keeps losing its cores
 
-**Open.**
+**Partly fixed.** The pacer no longer adds to the slowdown. But a host still sends only while it has its cores, and the fix has been measured only where the loss of cores was imitated.
 
 **Found by.** The suite, on a VM whose host was busy.
 
-**How it showed.** In one run of the scenarios at `a0e2bb1`, `drain-rack` and `one-guest-8gib` ran out of time, and the other 87 passed. `one-guest-8gib` sent 470 Mbit/s on a link of 10 Gbit/s. The lab saw no promise broken, but it can't replay the memory of the four guests that were still moving.
-We did not measure the stolen time during those two runs. Three minutes after the second, the host was taking a third of the machine's CPU time.
+**How it showed.** In one run of the scenarios at `a0e2bb1`, `drain-rack` and `one-guest-8gib` ran out of time. In CI, at `8d6063c`, `main-job` did so in both modes, and `one-guest-8gib` again.
+For minutes on end each move of the main job sent about 22 MB/s on a link of 500, while its agents were mostly idle. The lab saw no promise broken in these runs.
 
-It comes on demand under [stolen_cores.py](../experiments/stolen_cores.py), which takes each of four cores away for 4 ms at a time, 40% of the time. The machine was busy with other work too.
+It comes on demand under [stolen_cores_and_timers.py](../experiments/stolen_cores_and_timers.py), which takes a core away with its timers and packets, as a host does. [An earlier script](../experiments/stolen_cores.py) takes it only from threads.
 
-| `one-guest-10g` on four cores | time split, s |
-| --- | --- |
-| at `a0e2bb1`, with no core taken | 6 |
-| at `a0e2bb1` | 44 and 45 |
-| at `b78d7c1`, before [the latest changes to the pacer](transport-crawl.md) | 30 and 46 |
+**Cause.** A log of the pacer's rounds showed two things.
+- The kernel paces by a timer, and does not make up for the time in which that was late. With half of each core gone, about 0.4 of the pace was sent, whatever the pace. The pacer keeps its rate under 1.5 times what is delivered, so it lowered the rate round after round.
+- Round trips grew by about 0.5 ms, and the pacer took that for its own queue in four rounds of ten.
 
-**Cause.** Not shown. The agents were mostly idle, so it is not a want of CPU as such. The pacer may take each late acknowledgement for a queue, and the window may be too small to bridge a late thread.
+**Fix.** The pacer notes the share of the time in which its pace went unused, with no loss and no round trip to explain that. It judges the link by the rest of the time, and adds 8 ms times that share to the queue that it tolerates.
 
-**What was tried.** No fix, for lack of time. A log of the pacer's rounds under that script would tell the two apart.
+The first version also took an operator's cap for such a standstill. A fetch now says whether its destination has a cap, and a capped move goes by the old rule.
 
-**Test.** Those two scenarios are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time, over 2 GiB was sent, and no guest waited longer than its faults explain.
-Pages must also have flowed to the end: a guest got one in the last 2 s, and none had been blocked or stopped for that long.
-A fault that the job never reached is a part of that symptom. Any other violation fails them, and their limits are unchanged. The script is not in the suite, since it would disturb the tests beside it.
+| one guest of 512 MiB on 4 Gbit/s, MB/s | before | after |
+| --- | --- | --- |
+| no core taken | 304 | 395 |
+| half of each core taken | 24 | 114 to 142 |
+| 70% taken | not run | 88 to 104 |
 
-**Cost.** None.
+These are one to three runs each, of the fix or its last drafts, on a busy machine, so the first row shows only noise. The whole main job, in post-copy, on 16 cores with 40% of each taken, took 284 s of its 400. A larger window changed nothing, and sending with no pace at all reached 158 MB/s.
+
+**Test.** `AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem` gets 33 MB/s without the fix, where it demands 140. `ACapIsNotTakenForAStandstill` covers the cap. The script is not in the suite, since it would disturb the tests beside it.
+
+The three scenarios in which it has shown are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time, over 2 GiB was sent, and no guest waited longer than its faults explain.
+Pages must also have flowed to the end: a guest got some in the last 2 s, and none had been blocked or stopped for that long.
+A fault that the job never reached is a part of that symptom. Any other violation fails them, and their limits are unchanged.
+
+**Cost.** On a host that stands still, a fault can wait behind a queue that is up to 6.4 ms longer. `Fetch` has a new field.
+
+**Review.** A tester ran five small scenarios on real processes, before and after the first version. No run lost a guest or paused falsely. One capped move, two moves on 50 Mbit/s and a move beside a TCP flow showed no difference beyond the noise.
+But four capped moves that together filled an uplink made their guests wait twice as long for a page, in six runs of six. That led to the rule for caps.

@@ -12,7 +12,7 @@ from tests.lab.records import Records
 # The scenarios in which journal/bugs/transport-crawl.md has been seen.
 _MAY_CRAWL = ("storm-thinnest", "storm-thin-resets", "storm-giants")
 # And those for journal/bugs/transport-stolen-cores.md, each with a wait that its faults can't explain.
-_MAY_BE_SLOW = {"drain-rack": 30, "one-guest-8gib": 2}
+_MAY_BE_SLOW = {"drain-rack": 30, "main-job": 35, "one-guest-8gib": 2}
 _OUT_OF_TIME = r"the job had not ended after \d+ s"
 _LEAST_STOLEN = 0.1
 
@@ -33,13 +33,21 @@ def processor_ticks():
 
 
 def _pages_flowed_to_the_end(output):
-    """Whether, as the job's time ran out, a guest had just got a page, and none had stood for 2 s."""
-    history = History(Records(Path(re.search(r"the records are in (\S+)", output)[1])))
+    """Whether, as the job's time ran out, a guest had just got pages, and none had stood for 2 s."""
+    records = Records(Path(re.search(r"the records are in (\S+)", output)[1]))
+    history = History(records)
     lately = history.job_end - 2
     lives = [life for each in history.lives.values() for life in each]
     runs = [[run for life in each for run in life.runs] for each in history.lives.values()]
+    arrivals = [end for life in lives for _, end in life.waits]
+    arrivals += [  # nobody waits for the pages of a pre-copy
+        line["time_ns"] / 1e9
+        for log in records.folder.glob("logs/r*.log")
+        for line in records.read_log(log.stem)
+        if line.get("event") == "progress" and line.get("role") == "destination"
+    ]
     return (
-        any(lately < end <= history.job_end for life in lives for _, end in life.waits)
+        any(lately < time <= history.job_end for time in arrivals)
         and not any(since < lately for life in lives for since, _ in life.blocked)
         and not any(each and each[-1].stop and each[-1].stop < lately for each in runs)
     )
