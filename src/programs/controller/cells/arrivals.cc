@@ -74,48 +74,47 @@ bool has_taken(const records::Host& host, const Stay& stay) {
   return taken_at(host, stay.cell) == stay.written_at;
 }
 
-// Whether the other cell has taken over our record of the host, as it is stored now.
-Result<bool> has_taken_ours(store::Client& store, const CellId& cell, const Stay& stay) {
-  const auto taken = stay.record.taken_from().find(cell.value);
-  if (taken == stay.record.taken_from().end()) return false;
-  const auto ours = store.commit(
-      store::Transaction().read({store::keys::records(cell) + "host/" + stay.record.name()}));
-  if (!ours) return fail(ours.error());
-  return !ours->entries.empty() && ours->entries[0].written_at == taken->second;
-}
-
 bool is_closed(const records::Host& host) {
   return host.cordoned() || host.evacuated() || host.quarantined() || host.declared_dead();
 }
 
-uint64_t times_lifted(const records::Host& host) {
-  return host.times_lifted() + (host.arrived_closed() && !is_closed(host));
-}
-
-// A cordon holds unless the other record knows of a lifting that its own does not.
-// `is_later` says that `from` has itself taken over `to` as it is now, and so knows all of it.
-void take_over(const records::Host& from, records::Host& to, bool is_later) {
+// Of each thing that closes a host, the later change holds. If neither is later, it stays closed.
+void take_over(const records::Host& from, records::Host& to) {
   to.set_closed_at(std::max(from.closed_at(), to.closed_at()));
-  const uint64_t theirs = times_lifted(from), ours = times_lifted(to);
-  if (theirs < ours) return;
-  const bool keeps = theirs == ours && !is_later;
-  if (from.cordoned() || !keeps) to.set_cordon_reason(from.cordon_reason());
+  const records::Host::ChangedAt& theirs = from.changed_at();
+  records::Host::ChangedAt& ours = *to.mutable_changed_at();
+  bool is_ours_later = false;
+  const auto takes = [&](bool is_set, double their_time, double our_time) {
+    is_ours_later |= our_time > their_time;
+    return their_time > our_time || (their_time == our_time && is_set);
+  };
   // A failed patch comes with a cordon, and is lifted with it.
-  if (from.cordoned() && !from.patch_failure().empty()) {
-    if (from.phase() == records::Host::FAILED) to.set_phase(records::Host::FAILED);
-    to.set_patch_failure(from.patch_failure());
-  } else if (to.cordoned() && !keeps) {
-    to.clear_patch_failure();
+  const bool has_failed = from.cordoned() && !from.patch_failure().empty();
+  if (takes(has_failed, theirs.patch_failure(), ours.patch_failure())) {
+    if (has_failed && from.phase() == records::Host::FAILED) to.set_phase(records::Host::FAILED);
+    if (has_failed || to.cordoned()) to.set_patch_failure(has_failed ? from.patch_failure() : "");
+    ours.set_patch_failure(theirs.patch_failure());
   }
-  to.set_cordoned(from.cordoned() || (keeps && to.cordoned()));
-  to.set_evacuated(from.evacuated() || (keeps && to.evacuated()));
-  to.set_quarantined(from.quarantined() || (keeps && to.quarantined()));
-  to.set_declared_dead(from.declared_dead() || (keeps && to.declared_dead()));
-  to.set_times_lifted(theirs);
-  to.set_arrived_closed(is_closed(to));
+  if (takes(from.cordoned(), theirs.cordon(), ours.cordon())) {
+    to.set_cordoned(from.cordoned());
+    to.set_cordon_reason(from.cordon_reason());
+    ours.set_cordon(theirs.cordon());
+  }
+  if (takes(from.evacuated(), theirs.evacuated(), ours.evacuated())) {
+    to.set_evacuated(from.evacuated());
+    ours.set_evacuated(theirs.evacuated());
+  }
+  if (takes(from.quarantined(), theirs.quarantined(), ours.quarantined())) {
+    to.set_quarantined(from.quarantined());
+    ours.set_quarantined(theirs.quarantined());
+  }
+  if (takes(from.declared_dead(), theirs.declared_dead(), ours.declared_dead())) {
+    to.set_declared_dead(from.declared_dead());
+    ours.set_declared_dead(theirs.declared_dead());
+  }
   if (is_closed(to)) {
     to.clear_reopening();
-  } else if (from.has_reopening()) {
+  } else if (from.has_reopening() && !is_ours_later) {
     // Each cell counts its own terms, so this can't open a host that was called safe.
     *to.mutable_reopening() = from.reopening();
     to.mutable_reopening()->clear_term();
@@ -241,18 +240,12 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     std::vector<CellId> cells{cell};
     for (const Stay& stay : its_stays) cells.push_back(stay.cell);
     bool has_news = false;
-    bool is_as_stored = true;
     for (const Stay& stay : its_stays) {
       if (has_taken(before, stay)) continue;
       has_news = true;
       const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
       const bool is_superseded = std::ranges::any_of(its_stays, came_after);
-      if (!is_superseded) {
-        const Result<bool> is_later = has_taken_ours(store, cell, stay);
-        if (!is_later) return fail(is_later.error());
-        take_over(stay.record, ours, *is_later && is_as_stored);
-        is_as_stored = false;
-      }
+      if (!is_superseded) take_over(stay.record, ours);
       // The record must not have changed between our reading it and its release.
       const auto released = store.commit(
           store::Transaction()
