@@ -33,3 +33,24 @@ test("a change that can't be dated is not sent", async () => {
   await expect(post("/jobs/job/resume")).rejects.toThrow(/Ferry-Clock/);
   expect(dates).toEqual([]);
 });
+
+test("an overtaken change is not sent again after a later one", async () => {
+  const sent: string[] = [];
+  let release!: () => void, arrive!: () => void;
+  const held = new Promise<void>((resolve) => (release = resolve));
+  const arrived = new Promise<void>((resolve) => (arrive = resolve));
+  vi.stubGlobal("fetch", async (path: string) => {
+    if (path === "/healthz") return new Response("ok", { headers: { "Ferry-Clock": "1" } });
+    if (sent.push(path) > 1) return new Response("{}");
+    arrive();
+    await held;
+    const error = "a later request may have overtaken this one";
+    return new Response(JSON.stringify({ error }), { status: 503 });
+  });
+  const resume = post("/jobs/job/resume");
+  await arrived;
+  await post("/jobs/job/pause");
+  release();
+  await expect(resume).rejects.toThrow(/later request/);
+  expect(sent).toEqual(["/v1/jobs/job/resume", "/v1/jobs/job/pause"]);
+});

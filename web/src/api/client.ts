@@ -53,17 +53,25 @@ async function dated(): Promise<Record<string, string>> {
   return { "Ferry-Sent-After": clock };
 }
 
+const latestChanges = new Map<string, symbol>(); // by subject
+
 /**
  * A request on a connection that was idle while its subject changed looks like a late one, and is
- * refused. We are still waiting for it, so it is sent again.
+ * refused. We are still waiting for it, so it is sent again, unless this tab has asked for
+ * another change of that subject since: a new date would let it undo that one.
  */
 export async function post<Answer>(path: string, body = {}, headers = {}) {
+  const [subject, turn] = [path.slice(0, path.lastIndexOf("/")), Symbol()];
+  latestChanges.set(subject, turn);
   for (let tries = 1; ; tries++) {
+    const date = await dated();
+    if (latestChanges.get(subject) !== turn)
+      throw new ApiError(409, "a later request has taken its place");
     try {
       return await request<Answer>(path, {
         method: "POST",
         body: JSON.stringify(body),
-        headers: { "Content-Type": "application/json", ...(await dated()), ...headers },
+        headers: { "Content-Type": "application/json", ...date, ...headers },
       });
     } catch (error) {
       const overtaken = error instanceof ApiError && error.message.includes("overtaken this one");

@@ -24,6 +24,10 @@ const PARTS = 128;
 
 function storyOf(m: Migration) {
   const { vm, source, destination } = m;
+  const isEarly = m.state === "queued" || m.state === "preparing";
+  if (isEarly && (m.presumed_lost || m.reason === "neither host can be heard")) {
+    return `${vm} had not been handed over when its hosts were last heard, but may have been since. Do not reboot ${source} or ${destination}.`;
+  }
   const before = `${vm} still runs on ${source}, and nothing is at risk yet.`;
   return {
     queued: before,
