@@ -8,10 +8,12 @@
 
 **Cause.** The agent read the file only when it started.
 
-**Fix.** It now reads the file once a second. If that differs from the level at its start while the host is open, it reports no level, so a roll patches the host.
+**Fix.** It now reads the file once a second. If that differs from the level at its start, it reports that too, and a roll then patches the host.
 
 It does not report the new level, which leaves the second scene as it was. A command may write the level and only arrange the reboot, and the agent can't tell that from a patch that needs none. Opening the host then would let the reboot kill guests. Restarting the agent, or `ferry host patched`, ends such a patch.
 
-**Test.** `level_file_is_read_only_at_start` fails without the fix and passes with it. With `forward` it is expected to fail.
+**Test.** `level_file_is_read_only_at_start` fails without the fix and passes with it. With `forward` it is expected to fail. `staged_rollback_clears_a_suspect_host` covers what the review found.
 
-**Cost.** One small read a second. A change in the last second before a roll, or on a closed host, is not seen until the host is open or its agent restarts.
+**Cost.** One small read a second, and a new field in a host's report. A change in the last second before a roll is not seen in time.
+
+**Review.** The first version reported no level once the file had changed. A tester showed on real processes that a host which still ran a suspect patch then got guests. So the level now stays as it was.

@@ -43,7 +43,6 @@ class State {
 
   Machine& machine_;
   wire::Report state_;
-  std::optional<std::string> first_level_;
   wire::Orders::Service service_ = wire::Orders::UNCHANGED;  // the last that was ordered
 };
 
