@@ -55,3 +55,5 @@ A member that sees a difference holds a copy of its database in memory while it 
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.
+
+**Review.** A tester tried to make the check that needs no vote convict a sound member, on real processes. Two stores of three took writes, deletions, leases, compactions and defragmentations for 100 s, while members were frozen, and in one also killed. They checked their databases 31 times. None stopped itself or saw a difference, and no confirmed key was lost. No new kind of damage was tried.

@@ -13,3 +13,5 @@
 **Test.** `create_denies_that_a_hung_guest_started`, in three forms. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Scripts can get 5 where they got 1.
+
+**Review.** A tester read the change, ran nothing, and found no fault.

@@ -13,3 +13,5 @@
 **Test.** `cordon_by_selector_leaves_out_an_unheard_host api` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A list with a selector has each leader go through all of its hosts, for each page.
+
+**Review.** A tester tried ten selectors and filters on a real controller with 600 hosts that had never been heard. Each list named just the hosts that it could not decide.

@@ -13,3 +13,5 @@
 **Test.** `filter_of_a_change_is_ignored`, also with `delete`. Both failed in the one run without the fix, and passed 3 runs of 3 with it. The empty selector was tried only by hand.
 
 **Cost.** A script that passed such a flag now fails.
+
+**Review.** A tester ran some 25 command lines against a real fleet, with filters before and after the command, and with empty or blank names and selectors. Lists and global flags worked as before, and no line changed a host that it should not have.

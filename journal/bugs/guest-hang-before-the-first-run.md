@@ -13,3 +13,5 @@
 **Test.** `move_of_a_hung_guest_does_not_say_why` failed in its one run without the fix. It and its form `killed` passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester read the change, ran nothing, and found no fault.

@@ -13,3 +13,5 @@
 **Test.** `evacuation_ends_before_the_old_process` holds the process at the start of its exit. It failed in its one run without the fix, and passed 5 runs of 5 with it, in each mode. No test holds a QEMU so.
 
 **Cost.** A host is safe later by the time that its last guest's process takes to end.
+
+**Review.** A tester ran 12 evacuations on real processes, each just after a deletion, half of those of a stopped process. Each ended within a second with no guest's process left, and the agents leaked no descriptor. Real VMs were not tried. By reading, an agent that restarts between the kill and the end no longer waits.

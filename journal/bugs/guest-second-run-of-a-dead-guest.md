@@ -13,3 +13,5 @@
 **Test.** `second_run_of_a_dead_guest_is_never_told`, in four forms. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester read the change, ran nothing, and found no fault.

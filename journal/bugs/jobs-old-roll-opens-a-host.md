@@ -19,3 +19,5 @@
 **Test.** `old_roll_reopens_an_evacuated_host` failed before the first fix, and passed 5 runs of 5 after it, also with `resume`. Its `late` form, `new_roll_opens_an_evacuated_host_after_a_restore`, and `old_job_lifts_a_later_cordon` with and without `roll`, each failed without the second fix, and passed 5 runs of 5 with it. `old_job_lifts_a_later_cordon control` shows that a cordon which was lifted does not come back.
 
 **Cost.** A host that the first fix fails is no longer shown as safe, and needs a retry or an uncordon. After the store is lost, a host that was being evacuated needs an uncordon even if the evacuation is submitted again and cancelled. Orders, reports, the file `closed` and a host's record have a new field.
+
+**Review.** A tester attacked the first form of the second fix on real processes, and found two faults, each in 3 runs of 3. An uncordon that was given after a restore, while its host was off, was acknowledged and then undone by the host's older date; that had worked before. And an evacuation that was submitted while its host was unheard hid a lost cordon, so cancelling it opened the host.

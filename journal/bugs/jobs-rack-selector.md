@@ -13,3 +13,5 @@
 **Test.** `rack_selector_leaves_out_a_listed_host` failed in the one run without the fix, and passed 3 runs of 3 with it.
 
 **Cost.** Such a job can't start until one of the two files is mended.
+
+**Review.** A tester read it, and saw on real processes that plans by rack and selector are still accepted where the two racks agree. It held.

@@ -15,3 +15,5 @@
 **Test.** `safe_answer_of_the_boot_before`, also with `cli`. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Reading one safe host takes a round trip to it and a write to its disk, or up to 3 s if it has just fallen silent. Questions between controllers have a new field.
+
+**Review.** A tester tried to break it on real processes. Six clients asked about one safe host some 900 times, while it lost power four times, each of three controllers crashed, and it was uncordoned. No request that began after a power loss was told that the old boot was safe, and none after the uncordon that the host was. No answer took 2 s, though some requests got none.

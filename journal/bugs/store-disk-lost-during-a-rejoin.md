@@ -26,3 +26,5 @@ But neither can know that alone: both would have to stop, and agree which goes o
 Under load, a member lost its disk 49 times within 1.2 s of the start of another's rejoin. The last voter went on alone in 18 of those, every member voted again within 14 s, and no confirmed write was missing.
 
 **Cost.** Until the learner has caught up, a confirmed write is on one disk only, as it is after `recover`. `ferry-store run` now writes to etcd's log, which only `recover` did, and to a copy.
+
+**Review.** A tester of the latest fix emptied a second member's disk up to 1.5 s into another's rejoin, 12 times, on real processes under writes. The store was whole again within 26 s each time, with all of 2,000 confirmed keys. Whether any of those hit the moment of a promotion is not known; that case held by reading.

@@ -17,3 +17,5 @@ By reading, another cell that takes over a host still sees only the stored part,
 `Records.ALeaderLoadsAllOfAWriteOrNoneOfIt` cuts a write short at each transaction, and the next leader's repair too.
 
 **Cost.** A write that needs several transactions sends its bytes twice. Smaller ones are as they were.
+
+**Review.** A tester killed a real controller in each of 12 writes of 600 hosts and a job, and killed the next one in its repair. Each time the job was there afterwards and nothing was left over; in the six where that was checked, all 600 hosts named it. Values of over 512 KiB were only read about. One thing broke, in one run: an unreleased build from before this fix led the cell in between and ignored `unfinished`, and the next leader then wrote it over a later cordon. No release can do that, as 0.2 runs with no other.

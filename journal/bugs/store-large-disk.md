@@ -13,3 +13,5 @@
 **Test.** `slow_disk_keeps_the_store_down` makes each reading take 12 s. It failed before, and passed 5 runs of 5 after. The store of 1.9 GB then restarted after 21 s, in one run.
 
 **Cost.** A member that waits so does nothing else meanwhile, and does not heed a request to stop.
+
+**Review.** A tester read the change, ran nothing, and found no fault.
