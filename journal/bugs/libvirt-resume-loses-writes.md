@@ -14,3 +14,5 @@ It takes qcow2 on storage whose locks the hosts don't share. It was shown with N
 **Test.** `resume_on_the_destination_loses_writes`, in both modes, fails without the fix and passes with it.
 
 **Cost.** The error that `virsh` prints, about a command `con-`, is obscure. A handover has one more exchange with the library.
+
+**Review.** A tester read the change, ran nothing, and found no fault.

@@ -35,3 +35,4 @@ A fault that the job never reached is a part of that symptom. Any other violatio
 
 **Review.** A tester ran five small scenarios on real processes, before and after the first version. No run lost a guest or paused falsely. One capped move, two moves on 50 Mbit/s and a move beside a TCP flow showed no difference beyond the noise.
 But four capped moves that together filled an uplink made their guests wait twice as long for a page, in six runs of six. That led to the rule for caps.
+With that rule, six more runs of each overlapped, on a busy machine: a mean wait of 1.0 to 2.6 ms, against 1.2 to 1.8 ms before either change. That is too noisy to rule out a small cost.
