@@ -13,3 +13,5 @@
 **Test.** `slip_in_one_file_loses_a_later_cordon`, in two forms. Each failed in the tester's 2 or 3 runs without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A host's record has a new field, in place of two. If two cells take opposite orders for one host while their files differ, the controllers' clocks decide which was the later.
+
+**Review.** A tester moved a host between two cells 66 times on real processes, with random cordons, uncordons, evacuations, reboots and restarts of the controller in between. After each step it was open or closed as last ordered. Clocks that disagree were only read about.

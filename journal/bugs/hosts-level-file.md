@@ -17,3 +17,4 @@ It does not report the new level, which leaves the second scene as it was. A com
 **Cost.** One small read a second, and a new field in a host's report. A change in the last second before a roll is not seen in time.
 
 **Review.** The first version reported no level once the file had changed. A tester showed on real processes that a host which still ran a suspect patch then got guests. So the level now stays as it was.
+The tester read that change, and ran the scene once more, and it held.
