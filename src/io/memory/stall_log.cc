@@ -33,11 +33,14 @@ Duration StallLog::stopped(Duration now) const {
 
 Duration StallLog::mean_wait(uint32_t vcpus, Duration now) const {
   Duration sum{};
+  uint32_t present = 0;
   for (uint32_t vcpu = 0; vcpu < vcpus; ++vcpu) {
     const Duration waited(waits_ns_.at(vcpu));
+    if (waited.count() == kAbsent) continue;
+    ++present;
     sum += plausible(waited < 0ns ? waited + now : waited);
   }
-  return sum / vcpus;
+  return sum / std::max(present, 1U);
 }
 
 }  // namespace ferry::memory

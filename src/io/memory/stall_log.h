@@ -27,6 +27,8 @@ class StallLog {
   void on_unblocked(uint32_t vcpu, Duration waited) {
     waits_ns_[vcpu].store(waited.count(), std::memory_order_relaxed);
   }
+  // The guest has room for this vCPU, but does not have it.
+  void leave_out(uint32_t vcpu) { waits_ns_[vcpu].store(kAbsent, std::memory_order_relaxed); }
 
   Duration finished_stops() const;
   // These two include the stop, or the waits, that are not over yet.
@@ -34,6 +36,8 @@ class StallLog {
   Duration mean_wait(uint32_t vcpus, Duration now) const;
 
  private:
+  static constexpr int64_t kAbsent = INT64_MIN;
+
   std::atomic<int64_t> stopped_ns_;
   std::atomic<int64_t> stopped_at_ns_;  // 0 while it runs
   // Negative while a vCPU is blocked: the present time is then to be added.

@@ -78,7 +78,9 @@ void RunRecord::append_for_each_vcpu(Event::Kind kind, uint64_t time_ns, uint64_
 }
 
 void RunRecord::start_sampling(pid_t qemu, const std::vector<pid_t>& vcpu_threads) {
-  if (vcpu_threads.size() != vcpus_) return;
+  if (vcpu_threads.empty() || vcpu_threads.size() > vcpus_) return;
+  for (uint32_t spare = vcpu_threads.size(); spare < vcpus_; ++spare)
+    record_.stalls().leave_out(spare);
   sampler_ = std::jthread([this, qemu, vcpu_threads](const std::stop_token& token) {
     sample(token, qemu, vcpu_threads);
   });
@@ -87,16 +89,17 @@ void RunRecord::start_sampling(pid_t qemu, const std::vector<pid_t>& vcpu_thread
 void RunRecord::sample(const std::stop_token& token, pid_t qemu,
                        const std::vector<pid_t>& vcpu_threads) {
   const Thread main_loop(qemu, qemu);
+  const uint32_t count = vcpu_threads.size();
   std::vector<Thread> vcpus;
-  vcpus.reserve(vcpus_);
+  vcpus.reserve(count);
   for (const pid_t thread : vcpu_threads) vcpus.emplace_back(qemu, thread);
-  std::vector<std::string> turns(vcpus_);  // of each blocked vCPU, when its wait began
+  std::vector<std::string> turns(count);  // of each blocked vCPU, when its wait began
 
   for (; !token.stop_requested(); std::this_thread::sleep_for(kSampleInterval)) {
     const uint64_t time_ns = guest::unix_time_ns();
     // A blocked main loop holds QEMU's big lock, so no sleeping vCPU can be woken.
     const bool all_held = running_ && main_loop.sleeping_in() == kOnAPage;
-    for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) {
+    for (uint32_t vcpu = 0; vcpu < count; ++vcpu) {
       const std::string place = running_ ? vcpus[vcpu].sleeping_in() : std::string(kAwake);
       const bool blocked = place == kOnAPage || (all_held && place != kAwake);
       const std::string before = std::exchange(turns[vcpu], blocked ? vcpus[vcpu].turns() : "");
@@ -107,7 +110,7 @@ void RunRecord::sample(const std::stop_token& token, pid_t qemu,
       record_.stalls().on_blocked(vcpu, Duration(slot.waited_ns), Duration(time_ns));
     }
   }
-  for (uint32_t vcpu = 0; vcpu < vcpus_; ++vcpu) end_wait(vcpu, guest::unix_time_ns());
+  for (uint32_t vcpu = 0; vcpu < count; ++vcpu) end_wait(vcpu, guest::unix_time_ns());
 }
 
 void RunRecord::end_wait(uint32_t vcpu, uint64_t time_ns) const {

@@ -1,0 +1,37 @@
+"""A domain runs on r0h0, and is enrolled on r0h1, to which `virsh migrate` is to bring it. r0h1 reboots first.
+
+The VM runs on where it was, and Ferry announces it as lost, with a critical concern. Breaks P30. With `control` r0h1 does not reboot.
+Cause: a guest that only waits for its domain is on record like one that has an image, so its host's reboot is taken for its death.
+"""
+
+from libvirt_rig import *
+from tests.lab.fleet.host import GUEST_RECORD_DIR
+
+
+def check():
+    fleet = Fleet(racks=1, real_vms=True)
+    fleet.start()
+    here = fleet.hosts["r0h0"].libvirt
+    (disk := GUEST_RECORD_DIR / "disk").write_bytes(stamper().ljust(1 << 20, b"\0"))
+    drive = disk_xml(disk).replace("type='raw'", "type='raw' cache='none'")
+    (xml := sandbox.ROOT / "db.xml").write_text(domain_xml("db", 32, 1, devices=drive))
+    assert here.virsh("define", xml) == here.virsh("start", "db") == ""
+    assert is_stamped(disk)
+    done = fleet.ferry(f"vm enrol db --host r0h1 --libvirt {here.uri}")
+    assert done.returncode == 0, done.text
+    until(lambda: fleet.get("vms/db")["state"] == "stopped", "the enrolment", 30)
+    if "control" not in sys.argv:
+        fleet.reboot("r0h1")
+    is_lost = within(
+        15 if "control" in sys.argv else 60,
+        lambda: fleet.call("GET", "/v1/vms/db")[1].get("state") == "lost",
+    )
+    assert is_stamped(disk)
+    if is_lost:
+        concerns = [
+            f"{one['title']} [{one['severity']}]" for one in fleet.get("status")["concerns"]
+        ]
+        return f"db runs on r0h0, and Ferry shows it as lost ({fleet.get('vms/db')['reason']}): {concerns}"
+
+
+run(check)
