@@ -16,3 +16,5 @@ It takes qcow2 on storage whose locks the hosts don't share. It was shown with N
 **Cost.** The error that `virsh` prints, about a command `con-`, is obscure. A handover has one more exchange with the library.
 
 **Review.** A tester read the change, ran nothing, and found no fault.
+
+Another lost the same write, in 3 runs of 3, with `virsh qemu-monitor-command --hmp cont`. So every command for the human monitor is now refused in that time too. `monitor_cont_loses_writes` passed 3 runs of 3 with that. By reading, exporting a disk through `qemu-monitor-command` would still take the disks over.
