@@ -10,6 +10,6 @@
 
 **Fix.** It keeps the latest, and an aborted move puts that back. **What is left,** by reading: if the move completes, the destination has the old definition, since nothing travels after the handover but pages. The new one is only in the source's `definitions` folder.
 
-**Test.** `definition_of_a_handover_is_lost`. The tester's form of it failed 2 runs of 2 without the fix. It passed 4 runs of 4 with it.
+**Test.** `definition_of_a_handover_is_lost`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** None.

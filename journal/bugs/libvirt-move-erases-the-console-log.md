@@ -10,6 +10,6 @@
 
 **Fix.** That copy is started with `append='on'` on each such file, and on each `<log>`. The definition stays as it was.
 
-**Test.** `move_erases_the_console_log`. The tester's form of it failed 3 runs of 3 without the fix. It passed 4 runs of 4 with it.
+**Test.** `move_erases_the_console_log`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** The live XML of a VM that has moved says `append='on'`.

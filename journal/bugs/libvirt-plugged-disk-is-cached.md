@@ -10,6 +10,6 @@
 
 **Fix.** A running VM with such a disk is shown as unmovable.
 
-**Test.** `hot_plugged_disk_moves_with_its_cache`. The tester's form of it failed 3 runs of 3 without the fix. It passed 4 runs of 4 with it.
+**Test.** `hot_plugged_disk_moves_with_its_cache`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** It holds up an evacuation until the disk is plugged in again with `--cache=none`.

@@ -17,4 +17,4 @@ It takes qcow2 on storage whose locks the hosts don't share. It was shown with N
 
 **Review.** A tester read the change, ran nothing, and found no fault.
 
-Another lost the same write, in 3 runs of 3, with `virsh qemu-monitor-command --hmp cont`. So every command for the human monitor is now refused in that time too. `monitor_cont_loses_writes` passed 3 runs of 3 with that. By reading, exporting a disk through `qemu-monitor-command` would still take the disks over.
+Another lost the same write, in 3 runs of 3, with `virsh qemu-monitor-command --hmp cont`. So every command for the human monitor is now refused in that time too. `monitor_cont_loses_writes` passed 5 runs of 5 with that. By reading, exporting a disk through `qemu-monitor-command` would still take the disks over.

@@ -10,6 +10,6 @@
 
 **Fix.** The vCPUs that exist are sampled, and the stall log marks the others as absent.
 
-**Test.** `stall_leaves_out_a_vm_with_spare_vcpus`. The tester's form of it failed 2 runs of 2 without the fix. It passed 4 runs of 4 with it.
+**Test.** `stall_leaves_out_a_vm_with_spare_vcpus`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** A slot of the stall log has one more meaning.
