@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Review.** A tester read the change, ran nothing, and found no fault.
+
+**Review.** A second tester restarted the leader, and then the destination's agent, during the hang, in four runs on real processes. In one, both reasons were empty just after the agent's restart. They were there 12 s later in the two runs that waited so long. Every move ended rightly once its guest recovered or was killed.

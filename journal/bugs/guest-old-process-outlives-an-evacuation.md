@@ -15,3 +15,5 @@
 **Cost.** A host is safe later by the time that its last guest's process takes to end.
 
 **Review.** A tester ran 12 evacuations on real processes, each just after a deletion, half of those of a stopped process. Each ended within a second with no guest's process left, and the agents leaked no descriptor. Real VMs were not tried. By reading, an agent that restarts between the kill and the end no longer waits.
+
+**Review.** A second tester held a real VM's QEMU at the start of its exit, on real agents, after its move from a draining host. Held for 5 s, the host was not safe until 0.06 s after the release. Held for longer, it was safe after 30.0 s. Each was one run.

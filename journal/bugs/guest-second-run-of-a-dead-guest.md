@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Review.** A tester read the change, ran nothing, and found no fault.
+
+**Review.** A second tester ran the test's four scenes on real processes with nobody resuming the guest, and none told of a second run. With the resume, and a restart of the leader both before and after the source was heard, the move stayed `ran_twice` with one event, whether the guest was killed or deleted or its host lost power. Each was one run, with model guests.

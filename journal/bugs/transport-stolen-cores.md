@@ -36,3 +36,5 @@ A fault that the job never reached is a part of that symptom. Any other violatio
 **Review.** A tester ran five small scenarios on real processes, before and after the first version. No run lost a guest or paused falsely. One capped move, two moves on 50 Mbit/s and a move beside a TCP flow showed no difference beyond the noise.
 But four capped moves that together filled an uplink made their guests wait twice as long for a page, in six runs of six. That led to the rule for caps.
 With that rule, six more runs of each overlapped, on a busy machine: a mean wait of 1.0 to 2.6 ms, against 1.2 to 1.8 ms before either change. That is too noisy to rule out a small cost.
+
+**Review.** A second tester ran the four capped moves on real processes, eight times each with the programs of `8d6063c` and with the rule for caps, in turn, on a busy machine. No run broke a promise. The mean wait was 0.8 to 1.9 ms before and 0.9 to 1.8 ms after, and was higher after in five pairs of eight. So the doubling is gone, and a small cost can't be ruled out.
