@@ -40,6 +40,7 @@ struct Settings {
   bool health_command = false;               // for Patch::Step::kCheckHealth
   bool before_move_command = false;          // and for Effects::approvals
   bool budgets_span_cells = false;           // whether anything calls Cell::claim_budgets()
+  bool has_other_cells = false;              // and so each roll with a level is sent JobNews
   wire::Mode default_mode = wire::POSTCOPY;  // a controller's own default is hybrid
   uint32_t max_in_flight = 0;                // this cell's share of the fleet's ceiling; 0 = none
 

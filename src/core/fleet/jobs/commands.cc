@@ -314,14 +314,16 @@ Reply uncordon(Model& model, const Host& host) {
   const Job* job = host.status->job;
   const bool held = job && (job->is(Request::evacuate) ||
                             (host.phase() != Phase::WAITING && host.phase() < Phase::DONE));
-  if (held && !host.status->recorded.quarantined && !host.intent->record.cordoned()) {
+  const bool would_change = host.intent->record.cordoned() && !host.intent->record.evacuated();
+  if (held && !host.status->recorded.quarantined && !would_change) {
     return refuse(Error::conflict, "job {} is emptying {}", job->id, host.id);
   }
   records::Host& record = model.edit(host).record;
   record.set_cordoned(false);
   record.clear_cordon_reason();
   if (!held) record.clear_evacuated();
-  if (job && host.phase() == Phase::FAILED && record.trial() > record.FLASHED) {
+  if (job && host.phase() == Phase::FAILED && record.trial() > record.FLASHED &&
+      !has_lost_level(*job, host)) {
     // It had passed its health command, and the operator says that the patch was not to blame.
     record.clear_skipped();
     if (record.trial() >= record.PROVEN) record.set_trial(record.SOAKING);

@@ -28,6 +28,14 @@ bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); 
 
 bool has_had_its_turn(const api::Job& part) { return is_through(part) || part.turn_has_passed(); }
 
+// A part is through as soon as its last host is patched. If it has given up on some of its guests,
+// its canary may wait for them for ever.
+bool has_canary_to_soak(const api::Job& part) {
+  const Canary::State state = part.canary().state();
+  return part.ended_at() == 0 &&
+         (state == Canary::soaking || (state == Canary::loading && part.vms().waiting() == 0));
+}
+
 bool has_news(const Model& model, const Job& job) {
   return job.record->view().cells_size() < 2 ||
          (job.watch.news_at && model.now() - *job.watch.news_at < kNewsLasts);
@@ -46,7 +54,11 @@ void hold(Model& model, const Job& job, const std::string& doubt) {
         .set_job(std::string(job.id));
     for (const Migration* move : model.totals->in_flight) model.recheck_orders(*move->source);
   }
-  job.watch.hold = why.empty() && !has_news(model, job) ? "another cell has not been heard" : why;
+  // Only news tells of another cell's roll of this patch, and a new leader has none.
+  const bool may_be_in_doubt =
+      model.settings.has_other_cells && !job.request().patch_level().empty() && !job.watch.news_at;
+  const bool lacks_news = may_be_in_doubt || !has_news(model, job);
+  job.watch.hold = why.empty() && lacks_news ? "another cell has not been heard" : why;
   if (!why.empty() && !job.request().patch_level().empty()) {
     model.suspect_levels.insert(job.request().patch_level());
   }
@@ -96,7 +108,7 @@ bool is_tried_in_other_cell(const Model& model, const Job& job, const std::strin
     is_earlier &= cell != model.leadership.cell.value;
     const api::Job* part = find(job.watch.other_parts, cell);
     if (part == nullptr && is_earlier) return true;
-    if (part == nullptr || has_had_its_turn(*part)) continue;
+    if (part == nullptr || (has_had_its_turn(*part) && !has_canary_to_soak(*part))) continue;
     const bool has_turn =
         is_earlier || (part->canary().state() != Canary::waiting && part->after_cell().empty());
     if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;

@@ -24,4 +24,9 @@ void note_rescue(Model& model, const Job& roll, const Host& host);
 // Counts the moves that have ended since the last call for or against their destinations.
 void weigh_ended_moves(Model& model);
 
+// A patched host that has shown its roll's level must keep it. One that an operator called patched
+// may never have had it.
+void note_level(Model& model, const Job& job, const Host& host);
+bool has_lost_level(const Job& job, const Host& host);
+
 }  // namespace ferry::fleet

@@ -120,7 +120,9 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
   // Even in mid-patch, since its job can't go on with it until an operator has looked.
   if (status.recorded.quarantined && status.reachable) return api::quarantined;
   const Phase::Phase phase = host.phase();
-  if (status.job && (phase == Phase::PATCHING || phase == Phase::CHECKING)) return api::patching;
+  // A restored roll may be checking a host that has long had guests, and nobody must reboot that.
+  const bool is_checked = phase == Phase::CHECKING && host.report->guests_size() == 0;
+  if (status.job && (phase == Phase::PATCHING || is_checked)) return api::patching;
   // Its patch may be what has it off, and may go on though its job has ended.
   if (status.out_for_failure && host.intent->record.trial() == Phase::FLASHED) return api::cordoned;
   if (status.powered_off) return api::dead;

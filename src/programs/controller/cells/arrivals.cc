@@ -88,11 +88,12 @@ void take_over(const records::Host& from, records::Host& to) {
     is_ours_later |= our_time > their_time;
     return their_time > our_time || (their_time == our_time && is_set);
   };
-  // A failed patch comes with a cordon, and is lifted with it.
-  const bool has_failed = from.cordoned() && !from.patch_failure().empty();
+  // A failed patch comes with a cordon, and is lifted with it. A retry lifts only the cordon.
+  const bool has_failed = !from.patch_failure().empty() &&
+                          (from.cordoned() || from.phase() != records::Host::FAILED);
   if (takes(has_failed, theirs.patch_failure(), ours.patch_failure())) {
     if (has_failed && from.phase() == records::Host::FAILED) to.set_phase(records::Host::FAILED);
-    if (has_failed || to.cordoned()) to.set_patch_failure(has_failed ? from.patch_failure() : "");
+    to.set_patch_failure(has_failed ? from.patch_failure() : "");
     ours.set_patch_failure(theirs.patch_failure());
   }
   if (takes(from.cordoned(), theirs.cordon(), ours.cordon())) {

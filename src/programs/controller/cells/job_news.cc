@@ -54,10 +54,22 @@ void JobNews::look_for_jobs() {
       for (const api::Job& part : answer.jobs()) {
         if (!part.held().empty()) held_rolls_[cell].push_back(part);
         const bool needs_news = part.cells_size() > 1 || !part.request().patch_level().empty();
-        if (is_own && needs_news && seen->insert(part.id()).second) pass_on(part, own_cells);
+        if (is_own && needs_news && knows_other_rolls(part) && seen->insert(part.id()).second) {
+          pass_on(part, own_cells);
+        }
       }
     });
   }
+}
+
+// A cell that has not answered since this controller started may have a roll that is held.
+bool JobNews::knows_other_rolls(const api::Job& job) const {
+  if (job.request().patch_level().empty()) return true;
+  const auto leadership = election_.leadership();
+  return std::ranges::all_of(leadership->cells, [&](const auto& entry) {
+    const std::string& cell = entry.first.value;
+    return held_rolls_.contains(cell) || std::ranges::count(job.cells(), cell) > 0;
+  });
 }
 
 // A roll judges the hosts of its own cells itself, whichever roll patched them.

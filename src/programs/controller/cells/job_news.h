@@ -20,6 +20,7 @@ class JobNews {
   void look_for_jobs();
   void look_for_ended_parts();
   void pass_on(const api::Job& job, const std::vector<std::string>& own_cells);
+  bool knows_other_rolls(const api::Job& job) const;
   std::string other_rolls_doubt(const api::Job& job) const;
 
   const Election& election_;

@@ -59,6 +59,15 @@ bool PatchLocks::is_held(const HostId& host) const {
   return held_.contains(host);
 }
 
+bool PatchLocks::has_looked_since(Time time) const {
+  const MutexLock lock(mutex_);
+  return looked_at_ >= time;
+}
+
+void PatchLocks::look_soon() {
+  loop_.post([this] { soon_.after(0s, [this] { std::ignore = take_turn(); }); });
+}
+
 // Like the local lock, the name belongs to one network namespace, and lasts until a reboot.
 std::string PatchLocks::failure_file(const HostId& host) const {
   struct stat network{};
@@ -87,6 +96,7 @@ PatchLocks::Lock PatchLocks::lock_here(const HostId& host) const {
 }
 
 Result<> PatchLocks::take_turn() {
+  const Time start = now();
   const auto entries = store_.list(store::Keys::under(prefix_));
   if (!entries) return fail(entries.error());
 
@@ -132,6 +142,7 @@ Result<> PatchLocks::take_turn() {
       prefix_ == store::keys::kPatches ? share_runs(*entries, claims) : Result<>();
   {
     const MutexLock lock(mutex_);
+    looked_at_ = start;
     held_.clear();
     for (const auto& [host, sighting] : keys_) held_.insert(host);
     for (const auto& [host, waiter] : waiting_) held_.insert(host);

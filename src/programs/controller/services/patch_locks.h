@@ -39,6 +39,9 @@ class PatchLocks {
   void lock(HostId host, OnLocked on_locked, const std::string& heading = "");
   // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
   bool is_held(const HostId& host) const;
+  // That is only as new as the last look at the store, which may be long ago, or never.
+  bool has_looked_since(Time time) const;
+  void look_soon();
 
   // Where to write why a run has failed, while its lock is still held.
   std::string failure_file(const HostId& host) const;
@@ -84,6 +87,7 @@ class PatchLocks {
   mutable Mutex mutex_;
   std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
   std::set<HostId> held_ FERRY_GUARDED_BY(mutex_);
+  Time looked_at_ FERRY_GUARDED_BY(mutex_) = Time::min();
 };
 
 }  // namespace ferry::controller
