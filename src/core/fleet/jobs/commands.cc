@@ -322,6 +322,7 @@ Reply uncordon(Model& model, const Host& host) {
   record.set_cordoned(false);
   record.clear_cordon_reason();
   if (!held) record.clear_evacuated();
+  if (!held) date_operators_word(model, host);
   if (job && host.phase() == Phase::FAILED && record.trial() > record.FLASHED &&
       !has_lost_level(*job, host)) {
     // It had passed its health command, and the operator says that the patch was not to blame.

@@ -38,10 +38,17 @@ void keep_forgotten_closing(Model& model, const Host& host) {
 
 }  // namespace
 
-void record_closing(Model& model, const Host& host) {
+void date_operators_word(Model& model, const Host& host) {
   records::Host& record = model.edit(host).record;
   const auto now = static_cast<uint64_t>(std::max(model.unix_time(), 0.0) * 1000);
   record.set_closed_at(std::max(now, record.closed_at() + 1));
+  record.clear_awaits_date();
+}
+
+// An evacuation does not replace a cordon, so its date must not hide one that the store has lost.
+void date_evacuation(Model& model, const Host& host) {
+  if (host.status->as_of > 0) return date_operators_word(model, host);
+  model.edit(host).record.set_awaits_date(true);
 }
 
 void record_reopening(Model& model, const Host& host) {
@@ -69,6 +76,7 @@ void resume_pending(Model& model, const Host& host) {
   if (host.report->cordoned() && host.report->closed_at() > record.closed_at()) {
     keep_forgotten_closing(model, host);
   }
+  if (record.awaits_date()) date_operators_word(model, host);
   if (!record.has_reopening() || host.intent->reopen) return;
   const Pending pending = record.reopening();
   // Only an operator reopens a host that may have been called safe.

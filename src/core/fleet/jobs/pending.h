@@ -7,9 +7,10 @@
 
 namespace ferry::fleet {
 
-// Dates an operator's cordon or evacuation. The host keeps the date until it is opened, so that no
-// older record can open it.
-void record_closing(Model& model, const Host& host);
+// Dates an operator's cordon, uncordon or evacuation. A host keeps the date of its closing until it
+// is opened, so that no older record can open it.
+void date_operators_word(Model& model, const Host& host);
+void date_evacuation(Model& model, const Host& host);
 void record_reopening(Model& model, const Host& host);
 void cancel_reopening(HostIntent& intent);
 void record_vouching(Model& model, const Host& host);
