@@ -41,6 +41,8 @@ struct Settings {
   bool before_move_command = false;          // and for Effects::approvals
   bool budgets_span_cells = false;           // whether anything calls Cell::claim_budgets()
   bool has_other_cells = false;              // and so each roll with a level is sent JobNews
+  bool others_patch = false;                 // another live controller has a patch command
+  bool others_check = false;                 // or a health command
   wire::Mode default_mode = wire::POSTCOPY;  // a controller's own default is hybrid
   uint32_t max_in_flight = 0;                // this cell's share of the fleet's ceiling; 0 = none
 

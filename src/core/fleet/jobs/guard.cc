@@ -310,8 +310,10 @@ void guard(Model& model, const Job& job) {
       model.edit(job).set_has_health_command(true);
     std::string doubt = examine_hosts(model, job);
     if (const std::string option = lacking_command(model, job); doubt.empty() && !option.empty()) {
-      doubt = fmt::format("the leader of cell {} has no {}, which an earlier one had",
-                          model.leadership.cell.value, option);
+      const bool had_it = option == "--patch-command" ? job.record->has_patch_command()
+                                                      : job.record->has_health_command();
+      doubt = fmt::format("the leader of cell {} has no {}, which {}", model.leadership.cell.value,
+                          option, had_it ? "an earlier one had" : "another controller has");
     }
     hold(model, job, doubt);
     allow_hosts(model, job);

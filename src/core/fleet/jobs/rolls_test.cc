@@ -1013,5 +1013,11 @@ TEST(Rules, TheDryRunRespectsPolicies) {
   EXPECT_THAT(plan.unplaced(0).reason(), ::testing::StartsWith("the policy stay forbids"));
 }
 
+TEST(Rolls, TheLimitOfLostGuestsOfAnOlderReleaseToleratesNoFailedHost) {
+  api::JobRequest request;
+  ASSERT_TRUE(request.ParseFromString("\xb8\x01\x03"));  // field 23 is 3
+  EXPECT_EQ(request.max_failed_hosts(), 0);
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing

@@ -89,8 +89,8 @@ void take_over(const records::Host& from, records::Host& to) {
     return their_time > our_time || (their_time == our_time && is_set);
   };
   // A failed patch comes with a cordon, and is lifted with it. A retry lifts only the cordon.
-  const bool has_failed = !from.patch_failure().empty() &&
-                          (from.cordoned() || from.phase() != records::Host::FAILED);
+  const bool has_failed =
+      !from.patch_failure().empty() && (from.cordoned() || from.phase() != records::Host::FAILED);
   if (takes(has_failed, theirs.patch_failure(), ours.patch_failure())) {
     if (has_failed && from.phase() == records::Host::FAILED) to.set_phase(records::Host::FAILED);
     to.set_patch_failure(has_failed ? from.patch_failure() : "");
