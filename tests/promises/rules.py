@@ -886,7 +886,17 @@ def a_guest_is_where_it_is_shown(h):
 
 
 def is_only_in_a_backup(h, first, view):
-    """A backup was restored between the two views, and the later one says that nothing else tells of the guest."""
+    """A backup was restored between the two views, and the guest's last host can't know of its death:
+    the guest went with its power, or it has lost its disk since."""
+
+    def left_no_trace(life):
+        host = life["host"]
+        return h.all_records_lost(host, life["last_seen"], view.answered) or any(
+            there(life, fault["began"] - 0.2, fault["began"] - 0.2)
+            and maybe_there(life, fault["began"], fault["landed"])
+            for fault in h.faults["power_off", host]
+        )
+
     return (
         view.item["state"] == "presumed_lost"
         and view.item.get("reason", "").startswith("only a restored backup names it")
@@ -894,6 +904,7 @@ def is_only_in_a_backup(h, first, view):
             loss["restored"] and first.asked < loss["began"] < view.answered
             for loss in h.entries["loss"]
         )
+        and any(map(left_no_trace, h.line(view.item["id"])[-1:]))
     )
 
 
