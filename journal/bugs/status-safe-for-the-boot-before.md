@@ -10,7 +10,7 @@
 
 **Fix.** Before `GET /v1/hosts/HOST`, and so `ferry host safe-to-reboot`, calls a host safe, its leader asks the host for a report that is later than the request. The answer waits until that comes or the host is no longer safe, and is 503 after 3.5 s. So "safe" is the word of a boot that was running after the question was asked.
 
-**What it does not cover.** An answer is good for one reboot. If two people are told that a host is safe, and a roll with no patch command opens it after the first has rebooted it, nothing can call back the second one's answer. Lists of hosts, and the answers to changes, still show what was last heard, and the API's reference says not to reboot on them. Asking for those too would make every list wait for every host that is rebooting.
+**What it does not cover.** An answer is good for one reboot, unless [a roll opens the host with none](status-safe-before-a-roll-opens.md). If two people are told that a host is safe, and a roll with no patch command opens it after the first has rebooted it, nothing can call back the second one's answer. Lists of hosts, and the answers to changes, still show what was last heard, and the API's reference says not to reboot on them. Asking for those too would make every list wait for every host that is rebooting.
 
 **Test.** `safe_answer_of_the_boot_before`, also with `cli`. Each failed in its one run without the fix, and passed 5 runs of 5 with it.
 
