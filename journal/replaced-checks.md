@@ -207,7 +207,7 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `main-job` | it was not wrong | it showed the same symptom in CI, and is expected to fail on the same terms. A pre-copy's progress counts as a flow of pages | **not as strict,** by reading: a run that is out of time on stolen cores failed before, and is now excused. A pre-copy's progress also widens the excuse of the other two. Any other violation still fails. A second reviewer found that it excuses **more than that symptom,** as first written. One flowing move is enough: on real processes, a run in which another had been cut off in its pre-copy for 18 s passed for flowing, though one with every move cut off did not. And a tenth of the CPU time is too little to explain a timeout: with 40% taken, the mended job needs 284 s of its 400 |
 | The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | stricter. The record that the old rule blamed passes, and fails again when its retries are changed to refusals |
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | stricter, by reading, but for one corner: a failure within that half second of any controller's loss of power is excused even if it is not run again |
-| The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | **not as strict, as first written:** it took Ferry's reason on trust, and did not ask whether the host had lost its disk. The record still passed with every host's disk changed to kept. **Mended** since: the record must now show that the guest went with its host's power, which leaves no note of its death on any disk, or that this host has lost its disk. That change has had no review |
+| The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | **not as strict, as first written:** it took Ferry's reason on trust, and did not ask whether the host had lost its disk. The record still passed with every host's disk changed to kept. **Mended** since: the record must now show that the guest went with its host's power, which leaves no note of its death on any disk, or that this host has lost its disk. The reviewer accepts that: the record passes, and breaks the rule once no host has lost its disk or its power |
 | `damage_outvotes_the_sound_member` let the damaged member's `ferry-store` run throughout, and watched the sound one for 10 s | the damaged member [now finds its own damage](bugs/B13-damaged-disk-passes-for-sound.md), and could stop before the scene was set | that process is held until the damage has been copied. The sound member must keep its disk until every member votes and has the write | stricter: it demands the write of every member, and watches the sound one until then. A reviewer saw it fail on the old programs and pass on the new |
 | `old_roll_reopens_an_evacuated_host late`, when [its bug](bugs/jobs-old-roll-opens-a-host.md) was fixed | it was not wrong, but once it passed it watched for a whole minute | it waits up to that minute for the old roll to end or halt, and then watches for 10 s. It still fails without the fix | as strict: a roll that never ends now fails the scene. A reviewer saw it fail on the old programs and pass on the new |
 | `cordon_by_selector_leaves_out_an_unheard_host api` | the lost store's leader could still answer, and it knew the labels | it first waits for a leader that has never heard the host, and then demands the same | as strict. A reviewer saw it fail on the old programs and pass on the new |

@@ -23,3 +23,5 @@
 **Review.** A tester attacked the first form of the second fix on real processes, and found two faults, each in 3 runs of 3. An uncordon that was given after a restore, while its host was off, was acknowledged and then undone by the host's older date; that had worked before. And an evacuation that was submitted while its host was unheard hid a lost cordon, so cancelling it opened the host.
 
 **The third fix.** An uncordon is now dated too. An evacuation is dated only once its host is heard, for which the record has the field `awaits_date`. `uncordon_after_a_restore_is_dropped` and `later_job_hides_a_lost_cordon` each passed 5 runs of 5 after that.
+
+The tester read the change for the dropped uncordon and the hidden cordon, and ran each scene once more. Both held.
