@@ -211,3 +211,10 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `damage_outvotes_the_sound_member` let the damaged member's `ferry-store` run throughout, and watched the sound one for 10 s | the damaged member [now finds its own damage](bugs/B13-damaged-disk-passes-for-sound.md), and could stop before the scene was set | that process is held until the damage has been copied. The sound member must keep its disk until every member votes and has the write | stricter: it demands the write of every member, and watches the sound one until then. A reviewer saw it fail on the old programs and pass on the new |
 | `old_roll_reopens_an_evacuated_host late`, when [its bug](bugs/jobs-old-roll-opens-a-host.md) was fixed | it was not wrong, but once it passed it watched for a whole minute | it waits up to that minute for the old roll to end or halt, and then watches for 10 s. It still fails without the fix | as strict: a roll that never ends now fails the scene. A reviewer saw it fail on the old programs and pass on the new |
 | `cordon_by_selector_leaves_out_an_unheard_host api` | the lost store's leader could still answer, and it knew the labels | it first waits for a leader that has never heard the host, and then demands the same | as strict. A reviewer saw it fail on the old programs and pass on the new |
+| The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | not yet reviewed |
+| The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | not yet reviewed |
+| The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | not yet reviewed |
+| `damage_outvotes_the_sound_member` let the damaged member's `ferry-store` run throughout, and watched the sound one for 10 s | the damaged member [now finds its own damage](bugs/B13-damaged-disk-passes-for-sound.md), and could stop before the scene was set | that process is held until the damage has been copied. The sound member must keep its disk until every member votes and has the write | meant to be stricter: the old programs pass the old check and fail this one. Not yet reviewed |
+| `old_roll_reopens_an_evacuated_host late`, when [its bug](bugs/jobs-old-roll-opens-a-host.md) was fixed | it was not wrong, but once it passed it watched for a whole minute | it waits up to that minute for the old roll to end or halt, and then watches for 10 s. It still fails without the fix | not yet reviewed |
+| The lab's last reading of the agents' counters | an agent that took over 1 s to answer [was said not to have counted](bugs/suite-lab-starves.md) | it waits for 30 s; a counter that is missing or too low still fails the run | not yet reviewed |
+| In fleets of 300 guests or more, the lab and the controllers had one share of the CPU each | [they starved](bugs/suite-lab-starves.md), so faults came late or never | they come before the hosts; no limit, fault or check has changed | not yet reviewed |

@@ -77,7 +77,7 @@ def _prepare_outputs(options):
     return keep
 
 
-def _run_and_judge(options, make_runner, arguments, judge):
+def _run_and_judge(options, make_runner, arguments, judge, foremost=False):
     """The records of a run that fails are always kept, since it may not fail again."""
     keep, dashboard_proxy = _prepare_outputs(options), DashboardProxy()
 
@@ -93,12 +93,12 @@ def _run_and_judge(options, make_runner, arguments, judge):
                 print(f"lab: the records are in {folder}", file=sys.stderr)
         return found
 
-    return _conclude(sandbox.run(in_sandbox), options.report)
+    return _conclude(sandbox.run(in_sandbox, foremost=foremost), options.report)
 
 
 def run(options):
     plan = _runnable_plan(options.scenario, options.seed, options.mode, options.firmware)
-    return _run_and_judge(options, partial(Runner, plan), (), report.make)
+    return _run_and_judge(options, partial(Runner, plan), (), report.make, plan.is_crowded)
 
 
 def demonstrate(options):

@@ -6,6 +6,7 @@ namespaces, so the kernel removes it when their first process ends, however that
     caller -> keeper (outside the pid namespace) -> init (pid 1, reaps) -> worker (the function)
 """
 
+import contextlib
 import os
 import pickle
 import resource
@@ -21,16 +22,20 @@ ROOT = Path("/run/lab")  # short, since the path of a Unix socket has room for 1
 _PR_SET_PDEATHSIG = 1
 _MS_REC_PRIVATE = 0x4000 | 0x40000
 
+# Whether this process is in a sandbox whose session the scheduler puts before all others.
+is_foremost = False
 
-def run(function, *arguments, own_network=True, own_users=True):
+
+def run(function, *arguments, own_network=True, own_users=True, foremost=False):
     """Returns what the function returned, or raises what it raised, once all of it is gone.
 
     Only root can do without `own_users`, and then keeps its rights over the whole machine.
+    Only root gets `foremost`: see _come_first().
     """
     kinds = system.CLONE_NEWNS | system.CLONE_NEWPID
     kinds |= own_network * system.CLONE_NEWNET | own_users * system.CLONE_NEWUSER
     reading, writing = os.pipe()
-    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing, kinds), writing)
+    keeper = _fork(lambda: _keep(lambda: function(*arguments), writing, kinds, foremost), writing)
     os.close(writing)
     try:
         with open(reading, "rb") as pipe:
@@ -82,7 +87,19 @@ def _answer(answers, value, error):
         pipe.write(pickle.dumps((value, error)))
 
 
-def _keep(function, answers, kinds):
+def _come_first():
+    """Linux shares the cores equally among sessions, and each agent and each guest has its own. On
+    a full machine the function would get one share in thousands, and do everything minutes late."""
+    global is_foremost
+    os.setsid()
+    with contextlib.suppress(OSError):
+        Path("/proc/self/autogroup").write_text("-20")
+        is_foremost = True
+
+
+def _keep(function, answers, kinds, foremost):
+    if foremost:
+        _come_first()
     user, group = os.geteuid(), os.getegid()
     try:
         system.syscall("unshare", kinds)

@@ -55,7 +55,7 @@ struct Settings {
 
   Duration settle_time = 2s;  // how long a new leader waits for its hosts before it plans
 
-  Duration stuck_prepare = 10s;   // plus 3 s a GiB: then the guest is tried elsewhere
+  Duration stuck_prepare = 10s;   // plus 3 s a GiB, and more in a crowd: then try elsewhere
   Duration stuck_precopy = 120s;  // the same limit for a pre-copy, which has pages to lose
   Duration stuck_job = 300s;  // without progress, a job needs attention, and a hold becomes a halt
   Duration plan_interval = 5ms;  // and as much again for each 200 hosts and guests

@@ -95,6 +95,7 @@ void Host::report_soon() {
 }
 
 void Host::tick() {
+  spent_launching_ = {};
   // Advance the iterator first, because supervising a guest may remove it.
   for (auto entry = guests_.begin(); entry != guests_.end();) {
     supervise(GuestPtr((entry++)->second));

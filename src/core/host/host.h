@@ -101,6 +101,7 @@ class Host {
   std::atomic<bool> report_due_ = false;
   std::atomic<Duration> added_delay_{};  // of the next report, for the sake of a congested link
   Time reported_at_;
+  Duration spent_launching_{};  // since the last tick began
 };
 
 }  // namespace ferry::host

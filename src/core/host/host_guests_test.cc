@@ -120,6 +120,18 @@ TEST_F(HostGuests, OneThatIsBeingVerifiedStaysWhereItIs) {
   EXPECT_EQ(saved_outcomes.at("v").result(), wire::Outcome::VERIFIED);
 }
 
+TEST_F(HostGuests, ReportsGoOutBetweenSlowLaunches) {
+  launch_takes = 2s;
+  wire::Orders orders;
+  for (const char* vm : {"a", "b"}) *orders.add_create()->mutable_spec() = spec_of(vm);
+  host->obey(orders);
+  EXPECT_EQ(newest->stage(), Guest::Stage::kAdmitted);
+  run_for(kTickInterval);
+  EXPECT_EQ(published, 1);
+  host->tick();
+  EXPECT_EQ(newest->stage(), Guest::Stage::kLaunched);
+}
+
 TEST_F(HostGuests, AVerificationWhoseResultAnOldStoreForgotIsDoneAgain) {
   const auto guest = create("vm");
   wire::Orders orders, acknowledgement;

@@ -62,7 +62,10 @@ void Destination::keep_channel(Time now) {
     if (resuming_ && !passes(HoldPoint::kPaused)) return;
     puller_.abandon_fetches();
     open_channel(Epoch(epoch().value + 1));
-    channel_ = Dialing{.give_up_at = now + settings().silence_limit};
+    // An overworked host's dials queue for their handshakes, and a new dial would join at the back.
+    const bool may_queue = patience().is_overworked(now);
+    channel_ = Dialing{
+        .give_up_at = now + (may_queue ? patience().silence_limit(now) : settings().silence_limit)};
     if (const std::optional<transport::PathFinder::Choice> choice = finder_.choice(now)) {
       take_probe(*choice, now);
     } else {
@@ -201,8 +204,9 @@ void Destination::agree(uint64_t bytes, bool full_map) {
 // In a crowd, these handshakes would compete with the pages that blocked guests are waiting for.
 void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
   const transport::Window& window = puller_.window();
-  const bool crowded = window.is_starved() || (window.is_rationed() && !installed_at_);
-  if (crowded && puller_.awaits_answers()) return;
+  const bool crowded =
+      window.is_starved() || ((window.is_rationed() || holds_bulk_back(now)) && !installed_at_);
+  if ((crowded && puller_.awaits_answers()) || yields_to_handshakes(now)) return;
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
   if (!early_lanes_) dial_bulk_lanes();
 }

@@ -31,6 +31,42 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
   EXPECT_NE(destination.deadline(), Time::max());
 }
 
+TEST(DestinationChannel, BothEndsWaitLongerWhileEitherIsOverworked) {
+  for (const wire::Role role : {wire::SOURCE, wire::DESTINATION}) {
+    testing::Pair pair(testing::Pair::order_for(4096));
+    ASSERT_TRUE(pair.run_until([&](const testing::Packet&) { return pair.runs_on_destination; }));
+    Side& side = role == wire::SOURCE ? static_cast<Side&>(*pair.source) : *pair.destination;
+    side.on_overworked(pair.now);
+    pair.poll();
+    ASSERT_TRUE(pair.run_until(
+        [](const testing::Packet& packet) { return packet.message.heartbeat().overworked(); }));
+    pair.deliver();
+    pair.dials_connect = false;
+    pair.wait(4s);
+    EXPECT_EQ(pair.source_record.pauses + pair.destination_record.pauses, 0U);
+    pair.wait(3s);
+    EXPECT_EQ(pair.source_record.pauses + pair.destination_record.pauses, 2U);
+  }
+}
+
+TEST(DestinationChannel, AnOverworkedMoveLeavesRoomForHandshakesButNeverStops) {
+  for (const bool overworked : {false, true}) {
+    testing::Pair pair(testing::Pair::order_for(16384));
+    const Time start = pair.now;
+    if (overworked) pair.destination->on_overworked(start);
+    pair.destination->hold_bulk_back(start + 1h);
+    const auto has_arrived = [&](uint64_t pages) {
+      return pair.run_until([&](const testing::Packet&) {
+        return pair.destination_record.data_pages_arrived >= pages;
+      });
+    };
+    ASSERT_TRUE(has_arrived(1));
+    EXPECT_LT(pair.now - start, 1s);
+    ASSERT_TRUE(has_arrived(pair.destination_record.data_pages / 2));
+    EXPECT_EQ(pair.now - start > 2s, overworked);
+  }
+}
+
 TEST(DestinationChannel, OnALongPathBulkLanesSayHelloOnTheWelcomeAndNotAfterThePageMap) {
   constexpr uint64_t kPages = 8;
   DestinationRecord record{};

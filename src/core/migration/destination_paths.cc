@@ -74,7 +74,8 @@ void Destination::give_way(Time now) {
       phase() != DestinationPhase::kPrepared || record_.may_be_committed,
       pinger_.round_trip(),
       is_barred(),
-      puller_.window().is_starved()};
+      puller_.window().is_starved(),
+      patience().is_overworked(now)};
   for (const PathFinder::Effect& effect : finder_.poll(channel, now)) {
     emit(std::visit([](const auto& wanted) { return to_effect(wanted); }, effect));
   }

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace ferry::migration {
+namespace {
+
+constexpr Duration kOverworkRetold = 2s;
+
+}  // namespace
 
 std::string printable(std::string_view text) {
   std::string kept(text.substr(0, kMaxReasonBytes));
@@ -39,6 +44,16 @@ void Side::on_lane_failed(LaneId lane, std::string_view reason, Time now) {
 void Side::on_bad_frame(LaneId lane, std::string_view reason, Time now) {
   note("bad_frame", {{"reason", reason}});
   on_lane_failed(lane, reason, now);
+}
+
+void Side::on_overworked(Time now) {
+  patience_.on_overworked(now);
+  if (!record_.established || !has_lane(kUrgentLane)) return;
+  if (now - told_of_overwork_at_ < kOverworkRetold) return;
+  told_of_overwork_at_ = now;
+  auto& heartbeat = *send(kUrgentLane, now).message.mutable_heartbeat();
+  heartbeat.set_ration_bytes_per_s(ration(now));
+  heartbeat.set_overworked(true);
 }
 
 void Side::release(HoldPoint point) { released_.set(static_cast<size_t>(point)); }
@@ -106,6 +121,7 @@ bool Side::admit_frame(LaneId lane, const wire::Frame& frame, Time now) {
     return false;
   }
   Side::on_bytes(lane, now);
+  if (frame.message.heartbeat().overworked()) patience_.on_peer_overworked(now);
   return true;
 }
 

@@ -43,6 +43,10 @@ class Side {
   void count_stale_frame(Epoch frame_epoch);
   // Of the current channel's urgent lane, as it connected.
   void set_round_trip(Duration round_trip) { patience_.set_round_trip(round_trip); }
+  // This host is short of CPU. Call it before each poll for as long as that lasts.
+  void on_overworked(Time now);
+  // If either end is overworked, bulk transfer is kept to a trickle until then.
+  void hold_bulk_back(Time until) { bulk_held_until_ = until; }
   void release(HoldPoint point);
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
   virtual void on_guest_answer(const GuestAnswer& answer) = 0;
@@ -63,6 +67,9 @@ class Side {
  protected:
   Side(Record& record, wire::Role role, const Settings& settings, Time now);
 
+  bool holds_bulk_back(Time now) const {
+    return now < bulk_held_until_ && patience_.is_overworked(now);
+  }
   // Does whatever the state now allows.
   virtual void advance(Time now) = 0;
   // What the source tells the destination of an overloaded path; see ration.h.
@@ -132,6 +139,8 @@ class Side {
   std::array<std::optional<Lane>, kMaxLanes> lanes_;
   std::optional<Time> paused_since_;
   Time polled_at_;
+  Time told_of_overwork_at_;
+  Time bulk_held_until_;
   HoldPoints reached_;
   HoldPoints released_;
   Effects effects_;

@@ -28,6 +28,7 @@ constexpr Duration kNoProgressWhileStarved = 6s;
 constexpr Duration kLeastWaitForWorsePath = 100ms;
 // A connection that has been open this long without proving itself has stalled.
 constexpr Duration kStall = 500ms;
+constexpr Duration kStallWhileOverworked = 4s;
 constexpr int kTrialRoundTrips = 4;
 // A probe that has connected gets this long for each step, and twice as long after each timeout.
 constexpr Duration kProbeTimeout = 1500ms;
@@ -147,7 +148,8 @@ Time PathFinder::wanted_at(Path path) const {
   Time at = Time::min();
   if (path.small_segments) {
     const std::optional<Time>& stalled = stalled_since_[path.fallback];
-    at = stalled ? std::max(*stalled + kStall, doubted_at(path)) : Time::max();
+    const Duration stall = channel_.is_overworked ? kStallWhileOverworked : kStall;
+    at = stalled ? std::max(*stalled + stall, doubted_at(path)) : Time::max();
     if (path.fallback == path_.fallback) at = std::max(at, progress_at_ + kStall);
   }
   if (path < path_) return at;
@@ -173,7 +175,8 @@ Time PathFinder::next_ping_at(const Candidate& candidate) const {
 Time PathFinder::timeout_at(const Candidate& candidate) const {
   const std::optional<Time>& since = candidate.probe->waiting_since;
   if (!since) return Time::max();
-  return *since + kProbeTimeout * (1 << std::min(candidate.timeouts, kMostTimeoutDoublings));
+  const uint32_t doublings = channel_.is_overworked ? kMostTimeoutDoublings : candidate.timeouts;
+  return *since + kProbeTimeout * (1 << std::min(doublings, kMostTimeoutDoublings));
 }
 
 PathFinder::Effects PathFinder::poll(const Channel& channel, Time now) {

@@ -18,6 +18,12 @@ void Patience::on_heard(bool rationed, Time now) {
 
 void Patience::expect_congestion(Time now) { congested_until_ = now + kCongestionRemembered; }
 
+void Patience::on_overworked(Time now) { overworked_until_ = now + kCongestionRemembered; }
+
+void Patience::on_peer_overworked(Time now) {
+  overworked_until_ = peer_overworked_until_ = now + kCongestionRemembered;
+}
+
 // Under congestion TCP loses the same packet again and again, and waits twice as long each time. A
 // redial would only add to the load.
 Duration Patience::silence_limit(Time since) const {
@@ -27,9 +33,9 @@ Duration Patience::silence_limit(Time since) const {
 }
 
 // Heartbeats are rarer under congestion, since those of hundreds of migrations can fill a thin
-// link.
+// link. A peer that has not said that it is overworked may be of a version that can't know we are.
 Duration Patience::heartbeat_interval(Time now) const {
-  return usual_limit_ / (is_congested(now) ? 2 : 6);
+  return usual_limit_ / (now < std::max(congested_until_, peer_overworked_until_) ? 2 : 6);
 }
 
 }  // namespace ferry::transport

@@ -21,6 +21,7 @@ constexpr bool is_starvation(uint64_t ration_bytes_per_s) {
 //
 // Both ends have one rule: a path is congested if the source had a ration when the other end was
 // last heard. A less patient source would close channels on which the destination still waits.
+// It is also congested while either end is overworked (overwork.h), which heartbeats tell.
 //
 // Nothing in this folder sees a page or raises an epoch, so it can't break the other promises.
 class Patience {
@@ -31,6 +32,9 @@ class Patience {
   void on_heard(bool rationed, Time now);
   // A connection opened and then got no answer, so the path is more likely overloaded than cut.
   void expect_congestion(Time now);
+  // This host is overworked, or the other end says that it is.
+  void on_overworked(Time now);
+  void on_peer_overworked(Time now);
   void on_new_path() { congested_until_ = {}; }
   // As a new urgent lane measured it while it connected.
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
@@ -39,7 +43,8 @@ class Patience {
   bool is_long_path() const { return round_trip_ > usual_limit_ / 2; }
 
   // A late answer is then no sign that the path is broken.
-  bool is_congested(Time now) const { return now < congested_until_; }
+  bool is_congested(Time now) const { return now < congested_until_ || is_overworked(now); }
+  bool is_overworked(Time now) const { return now < overworked_until_; }  // at either end
   // How long a wait that began at `since` may last.
   Duration silence_limit(Time since) const;
   Duration heartbeat_interval(Time now) const;
@@ -48,6 +53,8 @@ class Patience {
   Duration usual_limit_;
   Duration round_trip_{};
   Time congested_until_;
+  Time overworked_until_;
+  Time peer_overworked_until_;
   bool rationed_ = false;
 };
 

@@ -15,6 +15,10 @@ struct DialRequest {
   // The lane is attached to the dialling reactor, and the handler must move or close it.
   std::function<void(Result<std::shared_ptr<Lane>>)> on_done;
   bool is_urgent = true;  // it goes ahead of those that are not
+  // One of the attempt's timers, which ring several times a second, was due then and rings now.
+  std::function<void(Time due)> on_timer = [](Time) {};
+  // While this holds, a slow handshake is not taken to be hung.
+  std::function<bool()> is_overworked = [] { return false; };
 };
 
 // Connects and makes the TLS handshake, on `reactor`. TCP would resend a lost SYN only after a

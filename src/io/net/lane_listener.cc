@@ -42,8 +42,11 @@ void LaneListener::admit(Fd socket) {
     if (remove(ip, weak.lock().get()) && fault.bad_bytes) handlers_.on_refused(fault.reason);
   };
   lane->attach(reactor_, {.on_frame = on_frame, .on_fault = on_fault});
-  reactor_.after(kTimeToIntroduce, [this, ip, weak] {
+  const auto give_up = [this, ip, weak] {
     if (const auto late = weak.lock()) expel(ip, late, "no hello in time");
+  };
+  reactor_.after(kTimeToIntroduce, [this, give_up] {
+    handlers_.is_overworked() ? reactor_.after(kTimeToIntroduce, give_up) : give_up();
   });
 }
 

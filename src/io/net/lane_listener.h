@@ -16,6 +16,8 @@ class LaneListener {
     // On the reactor. It must move, reattach or close the lane.
     std::function<void(const std::shared_ptr<Lane>&, const wire::Frame&)> on_first_frame;
     std::function<void(const std::string& reason)> on_refused;
+    // If this holds when a connection's time is up, it gets as long again, once.
+    std::function<bool()> is_overworked = [] { return false; };
   };
 
   LaneListener(Reactor& reactor, const Credentials& credentials, Handlers handlers)

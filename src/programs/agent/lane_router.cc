@@ -12,7 +12,8 @@ LaneRouter::LaneRouter(Runtime& runtime, const host::Switchboard& switchboard, u
               std::bind_front(&LaneRouter::on_hello, this, std::ref(runtime.urgent))),
       listener_(runtime.handshakes, runtime.credentials,
                 {.on_first_frame = std::bind_front(&LaneRouter::on_first_frame, this),
-                 .on_refused = std::bind_front(&Runtime::refuse_connection, &runtime)}) {}
+                 .on_refused = std::bind_front(&Runtime::refuse_connection, &runtime),
+                 .is_overworked = [&runtime] { return runtime.overwork.holds(net::now()); }}) {}
 
 Result<> LaneRouter::listen(net::EventLoop& accept_loop) {
   const Options& options = runtime_.options;

@@ -38,6 +38,11 @@ class Plan:
     def has_linux(self):
         return any(guest.is_linux for guest in self.guests.values())
 
+    @property
+    def is_crowded(self):
+        """Whether its hosts and guests may keep every core of a large machine busy."""
+        return len(self.guests) >= 300
+
     def measure(self, vm, data_bytes):
         self.guests[vm] = replace(self.guests[vm], measured_bytes=data_bytes)
         if vm in self.to_move:

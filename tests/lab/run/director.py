@@ -8,6 +8,8 @@ import time
 from tests.lab.fleet import targets
 
 _POLL_S = 0.01
+# A look at thousands of moves holds Python's lock for longer than that, and other threads need it.
+_SHARE_OF_A_CORE = 0.05
 
 
 def hold_points(faults):
@@ -100,9 +102,12 @@ class Director:
 
     def _await(self, condition):
         """The condition's first true value, or a false one once the job is over."""
-        while not (value := condition()) and not self._job_over.wait(_POLL_S):
-            pass
-        return value
+        while True:
+            cpu_s = time.thread_time()
+            value = condition()
+            rest_s = max(_POLL_S, (time.thread_time() - cpu_s) / _SHARE_OF_A_CORE)
+            if value or self._job_over.wait(rest_s):
+                return value
 
     def _crowd_is_ready(self, count):
         crowd = self._deployment.migrations.in_flight()

@@ -18,7 +18,7 @@ import sys
 import time
 from pathlib import Path
 
-from tests.lab import system
+from tests.lab import sandbox, system
 from tests.lab.errors import LabError
 from tests.lab.fleet.host import guests_in, image_holder
 from tests.lab.network.sockets import Sockets
@@ -41,9 +41,10 @@ class KernelView:
         }
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         command = [sys.executable, "-m", __name__]
-        # In a session of its own, so that a Ctrl-C reaches only the lab.
+        # In a session of its own, so that a Ctrl-C reaches only the lab. None reaches a
+        # foremost sandbox.
         self._process = subprocess.Popen(
-            command, cwd=system.REPOSITORY, start_new_session=True, **pipes
+            command, cwd=system.REPOSITORY, start_new_session=not sandbox.is_foremost, **pipes
         )
         print(json.dumps(layout), file=self._process.stdin, flush=True)
         self._process.stdout.readline()

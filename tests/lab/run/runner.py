@@ -105,7 +105,7 @@ class BaseRunner:
     def _take_stock(self):
         fleet = self._fleet
         self._observer.step()
-        fleet.on_hosts(lambda host: host.record_counters())
+        fleet.on_hosts(lambda host: host.record_counters(timeout_s=SETTLE_S))
         self._mark("end")
         self._narrator.say("checking every guest's memory")
         copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]

@@ -167,6 +167,22 @@ TEST(Jobs, ASilentRackDoesNotHoldUpTheOthers) {
   EXPECT_TRUE(rig.host("r1h0").safe_to_reboot() && rig.host("r1h1").safe_to_reboot());
 }
 
+TEST(Jobs, OnlyAHostWithACrowdOfMovesMayBeSilentForAWhile) {
+  for (const auto& [guests, silence, aborts] :
+       {std::tuple{7, 6s, true}, {8, 6s, false}, {8, 14s, true}}) {
+    Rig rig(1, 3, 8192);
+    populate(rig, "r0h0", guests);
+    rig.create("full", "r0h2", 8192);
+    rig.submit("hosts: 'r0h0' max_per_host: 20 fill: true");
+    ASSERT_TRUE(rig.run_until([&] { return !rig.cell->migrations({}).empty(); }));
+    rig.hosts["r0h1"].cut = true;
+    rig.run(silence);
+    rig.hosts["r0h1"].cut = false;
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(!rig.cell->migrations({.states = {"aborted"}}).empty(), aborts) << guests;
+  }
+}
+
 // Two seconds down and one up, for half a minute.
 void flap(Rig& rig, const std::string& prefix) {
   const Time start = rig.now;

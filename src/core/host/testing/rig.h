@@ -31,7 +31,10 @@ struct FakeGuest final : Guest {
   migration::SourceRecord& outbound_record() const override { return outbound_block; }
   void clear_copied() override { has_copies = false; }
   bool open_image() override { return has_image; }
-  Result<> launch() override { return {}; }
+  Result<> launch() override {
+    on_launch();
+    return {};
+  }
   void attach() override { actions.push_back("attach"); }
   void supervise() override {}
   wire::GuestCondition supervised_condition() const override { return says; }
@@ -65,6 +68,7 @@ struct FakeGuest final : Guest {
   bool has_image = false;  // once its process has ended
   bool has_copies = true;
   OnVerified on_verified;
+  std::function<void()> on_launch = [] {};
 };
 
 // The host is called "here", and has room for two guests.
@@ -154,7 +158,7 @@ class Rig : public testing::Test, public Machine {
     host->obey(orders);
   }
 
-  Time now() const override { return scheduler.now(); }
+  Time now() const override { return scheduler.now() + time_in_launches; }
   void after(Duration delay, std::function<void()> task) override {
     scheduler.after(delay, [this, born = life, task = std::move(task)] {
       if (born == life) task();
@@ -178,7 +182,9 @@ class Rig : public testing::Test, public Machine {
   void erase_outcome(const std::string& id) override { saved_outcomes.erase(id); }
   uint64_t pages_held() const override { return held; }
   Result<GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override {
-    return newest = std::make_shared<FakeGuest>(actions, spec, generation);
+    newest = std::make_shared<FakeGuest>(actions, spec, generation);
+    newest->on_launch = [this] { time_in_launches += launch_takes; };
+    return newest;
   }
   Result<GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override {
     return reserve(spec, generation);
@@ -190,6 +196,8 @@ class Rig : public testing::Test, public Machine {
   uint64_t names = 0;
   uint64_t held = 0;
   int published = 0;
+  Duration launch_takes{};
+  Duration time_in_launches{};
   bool disk_is_full = false;
   bool saved_closed = false;
   std::pair<uint64_t, uint64_t> saved_closed_by;

@@ -1,0 +1,3 @@
+# transport-overwork: hosts with many moves and too little CPU made themselves slower still
+
+**Partly fixed.**
