@@ -1,3 +1,29 @@
 # transport-overwork: hosts with many moves and too little CPU made themselves slower still
 
-**Partly fixed.**
+**Partly fixed.** Where an agent with 20 moves gets about a twentieth of a core, a few resumes still take over 10 s.
+
+**Found by.** CI, on a VM whose host was taking much of its CPU time.
+
+**How it showed.** In `in-flight-2000`, 104 guests were frozen for 10 to 21 s while their paths were whole, and 16 resumed late. The agents logged about 13,000 pauses, most with no fault. It comes on demand on ten cores.
+
+**Cause.** A thread that waits for a core looks like a dead path from both ends. So every move pinged, probed and dialled again, and those handshakes made all threads later.
+A handshake that was late was thrown away and begun again: one move went through seven epochs in 17 s. The moves that had resumed took the CPU that the others needed.
+
+**Fix.** A host with 8 moves or more notices that its timers are late (`overwork.h`), and tells its peers. Those paths then count as [congested](../../docs/internals/congestion.md#storms), handshakes get longer, and bulk transfer yields to them.
+
+**What is left.** We ran the scenario with 1,200 guests and 120 hosts on ten cores, once for each step, with [the leader's](jobs-busy-hosts-are-aborted.md) and [the lab's](suite-lab-starves.md) fixes. The machine's speed varied between runs, so they compare only roughly.
+
+| step | job, s | slowest resume, s | violations |
+| --- | --- | --- | --- |
+| the paths count as congested | 145 | 27.9 | 116 |
+| bulk yields to handshakes | 189 | 12.5 | 23 |
+| the handshakes' threads get short time slices | about 220 | 27.3 or more | 77 |
+| probes get longer | 223 | 22.1 | 74 |
+| handshakes get longer | 192 | 13.1 | 9 |
+
+Every violation was a late resume or a guest that stood for over 10 s. In the last run all nine were on one pair of hosts, whose streams hung while moves were still starting. An overworked host waits for 3 s before it probes, and then 20 handshakes need their share of the CPU.
+The whole scenario on ten cores, run only at the first step, had all 2,000 in flight after 300 s, and ran out of time.
+
+**Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. What is left shows only in the scenario, on a slow machine.
+
+**Cost.** On an overworked host a hung stream is replaced after 3 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
