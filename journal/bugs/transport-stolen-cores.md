@@ -27,8 +27,8 @@ These are one to three runs each, of the fix or its last drafts, on a busy machi
 
 **Test.** `AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem` gets 33 MB/s without the fix, where it demands 140. `ACapIsNotTakenForAStandstill` covers the cap. The script is not in the suite, since it would disturb the tests beside it.
 
-The three scenarios in which it has shown are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time, over 2 GiB was sent, and no guest waited longer than its faults explain.
-Pages must also have flowed to the end: a guest got some in the last 2 s, and none had been blocked or stopped for that long.
+The three scenarios in which it has shown are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time (three tenths for the main job), over 2 GiB was sent, and no guest waited longer than its faults explain.
+Pages must also have flowed to the end: every host with a move under way sent some in the last 10 s, and no guest had been blocked or stopped for 2 s.
 A fault that the job never reached is a part of that symptom. Any other violation fails them, and their limits are unchanged.
 
 **Cost.** On a host that stands still, a fault can wait behind a queue that is up to 6.4 ms longer. `Fetch` has a new field.

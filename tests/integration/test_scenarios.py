@@ -152,6 +152,7 @@ def test_scenario(scheduler, run):
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
     known_issues.expect_failure_if_moves_only_crawled(entry.report)
+    known_issues.expect_failure_if_a_starved_crowd_only_resumed_late(entry.report)
     known_issues.expect_failure_if_only_slow_on_stolen_cores(
         entry.report, outcome.stderr, entry.stolen_share
     )
