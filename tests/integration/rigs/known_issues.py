@@ -59,7 +59,7 @@ def _every_source_sent_lately(records, job_end):
         for line in records.read_log(log.stem):
             if line.get("role") != "destination" or line["time_ns"] / 1e9 > job_end:
                 continue
-            if line["event"] == "flowing":
+            if line["event"] in ("flowing", "progress"):
                 source = under_way[line["migration"]] = line["source"]
                 sent_at[source] = max(sent_at.get(source, 0), line["time_ns"] / 1e9)
             elif line["event"] == "ended":
