@@ -9,7 +9,7 @@
 **Cause.** A thread that waits for a core looks like a dead path from both ends. So every move pinged, probed and dialled again, and those handshakes made all threads later.
 A handshake that was late was thrown away and begun again: one move went through seven epochs in 17 s. The moves that had resumed took the CPU that the others needed.
 
-**Fix.** A host with 8 moves or more notices that its timers are late (`overwork.h`), and tells its peers. Those paths then count as [congested](../../docs/internals/congestion.md#storms), handshakes get longer, and bulk transfer yields to them.
+**Fix.** A host with 16 moves or more notices that its timers are late (`overwork.h`), and tells its peers. Those paths then count as [congested](../../docs/internals/congestion.md#storms), handshakes get longer, and bulk transfer yields to them.
 
 **What is left.** We ran the scenario with 1,200 guests and 120 hosts on ten cores, once for each step, with [the leader's](jobs-busy-hosts-are-aborted.md) and [the lab's](suite-lab-starves.md) fixes. The machine's speed varied between runs, so they compare only roughly.
 
@@ -23,6 +23,7 @@ A handshake that was late was thrown away and begun again: one move went through
 
 Every violation was a late resume or a guest that stood for over 10 s. In the last run all nine were on one pair of hosts, whose streams hung while moves were still starting. An overworked host waits for 3 s before it probes, and then 20 handshakes need their share of the CPU.
 The whole scenario on ten cores, run only at the first step, had all 2,000 in flight after 300 s, and ran out of time.
+The runs had a limit of 8 moves, and not 16, so a host stayed overworked until more of its moves had ended. With 8, `storm-thinnest` failed on a full machine: its hosts have 10 moves each, and 29 moves sat out a cut of 4 s without a pause.
 
 **Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. What is left shows only in the scenario, on a slow machine.
 

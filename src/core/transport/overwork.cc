@@ -5,8 +5,8 @@
 namespace ferry::transport {
 namespace {
 
-// Fewer can't load a host with their handshakes, and do better to try a new path at once.
-constexpr size_t kCrowd = 8;
+// Hosts with 20 have been seen to collapse. With 10 they do better to notice a broken path at once.
+constexpr size_t kCrowd = 16;
 constexpr Duration kLate = 50ms;
 constexpr int kTimesLate = 3;
 constexpr Duration kLongGap = 2s;

@@ -40,7 +40,7 @@ TEST(Overwork, NorIsRareLatenessOrThatOfAFewMoves) {
   Overwork rare, few;
   for (int i = 0; i < 10; ++i) {
     rare.on_timer(kStart + i * 3s, kStart + i * 3s + 100ms, 20);
-    few.on_timer(kStart + i * 1s, kStart + i * 1s + 100ms, 7);
+    few.on_timer(kStart + i * 1s, kStart + i * 1s + 100ms, 15);
     EXPECT_FALSE(rare.holds(kStart + i * 3s + 1s) || few.holds(kStart + i * 1s + 1s));
   }
 }
