@@ -13,3 +13,5 @@
 **Test.** `changed_suspended_vm_never_moves`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** It holds up an evacuation until it is resumed.
+
+**Review.** A tester looked for a false refusal on real processes. A suspended VM was moved, had its next move aborted in the handover, and was left unchanged. It was not shown as unmovable, moved again, and ran once resumed, in two runs of two.

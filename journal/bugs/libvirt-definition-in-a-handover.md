@@ -13,3 +13,5 @@
 **Test.** `definition_of_a_handover_is_lost`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester defined the domain twice during the held handover, on real processes. After the abort it had the second definition. That was one run.

@@ -13,3 +13,5 @@
 **Test.** `move_erases_the_console_log`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** The live XML of a VM that has moved says `append='on'`.
+
+**Review.** A tester moved a VM three times on real processes, in both modes, with a serial file that said `append='off'` and a `<log>` on another port. Both files kept what they held, and the definition still said `off`, in two runs of two.

@@ -13,3 +13,5 @@
 **Test.** `hot_plugged_disk_moves_with_its_cache`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** It holds up an evacuation until the disk is plugged in again with `--cache=none`.
+
+**Review.** A tester looked for a false refusal on real processes, with an inserted CD, a read-only hot-plugged disk, one with `--cache=none`, and an external snapshot. The VM moved, and a floppy inserted afterwards did not make it unmovable, in two runs of two.

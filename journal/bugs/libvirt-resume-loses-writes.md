@@ -22,3 +22,4 @@ Another lost the same write, in 3 runs of 3, with `virsh qemu-monitor-command --
 **Review.** A second tester attacked the first version on real processes, with qcow2 on NBD, mostly once each and in post-copy. The write survived each of these on the waiting copy: `resume`, also after a restart of its libvirtd, QMP's `cont` written with spaces, `reset`, `save`, `dump`, `migrate`, `backup-begin`, `blockcopy` and `checkpoint-create-as`. `blockresize` ended that QEMU, and so aborted the move.
 `suspend` and `resume` worked after each move, and the suite's tests of enrolment by `virsh migrate`, and of a `resume` within the Load, passed.
 Two things got through, each in three runs of three, and neither in its control. `virsh qemu-monitor-command --hmp cont` still lost the write. And after `snapshot-create-as --disk-only --reuse-external` on that copy, the moved VM wrote to the overlay, while its definition named the old disk. With a file for a disk, that move was aborted.
+After the mends, in one run each, `--hmp c` was refused and the write survived, and [that snapshot](libvirt-snapshot-of-the-waiting-copy.md) aborted the move.

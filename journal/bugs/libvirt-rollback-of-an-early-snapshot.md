@@ -13,3 +13,5 @@
 **Test.** `rollback_of_an_early_snapshot_is_undone`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester read the change and found no fault. Three older cases, of a rollback and of snapshots that meet a handover, passed once each on real processes.

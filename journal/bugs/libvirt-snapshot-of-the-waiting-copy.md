@@ -13,3 +13,5 @@
 **Test.** `snapshot_of_the_waiting_copy`, in both modes. It failed 3 runs of 3 without the fix, and passes with it.
 
 **Cost.** One more question to QEMU while the VM is stopped. By reading, a snapshot in the milliseconds of the Load itself still goes unseen.
+
+**Review.** The tester ran the scene again on real processes, once: the move was aborted, and the VM read its write on its source. Other moves still completed, among them one of a VM with an inserted CD, an empty floppy drive, two hot-plugged disks and a snapshot taken on its source.

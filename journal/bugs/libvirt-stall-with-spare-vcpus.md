@@ -13,3 +13,5 @@
 **Test.** `stall_leaves_out_a_vm_with_spare_vcpus`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** A slot of the stall log has one more meaning.
+
+**Review.** A tester moved a VM with one vCPU of four, plugged in two more, and moved it back, on real processes. It ran on, in two runs of two. The stall itself was not measured. By reading, an agent from before this fix takes an absent vCPU for one that never waited.

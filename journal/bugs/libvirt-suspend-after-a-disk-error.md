@@ -13,3 +13,5 @@
 **Test.** `suspend_is_undone_after_a_disk_error`. The tester's form of it failed 2 runs of 2 without the fix. It passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester ran `virsh resume` ten times while the disk was still full, on real processes. The VM was still shown as stopped for that disk, its agent ran it once there was room, and a later `suspend` lasted. That was one run.
