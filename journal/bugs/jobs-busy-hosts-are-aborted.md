@@ -16,3 +16,5 @@ If either host of a move has had 8 moves at once, the leader waits for 10 s of s
 **Test.** `HostGuests.ReportsGoOutBetweenSlowLaunches` and `Jobs.OnlyAHostWithACrowdOfMovesMayBeSilentForAWhile`. [transport-overwork](transport-overwork.md) has the runs of the scenario.
 
 **Cost.** In such a crowd, a move whose destination is dead is tried elsewhere after 10 s and not 3 s. One of 20 that can't connect is tried elsewhere after 50 s or more, and not 10 s. Its guest runs meanwhile.
+
+**Review.** A tester read the change, ran no crowd, and found no fault. Only moves that have not committed wait longer, and a launch that is put off is tried again at each tick.

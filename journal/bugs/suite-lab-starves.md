@@ -15,3 +15,5 @@ Two of the lab's threads also went through every move each 10 ms. The 12 agents 
 **Test.** The scenario itself, on ten cores. Before, the lab printed no progress after 47 s of a run that we ended at 135 s. After, it kept up, and in one whole run no leader stepped down.
 
 **Cost.** The hosts get less of the machine.
+
+**Review.** A tester only read the change. Faults find a controller's processes by id or by network, so they reach it in the shared session too. [The table of replaced checks](../replaced-checks.md) has what it does to the scenarios.

@@ -28,3 +28,5 @@ The runs had a limit of 8 moves, and not 16, so a host stayed overworked until m
 **Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. What is left shows only in the scenario, on a slow machine.
 
 **Cost.** On an overworked host a hung stream is replaced after 3 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
+
+**Review.** A tester read the change, and found no way to lose or mix up a page: it changes only waits and the pace of bulk fetches. No overworked host was tried on real processes. By reading, a path that drops large packets is left later: 3 s before a probe, and 4 s more before small segments, which is most of promise 4's 10 s. The table's runs were all made before the limit became 16.
