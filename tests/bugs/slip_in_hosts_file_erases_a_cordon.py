@@ -3,6 +3,7 @@
 With `moved` as an argument the host really serves in the other cell, where its guest is deleted, and then comes back.
 That guest must not come back with it. With `ordered`, the host is cordoned again during the slip.
 With `again`, it has really served in the other cell before, and so has a record there.
+With `moved stalled`, the store stands still for a moment, so the host calls its new cell before that has looked for its record.
 """
 
 from admitted_rig import *
@@ -18,10 +19,17 @@ def check():
 
     def give_to(cell, is_moved=is_moved):
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))
+        stalled = [pid for each in fleet.controllers.values() for pid in each.writers()]
+        stalled = stalled if "stalled" in sys.argv else []
+        for pid in stalled:
+            os.kill(pid, signal.SIGSTOP)
         reload_controllers(fleet)
         if is_moved:
             fleet.hosts["r0h0"].flags["cell"] = cell
             fleet.hosts["r0h0"].restart()
+        time.sleep(0.5 if stalled else 0)
+        for pid in stalled:
+            os.kill(pid, signal.SIGCONT)
         until(lambda: cells() == [cell], f"r0h0 to be in {cell} alone", 60)
 
     if "again" in sys.argv:

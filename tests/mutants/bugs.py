@@ -336,7 +336,7 @@ BUGS = [
     Bug(
         "room-before-memory",
         "a guest is launched while its room is still being freed",
-        [host("host_guests.cc", "if (machine_.pages_held() > state_.memory_pages()) return;", "")],
+        [host("host_guests.cc", "machine_.pages_held() > state_.memory_pages() || ", "")],
     ),
     Bug(
         "cordon-tried-once",
