@@ -6,6 +6,9 @@ With `again`, it has really served in the other cell before, and so has a record
 With `moved stalled`, the store stands still for a moment, so the host calls its new cell before that has looked for its record.
 """
 
+import os
+import signal
+
 from admitted_rig import *
 from stolen_key import reload_controllers
 

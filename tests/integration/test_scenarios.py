@@ -64,7 +64,7 @@ class Entry:
         self.options += ["--report", self.report]
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
-        self.stolen_share = 0
+        self.stolen_share = self.waited_s = 0
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
         real_vms = sum(guest.is_linux for guest in self.plan.guests.values())
         data_gib = sum(guest.data_bytes for guest in self.plan.guests.values()) / 2**30
@@ -129,7 +129,9 @@ class Scheduler:
     def _run(self, entry):
         command = [sys.executable, "-m", "tests.lab", "run", entry.path, *entry.options]
         stolen_before, wanted_before = known_issues.processor_ticks()
+        waited_before_s = known_issues.waited_for_cores_s()
         done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+        entry.waited_s = known_issues.waited_for_cores_s() - waited_before_s
         stolen, wanted = known_issues.processor_ticks()
         entry.stolen_share = (stolen - stolen_before) / max(wanted - wanted_before, 1)
         entry.outcome.set_result(done)
@@ -152,7 +154,7 @@ def test_scenario(scheduler, run):
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
     known_issues.expect_failure_if_moves_only_crawled(entry.report)
-    known_issues.expect_failure_if_a_starved_crowd_only_resumed_late(entry.report)
+    known_issues.expect_failure_if_a_starved_crowd_only_resumed_late(entry.report, entry.waited_s)
     known_issues.expect_failure_if_only_slow_on_stolen_cores(
         entry.report, outcome.stderr, entry.stolen_share
     )

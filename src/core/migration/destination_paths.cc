@@ -75,7 +75,8 @@ void Destination::give_way(Time now) {
       pinger_.round_trip(),
       is_barred(),
       puller_.window().is_starved(),
-      patience().is_overworked(now)};
+      patience().is_overworked(now),
+      patience().is_only_overworked(now)};
   for (const PathFinder::Effect& effect : finder_.poll(channel, now)) {
     emit(std::visit([](const auto& wanted) { return to_effect(wanted); }, effect));
   }

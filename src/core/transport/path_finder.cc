@@ -24,6 +24,9 @@ constexpr uint32_t kMostLostProbes = 2;
 constexpr Duration kCalm = 5s;
 constexpr Duration kNoProgress = 3s;
 constexpr Duration kNoProgressWhileStarved = 6s;
+// The probes of all the moves on a hung path then queue for seconds, and promise 4 counts those
+// too.
+constexpr Duration kNoProgressWhileOverworked = 1500ms;
 // A worse path costs more than a new port does, so a short hiccup must not lead there.
 constexpr Duration kLeastWaitForWorsePath = 100ms;
 // A connection that has been open this long without proving itself has stalled.
@@ -136,7 +139,9 @@ bool PathFinder::stalls(Time now) const {
 // From when the present network may be given the load of a new probe.
 Time PathFinder::doubted_at(Path path) const {
   const bool is_slow = is_congested(path) || lost_probes_ >= kMostLostProbes;
-  const Duration wait = channel_.is_starved ? kNoProgressWhileStarved : kNoProgress;
+  const Duration wait = channel_.is_starved           ? kNoProgressWhileStarved
+                        : channel_.is_only_overworked ? kNoProgressWhileOverworked
+                                                      : kNoProgress;
   return is_slow ? progress_at_ + wait : Time::min();
 }
 

@@ -31,9 +31,10 @@ class PathFinder {
     bool congested = false;
     bool guest_at_stake = true;  // it is split, or may be stopped at any moment
     Duration round_trip{};
-    bool is_barred = false;      // the guest may not be handed over on this path
-    bool is_starved = false;     // see is_starvation()
-    bool is_overworked = false;  // either host is, so any handshake may take seconds
+    bool is_barred = false;           // the guest may not be handed over on this path
+    bool is_starved = false;          // see is_starvation()
+    bool is_overworked = false;       // either host is, so any handshake may take seconds
+    bool is_only_overworked = false;  // and nothing shows that the link is congested
   };
   struct PingProbe {
     LaneId probe;

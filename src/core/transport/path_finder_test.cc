@@ -227,6 +227,14 @@ TEST_F(Finding, CongestionDoesNotDelayAMoveToTheOtherNetwork) {
   }
 }
 
+TEST_F(Finding, AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes) {
+  channel.congested = channel.is_overworked = channel.is_only_overworked = true;
+  carries = connects = {kBest};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(1s));
+  EXPECT_EQ(run(1s).value().path, kBest);
+}
+
 TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {
   carries = connects = {kFallback};
   finder.on_asked(now);

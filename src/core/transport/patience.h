@@ -45,6 +45,7 @@ class Patience {
   // A late answer is then no sign that the path is broken.
   bool is_congested(Time now) const { return now < congested_until_ || is_overworked(now); }
   bool is_overworked(Time now) const { return now < overworked_until_; }  // at either end
+  bool is_only_overworked(Time now) const { return is_overworked(now) && now >= congested_until_; }
   // How long a wait that began at `since` may last.
   Duration silence_limit(Time since) const;
   Duration heartbeat_interval(Time now) const;

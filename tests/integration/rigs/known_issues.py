@@ -17,11 +17,12 @@ _OUT_OF_TIME = r"the job had not ended after \d+ s"
 _LEAST_STOLEN = {"drain-rack": 0.1, "main-job": 0.3, "one-guest-8gib": 0.1}
 # What is left of journal/bugs/transport-overwork.md, in the lab's three ways of saying it.
 _RESUMED_LATE = (
-    r"vm\d+(?:, from \S+ to \S+, (?:had not resumed|was still blocked)| was frozen for) ([\d.]+) s "
+    r"(vm\d+)(?:, from \S+ to \S+, (?:had not resumed|was still blocked)| was frozen for) ([\d.]+) s "
     r"(?:after its path healed|while its path was whole)"
 )
-_LATEST_RESUME_S = 40
-_SLOW_CROWD_S = 115  # a machine with CPU to spare ends the job in about 95
+_LATEST_RESUME_S = 30
+_MOST_LATE_GUESTS = 100  # of 2,000
+_LEAST_WAIT_FOR_CORES_S = 30
 
 
 def expect_failure_if_moves_only_crawled(report_path):
@@ -32,17 +33,26 @@ def expect_failure_if_moves_only_crawled(report_path):
         pytest.xfail(f"a known issue: {violations[0]}")
 
 
-def expect_failure_if_a_starved_crowd_only_resumed_late(report_path):
-    """A job that did not end, any other violation, or a late resume in a quick run still fails the test."""
+def waited_for_cores_s():
+    """How long some task on this machine has waited for a core, if its kernel says."""
+    try:
+        return int(re.search(r"total=(\d+)", Path("/proc/pressure/cpu").read_text())[1]) / 1e6
+    except OSError:
+        return 0
+
+
+def expect_failure_if_a_starved_crowd_only_resumed_late(report_path, waited_s):
+    """Any other violation, many late guests, or a machine with cores to spare still fails the test."""
     report = json.loads(report_path.read_text() or "{}") if report_path.exists() else {}
     waits = [re.fullmatch(_RESUMED_LATE, each) for each in report.get("violations", [])]
     if (
         waits
         and report["name"] == "in-flight-2000"
-        and report["job_s"] > _SLOW_CROWD_S
-        and all(wait and float(wait[1]) < _LATEST_RESUME_S for wait in waits)
+        and waited_s >= _LEAST_WAIT_FOR_CORES_S
+        and all(wait and float(wait[2]) < _LATEST_RESUME_S for wait in waits)
+        and len({wait[1] for wait in waits}) <= _MOST_LATE_GUESTS
     ):
-        pytest.xfail(f"a known issue: {waits[0][0]}, in a job of {report['job_s']:.0f} s")
+        pytest.xfail(f"a known issue: {waits[0][0]}; tasks waited for cores for {waited_s:.0f} s")
 
 
 def processor_ticks():
