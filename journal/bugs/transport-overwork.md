@@ -25,8 +25,10 @@ Every violation was a late resume or a guest that stood for over 10 s. In the la
 The whole scenario on ten cores, run only at the first step, had all 2,000 in flight after 300 s, and ran out of time.
 The runs had a limit of 8 moves, and not 16, so a host stayed overworked until more of its moves had ended. With 8, `storm-thinnest` failed on a full machine: its hosts have 10 moves each, and 29 moves sat out a cut of 4 s without a pause.
 
-**Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. What is left shows only in the scenario, on a slow machine.
+The fix then made a calm run late: at full size on 32 cores, which this scenario fills, one move of 492 took 10.1 s to leave a hung stream. It had waited 3 s before it probed, and then behind the other moves' handshakes. A host that is only overworked now probes after 1.5 s.
 
-**Cost.** On an overworked host a hung stream is replaced after 3 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
+**Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. `AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` covers the earlier probe. What is left shows only in the scenario. That is expected to fail if tasks waited for cores for 30 s of its run, and all that the lab reports is that at most 100 guests resumed late, by under 30 s each.
+
+**Cost.** On an overworked host a hung stream is probed after 1.5 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
 
 **Review.** A tester read the change, and found no way to lose or mix up a page: it changes only waits and the pace of bulk fetches. No overworked host was tried on real processes. By reading, a path that drops large packets is left later: 3 s before a probe, and 4 s more before small segments, which is most of promise 4's 10 s. The table's runs were all made before the limit became 16.
