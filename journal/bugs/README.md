@@ -30,7 +30,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (196)
+## Fixed (197)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -129,6 +129,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
+| [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
 | [cells-old-verdict-returns](cells-old-verdict-returns.md) | a slip in one controller's hosts file brought back a loss that had been retracted |

@@ -25,7 +25,7 @@ Every violation was a late resume or a guest that stood for over 10 s. In the la
 The whole scenario on ten cores, run only at the first step, had all 2,000 in flight after 300 s, and ran out of time.
 The runs had a limit of 8 moves, and not 16, so a host stayed overworked until more of its moves had ended. With 8, `storm-thinnest` failed on a full machine: its hosts have 10 moves each, and 29 moves sat out a cut of 4 s without a pause.
 
-The fix then made a calm run late: at full size on 32 cores, which this scenario fills, one move of 492 took 10.1 s to leave a hung stream. It had waited 3 s before it probed, and then behind the other moves' handshakes. A host that is only overworked now probes after 1.5 s.
+The fix then made a calm run late: at full size on 32 cores, which this scenario fills, one move of 492 took 10.1 s to leave a hung stream. It had waited 3 s before it probed, and then behind the other moves' handshakes. A host that is only overworked now probes after 1.5 s. In the one run since, on 26 cores beside other work, the slowest resume took 5.6 s.
 
 **Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. `AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` covers the earlier probe. What is left shows only in the scenario. That is expected to fail if tasks waited for cores for 30 s of its run, and all that the lab reports is that at most 100 guests resumed late, by under 30 s each.
 
