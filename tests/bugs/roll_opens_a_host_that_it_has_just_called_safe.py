@@ -3,7 +3,7 @@
 Breaks P43 and P10, and the runbook's one rule.
 
 Scene: the roll's patch needs no reboot, and is over. While the health command runs, an operator asks whether the host is safe, and reboots it.
-With `control` the patch has rebooted the host, and the answer is no.
+With `control` the patch has rebooted the host, and the answer is no. With `patch` the operator asks while the patch command still runs.
 
 Cause: `Judge::status_of` (status/judge_hosts.cc) passes on the host's "safe" in the phase CHECKING too, which ends by opening it with no further reboot.
 """
@@ -23,10 +23,16 @@ def check():
     until((root / "patch-began").exists, "the patch", 30)
     if CONTROL:
         fleet.reboot("r0h0")
+    was_safe = "patch" in sys.argv and fleet.ferry("host safe-to-reboot r0h0").returncode == 0
     (root / "patch-done").touch()
     until((root / "health-began").exists, "the health command", 30)
     is_safe = fleet.ferry("host safe-to-reboot r0h0").returncode == 0
     (root / "health-done").touch()
+    if was_safe:
+        until(lambda: fleet.processes_on("r0h0"), "its guest", 60)
+        return (
+            f"r0h0 was called safe in mid-patch, and its first reboot killed {fleet.reboot('r0h0')}"
+        )
     time.sleep(3)
     if is_safe and (killed := fleet.reboot("r0h0")):
         return f"r0h0 was called safe, and its first reboot since, 3 s later, killed {killed}"
