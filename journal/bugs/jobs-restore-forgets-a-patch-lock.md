@@ -1,13 +1,17 @@
-# jobs-restore-forgets-a-patch-lock: after a restore, a host can be uncordoned while its patch command runs
+# jobs-restore-forgets-a-patch-lock: after a restore, a host could be uncordoned while its patch command ran
 
-**Open.**
+**Fixed.**
 
 **Found by.** A tester of the operator's tools.
 
-**How it shows.** If the store is restored while the controller that runs a host's patch command is frozen, an uncordon of that host is accepted. The patch's reboot then kills its guests (P66, P67).
+**How it showed.** The store was restored while the controller that ran a host's patch command was frozen, and an uncordon of that host was accepted. The patch's reboot then killed its guests (P66, P67).
 
-**Cause.** Only its owner writes a patch's lock again, and the other controllers forget it as soon as the store lacks it.
+**Cause.** Only its owner wrote a patch's lock again, and the other controllers forgot it as soon as the store lacked it.
 
-**What was tried.** Nothing yet: it was found too late for a fix to be tested. They should keep such a lock when the store's id has changed, until its owner is heard or its time limit has passed.
+**Fix.** A controller that last saw a patch's lock in a store with another id writes it again, in its owner's name. From there it is like any lock: its owner erases it once the run has ended, and the others after the time limit.
 
-**Test.** `restore_opens_a_host_in_mid_patch` failed in the tester's 3 runs of 3, and is expected to fail.
+**What it does not cover.** A controller remembers a lock only until it restarts, and takes a lock for erased if the store goes back to old disks with the same id. Then only the owner can write it again, as before.
+
+**Test.** `restore_opens_a_host_in_mid_patch` failed in the tester's 3 runs of 3 without the fix, and passed 5 runs of 5 with it.
+
+**Cost.** If the owner never returns, the host can't be opened or patched until `--patch-time-limit-s` has passed from the restore.

@@ -99,6 +99,7 @@ Result<> PatchLocks::take_turn() {
   const Time start = now();
   const auto entries = store_.list(store::Keys::under(prefix_));
   if (!entries) return fail(entries.error());
+  const uint64_t store_id = store_.store_id();
 
   std::map<HostId, Sighting> keys;
   std::vector<Claim> claims;
@@ -108,6 +109,7 @@ Result<> PatchLocks::take_turn() {
     Sighting& sighting = keys[host] = keys_[host];
     if (sighting.written_at != entry.written_at)
       sighting = {entry.written_at, now(), owner_of(entry) == owner_, entry.value};
+    sighting.store = store_id;
     const Duration age = now() - sighting.first_seen;
     if (!sighting.is_ours && age <= time_limit_ + kStartAllowance) continue;
     const bool is_a_patch = !heading_of(entry).empty();
@@ -124,14 +126,21 @@ Result<> PatchLocks::take_turn() {
       std::ignore = store_.commit(unchanged.put(entry.key, entry.value));
     }
   }
-  // A store that was emptied or restored has forgotten the runs that still go on here.
+  // A store that was emptied or restored has forgotten the runs that still go on here. It has also
+  // forgotten the patches of other controllers, which may be unable to say so. Their keys are
+  // written again for them, and each erases its own if the run has ended.
   for (const auto& [host, sighting] : keys_) {
-    if (!sighting.is_ours || keys.contains(host) || lock_here(host)) continue;
+    if (keys.contains(host)) continue;
+    const bool is_forgotten = prefix_ == store::keys::kPatches && sighting.written_at != 0 &&
+                              sighting.store != store_id &&
+                              now() - sighting.first_seen <= time_limit_ + kStartAllowance;
+    if (sighting.is_ours ? lock_here(host) != nullptr : !is_forgotten) continue;
     const std::string key = prefix_ + host.value;
     const auto put =
         store_.commit(store::Transaction().if_written_at(key, 0).put(key, sighting.value));
     if (!put) return fail(put.error());
     keys[host] = sighting;
+    keys[host].store = store_id;
   }
   keys_ = std::move(keys);
   for (const auto& [host, waiter] : waiting_) {

@@ -58,6 +58,7 @@ class PatchLocks {
     Time first_seen;
     bool is_ours = false;
     std::string value;
+    uint64_t store = 0;  // the id of the store that last had it
   };
   struct Waiter {
     OnLocked on_locked;
