@@ -13,3 +13,5 @@
 **Test.** `retried_failure_stays_in_the_old_cell` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. One lead is left, which has not been run. If the host goes back to a cell in which it had failed before and been uncordoned, that cell's record still has the phase `FAILED`. The new failure then comes with no cordon, and may be read as lifted, so the host could take guests. The next roll would still patch it.

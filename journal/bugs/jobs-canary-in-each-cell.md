@@ -13,3 +13,5 @@
 **Test.** `each_cell_patches_its_canary_at_once` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** If the canaries have no guests, such a roll soaks in one cell after another.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held, also for a canary that fails in its soak.

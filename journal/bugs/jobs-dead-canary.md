@@ -13,3 +13,5 @@
 **Test.** `dead_canary_does_not_halt_its_roll declared` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Such a death halts the roll even if the patch was not to blame. Skip the host, and resume.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held. A host that is still declared dead fails again at once if it is retried, so skip it.

@@ -13,3 +13,5 @@
 **Test.** `evacuated_host_fails_for_its_reboot` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held: such a host still fails if it dies, stays silent or loses its level.

@@ -13,3 +13,5 @@
 **Test.** `restart_releases_a_held_roll` and `new_roll_ignores_a_halt_in_another_cell` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Such a roll starts, and goes on after an election, up to a second later. After a controller's restart it also waits until every cell has a leader.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held, within what the fix says of a cell that has stopped answering.

@@ -13,3 +13,5 @@
 **Test.** `roll_completes_with_a_host_at_the_old_level` and `roll_completes_with_a_host_at_the_old_level uncordon` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A host's record has a new field.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held, also across a retry, an election and a new job.

@@ -25,3 +25,5 @@
 **The third fix.** An uncordon is now dated too. An evacuation is dated only once its host is heard, for which the record has the field `awaits_date`. `uncordon_after_a_restore_is_dropped` and `later_job_hides_a_lost_cordon` each passed 5 runs of 5 after that.
 
 The tester read the change for the dropped uncordon and the hidden cordon, and ran each scene once more. Both held.
+
+**Review.** A developer who did not write the third fix tried to break it, only by reading. It held. If the leader's clock is behind the host's date, an uncordon after a restore is still undone, but the host then stays closed, and an event says so.

@@ -13,3 +13,5 @@
 **Test.** `roll_completes_without_a_rescued_host` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A job's record has a new field.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held.

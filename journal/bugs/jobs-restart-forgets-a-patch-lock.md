@@ -13,3 +13,5 @@
 **Test.** `restarted_controller_opens_a_host_in_mid_patch` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** One read of the store at each election.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held, also if the first reading fails.

@@ -13,3 +13,5 @@
 **Test.** `uncordon_in_an_evacuation_is_dropped` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held.

@@ -15,3 +15,5 @@
 **Test.** `Rolls.TheLimitOfLostGuestsOfAnOlderRelease…` reads that field. The tester's scene on 0.2's programs failed 3 runs of 3 before the fix, and passed its one run after it.
 
 **Cost.** A roll that an earlier draft of 0.3 stored loses its `max_failed_hosts`, which becomes 0.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held.

@@ -13,3 +13,5 @@
 **Test.** `host_with_guests_is_listed_as_patching` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It held.
