@@ -13,3 +13,5 @@
 **Test.** `roll_without_a_level_skips_a_host` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A developer who did not write the fix tried to break it, only by reading. It found one gap. A new roll that was held because [its leader lacked the patch command](jobs-leader-without-the-command.md) did not yet know that it had one, and so still took a change of level for its patch. A leader that lacks a command now takes no host for patched by a change of its level. `Rolls.ALeaderThatLacksThePatchCommandTakesNoChange…` fails without that, and passes with it.

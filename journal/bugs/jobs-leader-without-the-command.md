@@ -17,3 +17,5 @@
 **Review.** A tester tried to break its latest fix by reading, and it held.
 
 **A gap.** A tester of the operator's tools then found that a new roll was not held, if none of its leaders had had the command: it opened its hosts unchecked. A leader now also holds its rolls while any live controller has a command that it lacks. So rolls are held while such a command is being added to the controllers, or taken from them. `leader_without_the_health_command_opens_hosts` failed without that, and passed 5 runs of 5 with it.
+
+**Review.** A developer who did not write that change tried to break it, only by reading. The hold stood, but a held roll could still [count a host as patched](jobs-changed-level-skips-a-host.md), which is mended.

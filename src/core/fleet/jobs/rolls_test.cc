@@ -49,6 +49,19 @@ TEST(Rolls, ALeaderThatLacksThePatchCommandHoldsTheRollAndOpensNoHost) {
   EXPECT_NE(rig.job().held().find("no --patch-command"), std::string::npos);
 }
 
+TEST(Rolls, ALeaderThatLacksThePatchCommandTakesNoChangeOfLevelForThePatch) {
+  Rig rig(1, 2, 2048);
+  rig.hosts["r0h1"].self.set_patch_level("old");
+  rig.run(2s);
+  rig.cell->set_known_commands(/*patch=*/true, /*health=*/false);
+  rig.submit("kind: rolling hosts: 'all'");
+  rig.run(2s);
+  rig.hosts["r0h1"].self.set_patch_level("other");
+  rig.run(5s);
+  EXPECT_FALSE(rig.host("r0h1").patched());
+  EXPECT_EQ(rig.host("r0h1").state(), api::in_service);
+}
+
 // Runs a roll until it is past its canary, and returns a later host that is patched and has guests.
 ModelHosts::Host& await_later_host(Rig& rig) {
   ModelHosts::Host* found = nullptr;
