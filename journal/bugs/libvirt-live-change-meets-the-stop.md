@@ -1,13 +1,17 @@
 # libvirt-live-change-meets-the-stop: a live change that libvirt confirms just before the stop is lost in the move
 
-**Open.**
+**Partly fixed.**
 
 **Found by.** A tester of recent fixes.
 
-**How it showed.** `virsh blkdeviotune --live` succeeded about 10 ms before the stop, the move completed, and the destination had no such limit (P96). Snapshots and hot-plugged disks in that moment held. By reading, a command that needs no QEMU, such as `desc --live`, can be lost during the whole stop.
+**How it showed.** `virsh blkdeviotune --live` succeeded about 10 ms before the stop, the move completed, and the destination had no such limit (P96). Snapshots and hot-plugged disks in that moment held. A command that needs no QEMU, such as `desc --live`, can be lost during the whole stop.
 
-**Cause.** The XML is last compared before libvirt's commands are made to wait. After that only the disks are, since [the earlier fix](libvirt-command-meets-the-stop.md).
+**Cause.** The XML was last compared before libvirt's commands were made to wait. After that only the disks were, since [the earlier fix](libvirt-command-meets-the-stop.md).
 
-**Attempt.** None was made: it was found in the last hour. A second look at the XML would not do alone, since libvirt writes a change into it only after QEMU has answered.
+**Fix.** The source compares the XML again once QEMU no longer reads libvirt's commands, and aborts the move if it has changed. libvirt writes a change into the XML only after QEMU has answered, so the source first waits up to 200 ms for a command in progress to end. One that QEMU has yet to read waits on, as before.
 
-**Test.** None in the suite. The tester's script seeks the moment, and hit it 5 times in 30 moves.
+**What is left.** A command that needs no QEMU is still lost if it comes after that look. No fix was written for it, for the same reasons as for [a definition](libvirt-definition-in-a-handover.md). By reading, a change is also lost if libvirtd takes over 200 ms to act on QEMU's answer. From outside that looks like a command that QEMU has yet to read, and to abort for those would let any monitor that polls the VM hold up its move.
+
+**Test.** `live_change_meets_the_stop` holds back one call to libvirtd, so that it meets the moment every time. It failed its one run without the fix, and passed 5 runs of 5 with it. It does not show that the wait is needed. `change_in_a_handover_stays_behind desc` shows what is left, and is expected to fail.
+
+**Cost.** One more look at the domain before each stop, while the VM still runs; 200 ms more if a command is waiting. It was not measured.
