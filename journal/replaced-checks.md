@@ -214,3 +214,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `cordon_by_selector_leaves_out_an_unheard_host api` | the lost store's leader could still answer, and it knew the labels | it first waits for a leader that has never heard the host, and then demands the same | as strict. A reviewer saw it fail on the old programs and pass on the new |
 | The lab's last reading of the agents' counters | an agent that took over 1 s to answer [was said not to have counted](bugs/suite-lab-starves.md) | it waits for 30 s; a counter that is missing or too low still fails the run | as strict, by reading: a reading is still dated from when it was asked for, and the rule is unchanged |
 | In fleets of 300 guests or more, the lab and the controllers had one share of the CPU each | [they starved](bugs/suite-lab-starves.md), so faults came late or never | they come before the hosts; no limit, fault or check has changed | by reading, the checks are as strict, but the scene has changed: these fleets no longer try a leader that is short of CPU, and their hosts get less. Also, in every scenario, a fault that waits for progress, a crowd or a target now rests between two looks for twenty times the cost of one, if that is over 10 ms, and so can land that much later |
+| `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | not yet reviewed |

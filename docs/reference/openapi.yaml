@@ -464,7 +464,7 @@ components:
             `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
             `shut_down` powered itself off; its memory is freed, and it can only be deleted.
             `conflict`: hosts contradict each other about it, and it is left alone until it is settled.
-            `presumed_lost` is a suspicion: its host is silent, or only a restored backup names it.
+            `presumed_lost` is a suspicion: its host is silent, only a restored backup names it, or its enrolment went before its domain was seen to come.
             `lost` is final, unless a host that was declared dead, or
             that the power probe called off, proves to be alive: if the guest can then still run, the
             loss is retracted with an event, and its migration is reopened.

@@ -1,13 +1,15 @@
 # libvirt-waiting-enrolment-is-lost: a running VM is announced as lost if the host that it is enrolled on reboots before it arrives
 
-**Open.**
+**Fixed.**
 
 **Found by.** A tester of the clients and connectors.
 
-**How it showed.** A domain ran on one host, and was enrolled on another, which rebooted before `virsh migrate`. Ferry showed it as `lost`, with a critical concern, and it ran on (P30). Delete it, and enrol it again.
+**How it showed.** A domain ran on one host, and was enrolled on another, which rebooted before `virsh migrate`. Ferry showed it as `lost`, with a critical concern, and it ran on (P30).
 
-**Cause.** A guest that only waits for its domain is reported as stopped, so it is on record like one that has an image.
+**Cause.** A guest that only waits for its domain is reported as stopped, so it was on record like one that has an image.
 
-**Attempt.** None was made: it was found in the last hour. Calling such a guest `failed` would hide a real loss if the domain had arrived just before the reboot, so it needs a state of its own.
+**Fix.** Its host reports that it waits, and the leader records that. If such a guest goes, it is only `presumed_lost`, no job counts it as a loss, and its reason says what to do. Calling it `failed` would hide a real loss if the domain had arrived just before the reboot.
 
-**Test.** `waiting_enrolment_is_called_a_loss` is expected to fail.
+**Test.** `waiting_enrolment_is_called_a_loss`. It failed its one run without the fix, and passed 5 runs of 5 with it. The unit test `AnEnrolmentIsOnlyPresumedLostUntilItsDomainHasCome` adds changes of leader, and a domain that has come.
+
+**Cost.** A new field in a guest's status, condition and record. A VM that dies after its arrival, but before any leader has heard of that, is only presumed lost. The concern for a presumed loss is critical too, and its general advice speaks of silent hosts.

@@ -22,16 +22,16 @@ def check():
     until(lambda: fleet.get("vms/db")["state"] == "stopped", "the enrolment", 30)
     if "control" not in sys.argv:
         fleet.reboot("r0h1")
-    is_lost = within(
-        15 if "control" in sys.argv else 60,
-        lambda: fleet.call("GET", "/v1/vms/db")[1].get("state") == "lost",
-    )
+        has_verdict = lambda: fleet.get("vms/db")["state"] in ("lost", "presumed_lost")
+        until(has_verdict, "a verdict", 120)
+    is_lost = within(5, lambda: fleet.get("vms/db")["state"] == "lost")
     assert is_stamped(disk)
     if is_lost:
         concerns = [
             f"{one['title']} [{one['severity']}]" for one in fleet.get("status")["concerns"]
         ]
         return f"db runs on r0h0, and Ferry shows it as lost ({fleet.get('vms/db')['reason']}): {concerns}"
+    assert "control" in sys.argv or "enrol it again" in fleet.get("vms/db")["reason"]
 
 
 run(check)

@@ -90,6 +90,29 @@ TEST_F(RealVms, AMoveThatNamesNoModeIsPurePostcopyWhereWritesCannotBeTracked) {
   }
 }
 
+TEST_F(RealVms, AnEnrolmentIsOnlyPresumedLostUntilItsDomainHasCome) {
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+  for (const char* name : {"waits", "came"}) {
+    rig.create(name, "r0h0", 512, kMachine);
+    rig.run(1s);
+    host.images.at(name).guest.mutable_condition()->set_awaits_domain(true);
+  }
+  rig.run(3s);
+  host.images.at("came").guest.clear_condition();
+  rig.run(3s);
+  rig.hosts.power_off(host);
+  rig.elect();
+  rig.run(2s);
+  rig.hosts.power_on(host);
+  ASSERT_TRUE(rig.run_until([&] { return rig.vm("came").state() == api::Vm::lost; }));
+  EXPECT_EQ(rig.vm("waits").state(), api::Vm::presumed_lost);
+  rig.run(2s);
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.vm("waits").state(), api::Vm::presumed_lost);
+  EXPECT_THAT(rig.vm("waits").reason(), HasSubstr("enrol it again"));
+}
+
 TEST_F(RealVms, OneThatShutsDownIsNoLossAndHoldsUpNoJob) {
   rig.create("web", "r0h0", 1024, kMachine);
   rig.submit(R"(kind: evacuate hosts: "r0h0")");

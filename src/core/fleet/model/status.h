@@ -75,6 +75,7 @@ struct VmStatus {
     Table<uint64_t> settled_against;
     bool is_confirmed = false;  // an operator has said that it is on `host`
     bool is_sought = false;  // it is DELETING, but may be on a host that no leader has heard since
+    bool awaits_domain = false;  // it is enrolled, and no leader has heard that its VM has come
 
     bool operator==(const Recorded&) const = default;
   };

@@ -23,7 +23,9 @@ Copy copy_of(const Host& host, int index) {
   };
   const bool is_live =
       runs(image.state()) && std::ranges::none_of(host.report->migrations(), takes_it_away);
-  return {&host, index, image.generation(), image.state(), image.condition().trouble(), is_live};
+  Copy copy{&host, index, image.generation(), image.state(), image.condition().trouble(), is_live};
+  copy.awaits_domain = image.condition().awaits_domain();
+  return copy;
 }
 
 }  // namespace
@@ -192,6 +194,7 @@ void Observer::absorb_image(const Host& host, int index) {
       if (!seen.is_tracked) relearn_labels(vm);
       seen.is_tracked = true;
       seen.shut_down = false;
+      seen.awaits_domain = copy.awaits_domain;
       if (copy.state == Guest::RUNNING) seen.death.clear();
     }
   } else if (copy.is_live ? !observed(host).may_have.contains(vm.spec->vm())
