@@ -215,3 +215,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The lab's last reading of the agents' counters | an agent that took over 1 s to answer [was said not to have counted](bugs/suite-lab-starves.md) | it waits for 30 s; a counter that is missing or too low still fails the run | as strict, by reading: a reading is still dated from when it was asked for, and the rule is unchanged |
 | In fleets of 300 guests or more, the lab and the controllers had one share of the CPU each | [they starved](bugs/suite-lab-starves.md), so faults came late or never | they come before the hosts; no limit, fault or check has changed | by reading, the checks are as strict, but the scene has changed: these fleets no longer try a leader that is short of CPU, and their hosts get less. Also, in every scenario, a fault that waits for progress, a crowd or a target now rests between two looks for twenty times the cost of one, if that is over 10 ms, and so can land that much later |
 | `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | not yet reviewed |
+| `vm_is_bound_to_a_bridge_it_has_left`, when [its bug](bugs/libvirt-old-bridge-is-demanded.md) was fixed | it gave Ferry 12 s to notice the change, and Ferry looks at a domain only every 10 s. Its waits had never been reached | it waits up to 60 s for that and 180 s for the evacuation, and demands the same | not yet reviewed |

@@ -1,13 +1,15 @@
 # libvirt-old-bridge-is-demanded: a VM that was rewired to another bridge can go only to hosts that have the old one
 
-**Open.**
+**Fixed.**
 
 **Found by.** A tester of the clients and connectors.
 
 **How it showed.** `virsh update-device` moved a running VM's card to another bridge. Its evacuation was refused, because the other host did not offer the old bridge (P41, P98).
 
-**Cause.** What a VM needs of a host is worked out once, from its XML at creation.
+**Cause.** What a VM needs of a host was worked out once, from its XML at creation.
 
-**Attempt.** None was made: it was found in the last hour. The needs are part of the guest's spec, which each agent compares with the order for a move, so a fix changes that protocol.
+**Fix.** A VM's host reports the bridges of its live XML and its definition, and the planner and the API go by those. The spec stays as it was. A destination's agent no longer asks for the spec's bridges, since `ferry-qemu` checks those of the offered XML before anything stops.
 
-**Test.** `vm_is_bound_to_a_bridge_it_has_left` is expected to fail.
+**Test.** `vm_is_bound_to_a_bridge_it_has_left`. It failed its one run without the fix, and passed 5 runs of 5 with it. There is a unit test too, `OneThatIsRewiredGoesWhereItsNewBridgeIs`.
+
+**Cost.** A new field in a guest's status and condition. Ferry looks at a domain every 10 s, so for that long the planner can still go by the old bridge.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <pugixml.hpp>
+#include <sstream>
 
 #include "base/ids.h"
 #include "base/text.h"
@@ -57,6 +58,19 @@ Result<VmSpec> outline_domain(const std::string& xml) {
     }
   }
   if (machine.ByteSizeLong() > kMaxMachineBytes) return fail("the domain has too many bridges");
+  return spec;
+}
+
+VmSpec with_bridges(VmSpec spec, const std::string& bridges) {
+  if (!spec.has_machine()) return spec;
+  const std::string of_a_bridge = fmt::format("the {} '", kBridge);
+  Machine machine;
+  for (const std::string& need : spec.machine().needs()) {
+    if (!need.starts_with(of_a_bridge)) machine.add_needs(need);
+  }
+  std::istringstream names(bridges);
+  for (std::string name; names >> name;) machine.add_needs(feature(kBridge, name));
+  *spec.mutable_machine() = machine;
   return spec;
 }
 

@@ -22,6 +22,9 @@ std::string feature(std::string_view kind, std::string_view name);
 // The memory, vCPUs and needs of a domain, from libvirt's XML for it.
 Result<VmSpec> outline_domain(const std::string& xml);
 
+// The spec of a real VM that uses these bridges instead. There are spaces between their names.
+VmSpec with_bridges(VmSpec spec, const std::string& bridges);
+
 // Could that host run the VM, as far as its report can tell? Any host can run a model.
 Result<> can_run(const Hypervisor& host, const VmSpec& spec);
 

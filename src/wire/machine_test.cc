@@ -56,5 +56,13 @@ TEST(Machine, AHostSaysAllThatItLacks) {
   EXPECT_EQ(can_run(host, spec).error(), "libvirt is down");
 }
 
+TEST(Machine, OnlyItsBridgesAreReplaced) {
+  const VmSpec spec = with_bridges(outline_domain(kDomain).value(), "a b");
+  EXPECT_THAT(spec.machine().needs(),
+              ElementsAre("the domain type 'kvm'", "the machine type 'pc-q35-7.2'",
+                          "the CPU model 'Westmere'", "the bridge 'a'", "the bridge 'b'"));
+  EXPECT_FALSE(with_bridges(VmSpec(), "a").has_machine());
+}
+
 }  // namespace
 }  // namespace ferry::wire

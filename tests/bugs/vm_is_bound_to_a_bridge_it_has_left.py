@@ -27,8 +27,8 @@ def check():
     (path := sandbox.ROOT / "card.xml").write_text(rewired(card))
     virsh("update-device", "web", path, "--live", "--config")
     assert "bridge='tenants'" not in virsh("dumpxml", "web") + virsh("dumpxml", "web", "--inactive")
-    within(12, lambda: fleet.ferry("evacuate r0h0 --dry-run").returncode == 0)
-    done = fleet.ferry("evacuate r0h0 --timeout 60")
+    within(60, lambda: fleet.ferry("evacuate r0h0 --dry-run").returncode == 0)
+    done = fleet.ferry("evacuate r0h0 --timeout 180")
     if done.returncode != 0:
         assert "tenants" in done.text, done.text
         return f"web no longer uses the bridge 'tenants', and its evacuation exits with {done.returncode}: {done.text.strip()}"

@@ -252,7 +252,13 @@ class Survey {
       for (const Host* shunned : vm.attempts->shunned)
         guest.shunned.push_back(shunned->index_in_plan);
     }
-    guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
+    if (spec.has_machine()) {
+      const wire::VmSpec rewired = rewired_spec_of(vm);
+      const std::string machine = rewired.machine().SerializeAsString();
+      if (vm.plan.machine != machine) vm.plan.objections.clear();
+      vm.plan.machine = machine;
+      guest.unfit_kinds = kinds_.unfit_for(rewired, vm.plan.objections);
+    }
     const api::JobRequest& request = jobs[job]->request();
     const Treatment& treatment = *vm.treatment;
     rules_.restrict(guest, spec, treatment, request);

@@ -56,6 +56,17 @@ TEST_F(RealVms, AJobSaysWhyHostsCannotRunOneAndCarriesOnWhenOneCan) {
   EXPECT_EQ(rig.vm("web").host(), "r0h3");
 }
 
+TEST_F(RealVms, OneThatIsRewiredGoesWhereItsNewBridgeIs) {
+  offer("r0h1").set_offers(0, "the bridge 'br1'");
+  rig.create("web", "r0h0", 1024, kMachine);
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  rig.run(1s);
+  EXPECT_THAT(rig.job().waiting(0).reason(), HasSubstr("does not offer the bridge 'br0'"));
+  rig.hosts["r0h0"].images.at("web").guest.mutable_condition()->set_bridges("br1");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.vm("web").host(), "r0h1");
+}
+
 TEST_F(RealVms, ModelsLeaveTheOnlyFitHostToARealVm) {
   offer("r0h1");
   rig.create("filler", "r0h1", 1024);

@@ -15,7 +15,7 @@ namespace ferry::fleet {
 uint64_t digest_of(const wire::Hypervisor& hypervisor);
 
 // Why each kind of host, by its digest, can't run one guest; empty if it can. A guest's machine
-// never changes, so this is kept from one plan to the next.
+// seldom changes, so this is kept from one plan to the next.
 using Objections = std::vector<std::pair<uint64_t, std::string>>;
 
 // The kinds of host in one plan. The reports must outlive it.

@@ -8,6 +8,7 @@
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
 #include "core/fleet/status/routes.h"
+#include "wire/machine.h"
 
 namespace ferry::fleet {
 namespace {
@@ -147,6 +148,11 @@ const wire::GuestCondition& condition_of(const Vm& vm) {
   return image ? image->condition() : wire::GuestCondition::default_instance();
 }
 
+wire::VmSpec rewired_spec_of(const Vm& vm) {
+  const wire::GuestCondition& condition = condition_of(vm);
+  return condition.has_bridges() ? wire::with_bridges(*vm.spec, condition.bridges()) : *vm.spec;
+}
+
 std::string why_unfinished(const Migration& migration) {
   const wire::MigrationReport* side = migration.progress->destination;
   if (migration.status->ended() || !side || !side->committed() || side->pages_missing() > 0 ||
@@ -234,7 +240,7 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   for (const Treatment::Group& group : treatment.groups) view.add_budgets(group.name);
   view.set_reboots(condition.reboots());
   view.set_suspended(condition.suspended());
-  if (spec.has_machine()) *view.mutable_machine() = spec.machine();
+  if (spec.has_machine()) *view.mutable_machine() = rewired_spec_of(vm).machine();
   for (const Migration* migration : *vm.migrations) {
     if (migration->status->in_flight() == status.moving) view.set_migration(migration->spec.id());
   }
