@@ -170,3 +170,13 @@ The small scenarios of 100 s or more now start before the other small ones, sinc
 
 On a machine that was losing up to 40% of its CPU time, the scenarios took 42 minutes, where they had taken 26, and [two ran out of time](bugs/transport-stolen-cores.md). That left the other stages unheard.
 So the scenarios now come last. Each stage still has the machine to itself, and no load has changed.
+
+## A slow machine in CI
+*2027-01-06*
+
+CI refused `8d6063c` after 77 minutes, as three large scenarios failed while its host was busy. The causes were [the pacer](bugs/transport-stolen-cores.md), [a storm of handshakes](bugs/transport-overwork.md),
+[the leader's aborts](bugs/jobs-busy-hosts-are-aborted.md) and [the lab itself](bugs/suite-lab-starves.md).
+
+The next run of the suite, at `4887314`, was stopped after its first three scenarios. It had found [a race](bugs/cells-host-heard-before-its-record.md), a mutant whose line had changed, and one late resume among 2,000 moves.
+
+Outside the suite, at a load average of 370, `ferry-store backup` once failed in each of `old_roll_reopens_an_evacuated_host` and `old_job_lifts_a_later_cordon roll`. We did not find the cause. Both then passed 3 runs of 3.
