@@ -202,10 +202,10 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The mutant `resume-on-timeout` | the line that it changed had moved | the same change, at a new place | as strict |
 | The lab's Linux booted on two processors | [QEMU's emulator could lose its timer](bugs/suite-linux-never-boots.md) | the second starts once the devices are mapped | as strict: both are busy before and after a move, and with B1's bug put back, the two of its cases that were run still failed |
 | `retried_while_away_is_patched_beside_another`, as first written | its watch began before the host was heard | it watches for 5 s from then, where it had 15 s from power-on, and demands that the patch runs later | adequate, but shorter |
-| `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that, and have had no review |
+| `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that. **Mended,** by a second reviewer's reading: `early_damage_is_never_found` has the old demand and the old 40 s, and is now expected to pass. Only its `erased` form is open, and the README names that. It comes before the first pass after a rejoin, and not before a new store's first |
 | `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | **mended:** a move that hung for good was excused too. Pages must now flow to the end, as the reviewer proposed |
 | `main-job` | it was not wrong | it showed the same symptom in CI, and is expected to fail on the same terms. A pre-copy's progress counts as a flow of pages | **not as strict,** by reading: a run that is out of time on stolen cores failed before, and is now excused. A pre-copy's progress also widens the excuse of the other two. Any other violation still fails. A second reviewer found that it excuses **more than that symptom,** as first written. One flowing move is enough: on real processes, a run in which another had been cut off in its pre-copy for 18 s passed for flowing, though one with every move cut off did not. And a tenth of the CPU time is too little to explain a timeout: with 40% taken, the mended job needs 284 s of its 400 **Mended since:** every host that has begun to send a guest must have sent in the last 10 s, and the main job needs three tenths stolen. The reviewer judged the same three records again: the run with one move cut off is no longer excused, and the one that was only slow still passes for flowing. By reading, a move that hangs beside a flowing one of the same source, or before its first page, would still be excused |
-| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused |
+| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused. A second reviewer read the change: **still not as strict.** The wait is the whole machine's, and counts the scenario's own load, so it does not tell a slow machine from a calm one. In effect promise 4 has 30 s here, for up to 100 guests. The calm run's resume of 10.1 s, which was a regression, would be excused, and so would five pairs of hosts whose moves all resume late. A job out of time, a loss or any other violation still fails |
 | The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | stricter. The record that the old rule blamed passes, and fails again when its retries are changed to refusals |
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | stricter, by reading, but for one corner: a failure within that half second of any controller's loss of power is excused even if it is not run again |
 | The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | **not as strict, as first written:** it took Ferry's reason on trust, and did not ask whether the host had lost its disk. The record still passed with every host's disk changed to kept. **Mended** since: the record must now show that the guest went with its host's power, which leaves no note of its death on any disk, or that this host has lost its disk. The reviewer accepts that: the record passes, and breaks the rule once no host has lost its disk or its power |
@@ -214,5 +214,6 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `cordon_by_selector_leaves_out_an_unheard_host api` | the lost store's leader could still answer, and it knew the labels | it first waits for a leader that has never heard the host, and then demands the same | as strict. A reviewer saw it fail on the old programs and pass on the new |
 | The lab's last reading of the agents' counters | an agent that took over 1 s to answer [was said not to have counted](bugs/suite-lab-starves.md) | it waits for 30 s; a counter that is missing or too low still fails the run | as strict, by reading: a reading is still dated from when it was asked for, and the rule is unchanged |
 | In fleets of 300 guests or more, the lab and the controllers had one share of the CPU each | [they starved](bugs/suite-lab-starves.md), so faults came late or never | they come before the hosts; no limit, fault or check has changed | by reading, the checks are as strict, but the scene has changed: these fleets no longer try a leader that is short of CPU, and their hosts get less. Also, in every scenario, a fault that waits for progress, a crowd or a target now rests between two looks for twenty times the cost of one, if that is over 10 ms, and so can land that much later |
-| `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | not yet reviewed |
-| `vm_is_bound_to_a_bridge_it_has_left`, when [its bug](bugs/libvirt-old-bridge-is-demanded.md) was fixed | it gave Ferry 12 s to notice the change, and Ferry looks at a domain only every 10 s. Its waits had never been reached | it waits up to 60 s for that and 180 s for the evacuation, and demands the same | not yet reviewed |
+| `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | by reading, stricter in what it demands, but **shorter:** a verdict that turned to `lost` after more than 5 s would have failed the old check, and passes this one. No timer in the code does that, and the unit test covers a change of leader |
+| `vm_is_bound_to_a_bridge_it_has_left`, when [its bug](bugs/libvirt-old-bridge-is-demanded.md) was fixed | it gave Ferry 12 s to notice the change, and Ferry looks at a domain only every 10 s. Its waits had never been reached | it waits up to 60 s for that and 180 s for the evacuation, and demands the same | **not as strict in time,** by reading. A planner that keeps to the old bridge still fails. But [the guide](../docs/guides/hypervisor.md) says that it hears of the change within about 12 s, and it may now take 60 s or more |
+| The mutant `room-before-memory` | the line that it changed had gained a second condition | it takes out the same condition, and leaves the new one | as strict, by reading; it was not run for this |

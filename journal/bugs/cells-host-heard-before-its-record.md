@@ -13,3 +13,5 @@
 **Test.** `slip_in_hosts_file_erases_a_cordon moved stalled` holds the store still for that moment. It failed 4 runs of 4 without the fix, and passed 5 of 5 with it.
 
 **Cost.** A new host may be heard one report later.
+
+**Review.** A tester tried to break the fix, only by reading, and it held. The leader turns a new host's reports away from the moment that the file is replaced until the store has answered or its term is over.

@@ -13,3 +13,5 @@
 **Test.** `canary_is_proven_by_a_last_minute_guest` failed in the tester's 3 runs of 3 without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Such a soak takes longer. If short-lived guests keep coming to a canary that has no other, it starts again for each, and the roll waits.
+
+**Review.** A tester tried to break the fix, only by reading, and it held, also for a guest that leaves in mid-soak and another that comes later, and across a change of leader.

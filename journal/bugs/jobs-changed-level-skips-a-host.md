@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Review.** A developer who did not write the fix tried to break it, only by reading. It found one gap. A new roll that was held because [its leader lacked the patch command](jobs-leader-without-the-command.md) did not yet know that it had one, and so still took a change of level for its patch. A leader that lacks a command now takes no host for patched by a change of its level. `Rolls.ALeaderThatLacksThePatchCommandTakesNoChange…` fails without that, and passes with it.
+
+**Review.** A tester tried to break that last change, only by reading, and it held. A leader that has the command notes that in the roll's record before it looks at any level.

@@ -15,3 +15,5 @@
 **Test.** `restore_opens_a_host_in_mid_patch` failed in the tester's 3 runs of 3 without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** If the owner never returns, the host can't be opened or patched until `--patch-time-limit-s` has passed from the restore.
+
+**Review.** A tester tried to break the fix, only by reading, and found one more gap. The backup may hold the lock of an earlier run for the same host, by another controller. The others then remember that lock in place of the newer one, its owner erases it, and nobody writes the frozen controller's again. An uncordon would be accepted as before. That has not been tried.

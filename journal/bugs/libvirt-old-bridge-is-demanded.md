@@ -13,3 +13,5 @@
 **Test.** `vm_is_bound_to_a_bridge_it_has_left`. It failed its one run without the fix, and passed 5 runs of 5 with it. There is a unit test too, `OneThatIsRewiredGoesWhereItsNewBridgeIs`.
 
 **Cost.** A new field in a guest's status and condition. Ferry looks at a domain every 10 s, so for that long the planner can still go by the old bridge.
+
+**Review.** A tester tried to break the fix, only by reading, and found no way to start a VM without a bridge that it runs on: the destination's `ferry-qemu` checks each before the stop. An agent from before the fix still demands the old bridge as a destination, and a `ferry-qemu` from before it reports no bridges for as long as it runs.

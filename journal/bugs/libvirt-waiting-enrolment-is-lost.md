@@ -13,3 +13,5 @@
 **Test.** `waiting_enrolment_is_called_a_loss`. It failed its one run without the fix, and passed 5 runs of 5 with it. The unit test `AnEnrolmentIsOnlyPresumedLostUntilItsDomainHasCome` adds changes of leader, and a domain that has come.
 
 **Cost.** A new field in a guest's status, condition and record. A VM that dies after its arrival, but before any leader has heard of that, is only presumed lost. The concern for a presumed loss is critical too, and its general advice speaks of silent hosts.
+
+**Review.** A tester tried to break the fix, only by reading, and found that it reaches too far. A running domain may be enrolled on its own host, and then waits for its next start. If that host loses power, the VM really dies. It is now only `presumed_lost`, no job counts it, and its reason says that it is probably where it was. And a backup from the time of the wait gives that same reason for a VM that came afterwards, and died with its host before any leader heard of it again. Neither has been tried.

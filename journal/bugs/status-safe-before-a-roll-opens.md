@@ -15,3 +15,5 @@
 **Test.** `roll_opens_a_host_that_it_has_just_called_safe` failed in the tester's 3 runs of 3 without the fix, and passed 5 runs of 5 with it in each mode. With `patch` it is expected to fail.
 
 **Cost.** A health command that waits for `ferry host safe-to-reboot` now waits in vain. A host that a restored roll is checking is not called safe until that roll has gone on.
+
+**Review.** A tester tried to break the fix, only by reading, and it held for the API, the CLI and the dashboard, which share one view of a host. The agent's own `safe_to_reboot` gauge knows nothing of rolls, and stays at 1 during the check.

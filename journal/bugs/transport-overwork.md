@@ -32,3 +32,5 @@ The fix then made a calm run late: at full size on 32 cores, which this scenario
 **Cost.** On an overworked host a hung stream is probed after 1.5 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
 
 **Review.** A tester read the change, and found no way to lose or mix up a page: it changes only waits and the pace of bulk fetches. No overworked host was tried on real processes. By reading, a path that drops large packets is left later: 3 s before a probe, and 4 s more before small segments, which is most of promise 4's 10 s. The table's runs were all made before the limit became 16.
+
+**Review.** A tester tried to break the earlier probe, only by reading. It changes one wait, and can't lose a page. A stream that hangs while its move is still rationed, as after a resume, counts as congested and still waits 3 s. Earlier probes also mean more handshakes, which were this bug's cause, and no run on ten cores has been made with them.
