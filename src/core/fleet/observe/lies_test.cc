@@ -180,6 +180,39 @@ TEST_F(Lies, AnOldSettlementLosesNoGuestThatItsLoserRuns) {
   EXPECT_EQ(std::ranges::count(rig.events, "lost", &api::Event::state), 0);
 }
 
+// The simulator's seed 3900569021. The backup has a move that ended long ago.
+TEST_F(Lies, NorOneThatWasMovingWhenTheBackupWasMade) {
+  elect_without_liar();
+  claim(Guest::RUNNING, 2);
+  settle_for("r0h0");
+  rig.hosts.pages_per_step = 1;
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+  rig.await("vm", Guest::INCOMING);
+  const Store backup = rig.store;
+  for (const std::string last : {"r0h0", "r0h1"}) {
+    rig.depose();
+    rig.store = backup;
+    ++rig.store_id;
+    owner.images.clear();
+    rig.hosts["r0h1"].images.clear();
+    rig.hosts[last].cut = true;
+    rig.elect();
+    rig.run(2s);
+    rig.hosts[last].cut = false;
+    rig.run(5s);
+    EXPECT_EQ(rig.vm("vm").state(), api::Vm::conflict);
+    const auto is_its_loss = [](const api::Event& event) {
+      return event.kind() == "vm" && event.state() == "lost";
+    };
+    EXPECT_EQ(std::ranges::count_if(rig.events, is_its_loss), 0);
+    settle_for("r0h2");
+    rig.run(5s);
+    EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+    EXPECT_EQ(rig.vm("vm").host(), "r0h2");
+    EXPECT_TRUE(rig.cell->migrations({.states = {"lost"}}).empty());
+  }
+}
+
 TEST_F(Lies, SoIsTheTrueClaimAfterALiarsWhichIsThenWithdrawn) {
   elect_without_owner();
   claim(Guest::RUNNING, 9);

@@ -75,10 +75,16 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
   for (const wire::Past::End& end : report.past().ends()) absorb(host, end);
 
   // The report may also say something by what it leaves out.
-  for (const Migration* migration : *host.migrations) model_.touch(*migration);
+  const auto doubt_settlement = [&](const Vm& vm) {
+    if (!observed(vm).settled_against.empty() && !observed(vm).is_tracked) note_claims(vm);
+  };
+  for (const Migration* migration : *host.migrations) {
+    model_.touch(*migration);
+    if (*migration->vm != nullptr) doubt_settlement(**migration->vm);
+  }
   for (const Vm* vm : *host.vms) {
     VmObserved& seen = observed(*vm);
-    if (!seen.settled_against.empty() && !seen.is_tracked) note_claims(*vm);
+    doubt_settlement(*vm);
     // The order to create it may have been repeated, and be on its way to an agent that has since
     // restarted and forgotten the first. So only an answer to later orders shows that it failed.
     if (seen.offered_at > 0 && observed(host).as_of >= seen.offered_at) {
@@ -224,12 +230,23 @@ void Observer::note_started(const Vm& vm, Place place) {
 }
 
 // A settlement may come from an old store, so it is in doubt again if the guest is not in its
-// place.
+// place, nor at either end of a move of it.
 bool Observer::was_settled(const Vm& vm, const Host& loser) {
   const VmObserved& seen = observed(vm);
+  const auto is_unheard = [](const Host* host) {
+    return is<Unheard, RememberedDead>(observed(*host).liveness);
+  };
+  const auto may_hold_it = [&](const Host* host) {
+    return is_unheard(host) || std::ranges::any_of(seen.copies, [&](const Copy& copy) {
+             return copy.host == host && !is_kept(copy.state);
+           });
+  };
+  const auto may_carry_it = [&](const Migration* move) {
+    return may_hold_it(move->source) || may_hold_it(move->destination);
+  };
   return seen.settled_against.contains(loser.id) &&
-         (seen.is_tracked || !vm.migrations->empty() ||
-          is<Unheard, RememberedDead>(observed(*seen.place.host).liveness));
+         (seen.is_tracked || is_unheard(seen.place.host) ||
+          std::ranges::any_of(*vm.migrations, may_carry_it));
 }
 
 // Whether some leader sent the guest to its place, after it was last sure to be elsewhere.
