@@ -114,6 +114,7 @@ void Controller::step_down(std::string_view reason) {
   world_.trace("c{} steps down: {}", node, reason);
   cell_.reset();
   seen_running_.clear();
+  sought_deletions_.clear();
   losses_.clear();
   lease_id_ = 0;
   links_.clear();
@@ -200,6 +201,8 @@ void Controller::command(const api::Command& command) {
   if (const std::string& name = command.delete_vm(); world_.checker.knows(name)) {
     const std::optional<api::Vm> vm = cell_->vm(VmId(name));
     if (!vm || vm->state() == api::Vm::deleting) world_.checker.on_delete_accepted(name);
+    // A guest that is still sought is shown so, whether or not its deletion was accepted.
+    if (vm && vm->state() == api::Vm::presumed_lost) sought_deletions_.insert(name);
   }
   poll();
 }
@@ -258,6 +261,13 @@ void Controller::poll() {
   if (!effects.writes.empty()) write(std::move(effects.writes));
 }
 
+void Controller::note_recorded(const records::Record& record) {
+  if (record.has_vm()) world_.checker.on_recorded(record.vm());
+  const std::string& deleted =
+      record.vm().deletion_asked() ? record.vm().spec().vm() : record.deletion().vm();
+  if (sought_deletions_.erase(deleted) > 0) world_.checker.on_delete_accepted(deleted);
+}
+
 // Splits the writes into transactions at random, so that a leader may be deposed between any two.
 void Controller::write(std::vector<fleet::Write> writes) {
   later(world_.random.up_to(world_.mix.store_latency),
@@ -270,7 +280,7 @@ void Controller::write(std::vector<fleet::Write> writes) {
           const auto count = world_.random.percent(20) ? 1 : std::ssize(writes);
           for (const fleet::Write& one : std::span(writes).first(count)) {
             world_.store.apply(one);
-            if (one.record && one.record->has_vm()) world_.checker.on_recorded(one.record->vm());
+            if (one.record) note_recorded(*one.record);
           }
           writes.erase(writes.begin(), writes.begin() + count);
           if (!writes.empty()) return write(std::move(writes));

@@ -59,6 +59,7 @@ class Controller {
   void tick();
   void poll();
   void write(std::vector<fleet::Write> writes);
+  void note_recorded(const records::Record& record);
   void probe(const fleet::Probe& probe);
   void run_command(const fleet::Patch& patch);
 
@@ -66,6 +67,8 @@ class Controller {
   uint64_t highest_term_ = 0;
   std::optional<fleet::Cell> cell_;
   std::set<std::string> seen_running_;  // guests, in this term
+  // Guests that were presumed lost when this leader was asked to delete them.
+  std::set<std::string> sought_deletions_;
   std::map<std::pair<std::string, std::string>, std::string>
       losses_;  // guests, by host and outcome
   uint64_t lease_id_ = 0;
