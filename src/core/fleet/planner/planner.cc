@@ -365,7 +365,7 @@ std::string_view describe(Wait wait) {
     case Wait::kHostsTurn:
       return "its host's turn has not come";
     case Wait::kSourceUnsteady:
-      return "its host is silent or flapping";
+      return "its host is silent, flapping, quarantined or off its main network";
     case Wait::kGuestBusy:
       return "it is starting, being verified, or just out of a failed move";
     case Wait::kBudget:
