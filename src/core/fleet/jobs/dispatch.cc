@@ -360,7 +360,10 @@ bool turn_hosts(Model& model, Survey& survey, Index job) {
 
 std::string id_of_move(Model& model, const Vm& vm, const Host& destination) {
   if (vm.intent->grant_key == 0) {
-    model.edit(vm).grant_key = model.leadership.random() | 1;
+    // A guest that was deleted as lost may come back, and a store that goes back has its old key.
+    const records::Deletion* deletion = find(*model.deletions, vm.spec->vm());
+    const uint64_t old_key = deletion ? deletion->grant_key() : 0;
+    model.edit(vm).grant_key = old_key != 0 ? old_key : model.leadership.random() | 1;
     model.save(vm);
   }
   const Grant grant{vm.intent->grant_key, vm.status->recorded.generation + 1, destination.id};

@@ -482,6 +482,38 @@ TEST_F(Lies, AMoveThatAnOldStoreHasForgottenIsNoConflict) {
   EXPECT_EQ(rig.vm("vm").host(), "r0h2");
 }
 
+// The simulator's seed 3900050391.
+TEST_F(Lies, NorIsOneOfAGuestThatCameBackAfterItWasDeletedAsLost) {
+  const Store old = rig.store;
+  declare_owner_dead();
+  rig.command("delete_vm: 'vm'");
+  rig.run(1s);
+  ASSERT_FALSE(is_listed());
+  rig.elect();
+  let_owner_answer();
+  rig.run(5s);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.submit("kind: migrate vm: 'vm' destination: 'r0h1'");
+  ASSERT_EQ(rig.finish().vms().moved(), 1u);
+  rig.run(1s);
+  rig.depose();
+  rig.store = old;
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h1");
+}
+
+TEST_F(Lies, AGuestThatWaitsForAQuarantineSaysSo) {
+  declare_owner_dead();
+  let_owner_answer();
+  rig.submit("kind: migrate vm: 'vm'");
+  rig.run(60s);
+  ASSERT_EQ(rig.host("r0h0").state(), api::quarantined);
+  ASSERT_EQ(rig.job().waiting_size(), 1);
+  EXPECT_NE(rig.job().waiting(0).reason().find("quarantined"), std::string::npos);
+}
+
 // The simulator's seed 710296757.
 TEST_F(Lies, AGuestThatWasDeletedWhereALiarHadItIsListedAgainWhereItRuns) {
   rig.store.at("vm/" + guest.spec().vm()).mutable_vm()->clear_grant_key();  // or it is a conflict
