@@ -205,7 +205,7 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that. **Mended,** by a second reviewer's reading: `early_damage_is_never_found` has the old demand and the old 40 s, and is now expected to pass. Only its `erased` form is open, and the README names that. It comes before the first pass after a rejoin, and not before a new store's first |
 | `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | **mended:** a move that hung for good was excused too. Pages must now flow to the end, as the reviewer proposed |
 | `main-job` | it was not wrong | it showed the same symptom in CI, and is expected to fail on the same terms. A pre-copy's progress counts as a flow of pages | **not as strict,** by reading: a run that is out of time on stolen cores failed before, and is now excused. A pre-copy's progress also widens the excuse of the other two. Any other violation still fails. A second reviewer found that it excuses **more than that symptom,** as first written. One flowing move is enough: on real processes, a run in which another had been cut off in its pre-copy for 18 s passed for flowing, though one with every move cut off did not. And a tenth of the CPU time is too little to explain a timeout: with 40% taken, the mended job needs 284 s of its 400 **Mended since:** every host that has begun to send a guest must have sent in the last 10 s, and the main job needs three tenths stolen. The reviewer judged the same three records again: the run with one move cut off is no longer excused, and the one that was only slow still passes for flowing. By reading, a move that hangs beside a flowing one of the same source, or before its first page, would still be excused |
-| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused. A second reviewer read the change: **still not as strict.** The wait is the whole machine's, and counts the scenario's own load, so it does not tell a slow machine from a calm one. In effect promise 4 has 30 s here, for up to 100 guests. The calm run's resume of 10.1 s, which was a regression, would be excused, and so would five pairs of hosts whose moves all resume late. A job out of time, a loss or any other violation still fails |
+| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused. A second reviewer read the change: **still not as strict.** The wait is the whole machine's, and counts the scenario's own load, so it does not tell a slow machine from a calm one. In effect promise 4 has 30 s here, for up to 100 guests. The calm run's resume of 10.1 s, which was a regression, would be excused, and so would five pairs of hosts whose moves all resume late. A job out of time, a loss or any other violation still fails. **Narrowed since,** as that reviewer proposed: the job must also have taken over 115 s. Calm runs have taken 107 to 117 s, so the slowest of those would still be excused |
 | The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | stricter. The record that the old rule blamed passes, and fails again when its retries are changed to refusals |
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | stricter, by reading, but for one corner: a failure within that half second of any controller's loss of power is excused even if it is not run again |
 | The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | **not as strict, as first written:** it took Ferry's reason on trust, and did not ask whether the host had lost its disk. The record still passed with every host's disk changed to kept. **Mended** since: the record must now show that the guest went with its host's power, which leaves no note of its death on any disk, or that this host has lost its disk. The reviewer accepts that: the record passes, and breaks the rule once no host has lost its disk or its power |

@@ -23,6 +23,7 @@ _RESUMED_LATE = (
 _LATEST_RESUME_S = 30
 _MOST_LATE_GUESTS = 100  # of 2,000
 _LEAST_WAIT_FOR_CORES_S = 30
+_SLOW_CROWD_S = 115  # a calm machine with 32 cores ends the job in about 110
 
 
 def expect_failure_if_moves_only_crawled(report_path):
@@ -42,13 +43,14 @@ def waited_for_cores_s():
 
 
 def expect_failure_if_a_starved_crowd_only_resumed_late(report_path, waited_s):
-    """Any other violation, many late guests, or a machine with cores to spare still fails the test."""
+    """Any other violation, many late guests, or a job that took its usual time still fails the test."""
     report = json.loads(report_path.read_text() or "{}") if report_path.exists() else {}
     waits = [re.fullmatch(_RESUMED_LATE, each) for each in report.get("violations", [])]
     if (
         waits
         and report["name"] == "in-flight-2000"
         and waited_s >= _LEAST_WAIT_FOR_CORES_S
+        and report["job_s"] > _SLOW_CROWD_S
         and all(wait and float(wait[2]) < _LATEST_RESUME_S for wait in waits)
         and len({wait[1] for wait in waits}) <= _MOST_LATE_GUESTS
     ):
