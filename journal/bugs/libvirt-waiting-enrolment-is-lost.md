@@ -14,4 +14,4 @@
 
 **Cost.** A new field in a guest's status, condition and record. A VM that dies after its arrival, but before any leader has heard of that, is only presumed lost. The concern for a presumed loss is critical too, and its general advice speaks of silent hosts.
 
-**Review.** A tester tried to break the fix, only by reading, and found that it reaches too far. A running domain may be enrolled on its own host, and then waits for its next start. If that host loses power, the VM really dies. It is now only `presumed_lost`, no job counts it, and its reason says that it is probably where it was. And a backup from the time of the wait gives that same reason for a VM that came afterwards, and died with its host before any leader heard of it again. Neither has been tried.
+**Review.** A tester tried to break the fix, only by reading, and found that it reaches too far. A running domain may be enrolled on its own host, and then waits for its next start. If that host loses power, the VM really dies. It is now only `presumed_lost`, no job counts it, and its reason says that it is probably where it was. And a backup from the time of the wait gives that same reason for a VM that came afterwards, and died with its host before any leader heard of it again. The first [was shown, and is fixed](libvirt-enrolled-at-home-is-only-presumed-lost.md). The second was not tried: its state is right, and its reason sends the operator to look.

@@ -13,7 +13,7 @@ namespace ferry::qemu {
 // need no monitor. A second thread passes the others to the Vm one by one, and may block there.
 class Server {
  public:
-  Server();
+  explicit Server(const Domain& domain);
 
   // For a domain that is not under Ferry yet: refuses all work, until `fd` is readable, or
   // nothing has happened for `quiet_ms`.
@@ -47,6 +47,7 @@ class Server {
   void answer(const Connection& connection, const Result<>& done, std::span<const int> fds = {},
               uint64_t state_file_bytes = 0) const;
 
+  const Domain& domain_;
   Vm* vm_ = nullptr;  // null while it stands by
   std::vector<std::shared_ptr<const Connection>> connections_;
   uint64_t accepted_ = 0;
