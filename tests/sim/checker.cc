@@ -251,6 +251,7 @@ void Checker::on_loss_acknowledged(const std::string& name, const fleet::Cell& l
 }
 
 void Checker::on_rollback() {
+  has_rolled_back_ = true;
   for (auto& [name, vm] : vms_) {
     vm.in_store = false;
     if (vm.owner) vm.generation_at_rollback = vm.owner->generation + 1;
@@ -383,12 +384,19 @@ void Checker::demand_progress() {
   }
 }
 
+// After a restore, a guest that died can't be told from one that was deleted since the backup.
+bool Checker::has_vanished(const api::Vm& vm) const {
+  return stage_.restores && has_rolled_back_ && vm.state() == api::Vm::presumed_lost &&
+         vm.reason().starts_with("only a restored backup names it");
+}
+
 std::string Checker::unsettled(const fleet::Cell& leader) const {
   for (const auto& [name, vm] : vms_) {
     if (std::string what = unsettled(name, vm, leader); !what.empty()) return name + " " + what;
   }
   for (const api::Vm& vm : leader.vms()) {
-    if (is_made_up(vm.uid()) && vm.state() != api::Vm::lost) return vm.uid() + " is still believed";
+    if (!is_made_up(vm.uid()) || has_vanished(vm)) continue;
+    if (vm.state() != api::Vm::lost) return vm.uid() + " is still believed";
   }
   return "";
 }
@@ -413,7 +421,7 @@ std::string Checker::unsettled(const std::string& name, const Vm& vm,
     demand(vm.doomed, kNoFalseLoss, "{} is gone for no reason", owner.name());
     // The API can't report a guest that has left no trace on a host or in the store.
     const bool told = !view ? vm.deleted || !vm.in_store
-                            : view->state() == api::Vm::lost ||
+                            : view->state() == api::Vm::lost || has_vanished(*view) ||
                                   (view->state() == api::Vm::shut_down && owner.has_shut_down()) ||
                                   (view->state() == api::Vm::failed && !vm.in_store);
     return told ? "" : "is lost, and shown as " + shown;

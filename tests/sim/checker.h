@@ -100,6 +100,7 @@ class Checker {
   static const Guest* receiver_of(const Vm& vm, const Guest& source);
   static bool needs(const Vm& vm, const Guest& image);
   static bool lives(const Vm& vm);
+  bool has_vanished(const api::Vm& vm) const;
   std::string unsettled(const std::string& name, const Vm& vm, const fleet::Cell& leader) const;
 
   Stage& stage_;
@@ -112,6 +113,7 @@ class Checker {
   std::map<const Guest*, uint64_t> held_at_last_look_;
   bool faults_began_ = false;
   bool garbled_ = false;
+  bool has_rolled_back_ = false;
 };
 
 }  // namespace ferry::sim

@@ -26,6 +26,7 @@ void Store::roll_back(size_t writes_kept) {
     apply(write);
   }
   lease_id = 0;
+  ++rollbacks;
   rolled_back = true;
 }
 
@@ -92,7 +93,8 @@ void Controller::take_lease() {
   // Its wall clock may be wrong by minutes, either way.
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
   cell_.emplace(fleet::Leadership{CellId("default"), Term(highest_term_), process.now(), unix_s,
-                                  [&random = world_.random] { return random.word(); }},
+                                  [&random = world_.random] { return random.word(); },
+                                  world_.restores ? store.rollbacks + 1 : 0},
                 fleet::Settings{.power_probe = world_.mix.power_probe,
                                 .patch_command = world_.patch_command.exists(),
                                 .health_command = world_.patch_command.exists(),

@@ -19,6 +19,7 @@ struct Store {
   void apply(const fleet::Write& write);
 
   Contents contents;
+  uint64_t rollbacks = 0;
   uint64_t lease_id = 0;  // identifies the leadership that holds it
   Time lease_ends_at;
   std::vector<std::pair<uint64_t, fleet::Write>> log;  // with the term of each

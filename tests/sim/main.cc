@@ -40,8 +40,9 @@ struct Totals {
 
 void report_failure(Totals& totals, uint64_t seed, Setup setup, const Violation& violation) {
   ++totals.failures;
-  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {} --intruders {}\n",
-             violation.check, violation.details, seed, setup.intruder_percent);
+  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {} --intruders {}{}\n",
+             violation.check, violation.details, seed, setup.intruder_percent,
+             setup.restores ? " --restores" : "");
   std::fflush(stdout);
 }
 
@@ -51,7 +52,7 @@ void run_seed(uint64_t seed, Setup setup, Totals& totals) {
   try {
     world.run();
     if (seed % kRerunEvery == 0) {
-      World again(seed, {.intruder_percent = setup.intruder_percent});
+      World again(seed, {.intruder_percent = setup.intruder_percent, .restores = setup.restores});
       again.run();
       demand(again.scheduler.digest() == world.scheduler.digest(), "one seed, one trace",
              "a second run went otherwise");
@@ -126,6 +127,8 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", options.setup.tracing, "Print all that happens");
   app.add_option("--intruders", options.setup.intruder_percent,
                  "The percentage of runs in which one host lies throughout");
+  app.add_flag("--restores", options.setup.restores,
+               "A store that goes back is a restored backup, which the leader can tell");
   app.add_option("--workers", options.workers, "How many run at once")
       ->check(CLI::Range(size_t{1}, ferry::sim::kMostWorkers));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");

@@ -42,6 +42,7 @@ struct Mix {
 struct Setup {
   bool tracing = false;
   uint64_t intruder_percent = 10;  // of the runs
+  bool restores = false;  // a store that goes back gets a new id, as one from a backup does
 };
 
 // Thrown when a check fails. It ends the run.
@@ -53,7 +54,10 @@ struct Violation {
 // What every part of a run shares.
 struct Stage {
   Stage(uint64_t seed, Setup setup)
-      : random(seed), mix(random, setup.intruder_percent), tracing(setup.tracing) {}
+      : random(seed),
+        mix(random, setup.intruder_percent),
+        tracing(setup.tracing),
+        restores(setup.restores) {}
 
   void reach(Path path) {
     ++paths[path.index];
@@ -70,6 +74,7 @@ struct Stage {
   Random random;
   const Mix mix;
   const bool tracing;
+  const bool restores;
   Scheduler scheduler;
   PathCounts paths{};
   uint32_t misstamping = 0;   // while it is not zero, some frames arrive with the wrong epoch
