@@ -5,7 +5,7 @@ Breaks P43 and P10, and the runbook's one rule.
 Scene: the roll's patch needs no reboot, and is over. While the health command runs, an operator asks whether the host is safe, and reboots it.
 With `control` the patch has rebooted the host, and the answer is no. With `patch` the operator asks while the patch command still runs.
 
-Cause: `Judge::status_of` (status/judge_hosts.cc) passes on the host's "safe" in the phase CHECKING too, which ends by opening it with no further reboot.
+Cause: `Judge::status_of` (status/judge_hosts.cc) passes on the host's "safe" while a command of its roll runs, which may end by opening it with no further reboot.
 """
 
 from admitted_rig import *

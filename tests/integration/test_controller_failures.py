@@ -291,7 +291,8 @@ def test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile(tmp
             if next_leader == "the same":
                 plane.start_controllers(first)
             api = plane.client(asked)
-            wait_until(lambda: api.get("/v1/hosts/a0h0")["safe_to_reboot"], "a new leader")
+            wait_until(lambda: api.get("/v1/hosts/a0h0")["reachable"], "a new leader")
+            assert api.get("/v1/hosts/a0h0")["state"] == "patching"
             time.sleep(3)
             assert log.read_text().split() == ["began"]
         finally:

@@ -48,7 +48,9 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
   for (const api::Host& view : cell.hosts()) {
     Machine& host = world_.machine(view.id());
     const bool same_boot = host.powered && view.incarnation() == host.state.incarnation();
-    if (view.safe_to_reboot() && same_boot) {
+    // This operator also meddles with a host that is safe only for its patch command.
+    const bool is_safe = view.safe_to_reboot() || cell.is_ready_for_patch(HostId(view.id()));
+    if (is_safe && same_boot) {
       world_.checker.on_called_safe(host.node);
       const bool is_due = view.state() == api::patching && !world_.patch_command.exists();
       if (is_due || (world_.storming() && world_.random.percent(20))) {
@@ -56,9 +58,8 @@ void Operator::follow_runbook(const fleet::Cell& cell) {
         continue;
       }
     }
-    const bool reopen =
-        view.state() == api::quarantined ||
-        (world_.storming() && (view.safe_to_reboot() || view.state() == api::cordoned));
+    const bool reopen = view.state() == api::quarantined ||
+                        (world_.storming() && (is_safe || view.state() == api::cordoned));
     if (reopen && world_.random.percent(50)) {
       send(command_to([&](auto& command) { command.set_uncordon_host(view.id()); }));
     }

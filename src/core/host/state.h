@@ -19,6 +19,7 @@ class State {
   // Succeeds if the orders are current and must be obeyed. Their term has then been saved.
   Result<> admit(const wire::Orders& orders);
   void set_service(wire::Orders::Service service, uint64_t closed_at);
+  void set_roll_may_open(bool may);
   // Retries saving the ordered service state if a full disk prevented it. The retry is needed
   // because the leader does not repeat an order that a report has acknowledged.
   void record_service();

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "core/fleet/jobs/jobs.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
@@ -191,9 +192,7 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_cell(model.leadership.cell.value);
   view.set_state(*status.state);
   view.set_reachable(status.reachable);
-  // A roll opens a host as soon as its check has passed, with no further reboot.
-  const bool is_checked = status.job && host.phase() == Phase::CHECKING;
-  view.set_safe_to_reboot(status.safe_to_reboot && !is_checked);
+  view.set_safe_to_reboot(status.safe_to_reboot && !may_open_unrebooted(model, host));
   view.set_patched(job && job->is(api::JobRequest::rolling) && host.phase() == Phase::DONE);
   view.set_patch_level(host.report->patch_level());
   view.set_hypervisor(describe(host.report->hypervisor()));

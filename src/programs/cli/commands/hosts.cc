@@ -174,12 +174,15 @@ Exit check_safe_to_reboot(Client& client, const Json& given) {
   }
   const std::string state = text(host, "state");
   const bool is_undrained = state == "in_service" || state == "cordoned";
+  const std::string advice = is_undrained          ? " Run 'ferry evacuate " + id + "'."
+                             : state == "patching" ? " Its roll is busy with it."
+                                                   : "";
   client.print(
       host,
       fmt::format(
           "{} is NOT safe to reboot: {}, with {} and {}.{}\n", id, state, guests_text(host),
           counted(number(host, "migrations_in") + number(host, "migrations_out"), "migration"),
-          is_undrained ? " Run 'ferry evacuate " + id + "'." : ""));
+          advice));
   return Exit::kNotYet;
 }
 
