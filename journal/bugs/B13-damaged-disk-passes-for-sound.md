@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** If a bit flips under a running member of the store, in a record that a transaction then tests, that member can judge the transaction differently from the others, and answer wrongly until its next pass over its records finds that out. In a small store that takes seconds. If the damaged record has been overwritten and dropped from the store's history by then, and another member has just rejoined or has copied the damage, nothing may say which member is wrong. `ferry-store status` then shows that they differ, and the wrong answers go on.
+**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a second is sent a snapshot of it before that is found out. If the damaged record has left the store's history by then, nothing says which members are wrong, and the wrong answers go on while `ferry-store status` shows the difference. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -28,8 +28,7 @@ Until the check that is described below, that rule had a price, which another te
 The damaged member then answers without a confirmed write for as long as it runs, though all three are up and nobody has copied the damage. Nothing logs the difference. A pass takes about 2 s in a small store and longer in a large one, and a member that fails to answer for one page must wait for the next pass.
 By reading, the first form of the comparison found this damage. The rule was kept all the same: here two disks still hold the write, and without the rule no running member did. No count of votes can mend both, since a sound newcomer and a copy of the damage look alike.
 The first tester also found that a member which has carried out a write that the others refused is found out late, or in an idle store never, since they have not reached its revision.
-So the comparison shortens the usual case, and does not end the bug. Only a second member's word for every answer would. That was not built: it would add a round trip to every call,
-and a controller that reaches only one member could do nothing.
+So the comparison shortens the usual case, and does not end the bug. Only a second member's word for every answer would. That came last, and is described below.
 
 **A check that needs no vote.** Each record is filed under its revision, so a changed revision shows in the member's own database. Now, when a page differs from that of any member, with a say or not, the member logs `records_differ`, shows that in `ferry-store status`,
 and checks its whole database. The damaged member and a copy of it each convict themselves. It checks a copy that etcd takes at one moment, and only one that has arrived whole, so a busy or slow member can't be taken for damaged.
@@ -38,7 +37,14 @@ A member that is ahead now compares the page again at a revision that the others
 
 That leaves the time until the next pass, and damage whose record has been overwritten and then dropped with the history, which takes 30 s or more. Such damage is still outvoted if both others have a say. Otherwise the difference is only shown.
 
-**What to try next.** Have a controller take a second member's word for every answer, as above. Nothing less ends the wrong answers before the next pass.
+**A second member's word.** A controller now believes no answer until another member has confirmed it ([claims.h](../../src/io/store/claims.h)).
+After a write, it reads the other's history at the same revision: one of the writes must be there, each refused condition must be false there too, and all that was read must be the same.
+History can't confirm an answer that wrote nothing, since a member that has skipped the latest write says what was once true. So that request is put to the other member too. If the answers differ, the later one counts, once a second member's history confirms it.
+A member that nobody confirms is passed over, like one that has failed. A store with one voter, as after `recover`, needs no second word.
+A controller that hears only one member sends no more writes until it hears a second, since its heartbeats would otherwise keep its cells from passing to another.
+
+**What can't be fixed so.** Two members of three that share one damage confirm each other. A controller could ask all three, and stop at any dissent. But one damaged member would then stop the fleet, and it would not be enough:
+with the sound member silent, the two look exactly like a healthy store with one member down, which must work. Nor can the copy be prevented, since etcd sends a snapshot to any voter that has fallen far behind, and asks nobody.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
@@ -46,12 +52,17 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 `running_member_skips_a_write later` failed before the comparison, and passed 5 runs of 5 with it. Since the rule about a say, it waits for a whole pass before its damage, which is [less strict](../replaced-checks.md). `damage_outvotes_the_sound_member` failed with the first form of the comparison, and passed 5 runs of 5 after. In the former without `later`, the pass is held back, which shows what is left: that case is expected to fail, and did so in 20 runs of 20.
 `early_damage_is_never_found` has the damage that comes before that pass. It failed in 7 runs of 7 before the check that needs no vote. `member_that_is_ahead_is_not_outvoted` failed its one run before that check, and so did
 `damage_outvotes_the_sound_member`, which now demands that every member ends with the write, alone and with `cut_off`. All four passed 5 runs of 5 with it. `early_damage_is_never_found erased` has the damage whose record is gone, and is expected to fail.
+Those two open cases ask one member's etcd directly, as no controller does any more. `controller_believes_a_damaged_member`, alone and with `erased`, asks a real controller, which answered 404 for a confirmed job in the one run of each before the second word.
+Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied` the former has two damaged members, and is expected to fail.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
 Each value is 20 bytes longer, and 0.2 can't read it. A running member spends up to a twentieth of its time reading its records and the others', so a pass takes longer than it did. One damaged record keeps a store of one down until it is restored or emptied,
 and stops a member even if that costs the majority.
 A member that sees a difference holds a copy of its database in memory while it checks that, for up to a twentieth of its time. One that finds damage so may answer for some 8 s more, if it can't be removed from the voters.
+Each call to the store is now two, one after the other, and three if a read meets a write. With 1,200 hollow hosts on an overloaded machine, in one run of each, a write took 71 ms instead of 35 ms,
+72 moves ended each second instead of 92, and a failover took 3.1 s instead of 4.4 s. No two members were said to differ. A frozen member delays a controller once if it is either of the two that it asks.
+A controller that reaches only one of several voters can do nothing, and nor can any while one of three members is down and another is damaged.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

@@ -28,6 +28,7 @@ class Transaction {
   Transaction& if_written_at(const std::string& key, Revision revision);
   Transaction& if_missing(const Keys& keys);
 
+  // What is read after one write must not be changed by a later one.
   Transaction& read(const Keys& keys);
   Transaction& put(const std::string& key, const std::string& value);
   Transaction& erase(const Keys& keys);

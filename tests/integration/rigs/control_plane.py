@@ -133,8 +133,8 @@ class ControlPlane:
     def log(self, name):
         return self.folder / f"{name}.log"
 
-    def start_controllers(self, *names):
-        members = ",".join(f"{ip}:2379" for ip in self.addresses.values())
+    def start_controllers(self, *names, members=None):
+        members = members or ",".join(f"{ip}:2379" for ip in self.addresses.values())
         for name in names or self.addresses:
             ip = self.addresses[name]
             self.spawn(

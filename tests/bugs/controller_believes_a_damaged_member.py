@@ -1,0 +1,108 @@
+"""A bit flips under a running member, which then skips the write of a job. The next leader reads from that member, and has no such job.
+
+Breaks: never lose what was confirmed as saved.
+Cause: each member judges a transaction by its own database, and a controller took one member's word.
+The member's own checks are held back throughout, so it never finds out. With `erased` the damaged record is also dropped from the history.
+With `copied` a second member then rejoins, and is sent a snapshot of the first. CONTROL=1 flips nothing.
+"""
+
+from store_scenes import *
+from tests.integration.rigs.store_cluster import encoded
+
+FENCE = encoded("ferry/cells/a/fence")
+
+
+def stored_fence(store, name):
+    with contextlib.suppress(OSError):
+        return base64.b64decode(store.call(name, "kv/range", {"key": FENCE})["kvs"][0]["value"])
+
+
+def damage_the_fence(store, name):
+    """Returns whether the member now holds another fence than s2. etcd may write a page again."""
+    sound = stored_fence(store, "s2")
+    if not sound:
+        return False
+    at = len(sound) // 2
+    with etcd_file(store, name, "snap/db").open("r+b") as file:
+        for found in re.finditer(re.escape(sound), file.read()):
+            file.seek(found.start() + at)
+            file.write(bytes([sound[at] ^ 1]))
+    return stored_fence(store, name) == sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
+
+
+def lacks(store, name, job):
+    records = {"key": encoded("ferry/cells/a/"), "range_end": encoded("ferry/cells/a0")}
+    with contextlib.suppress(OSError):
+        pairs = store.call(name, "kv/range", records | {"keys_only": True})["kvs"]
+        return not any(job.encode() in base64.b64decode(pair["key"]) for pair in pairs)
+
+
+def erase_the_fence(store):
+    """The next election writes it again."""
+    with contextlib.suppress(OSError):
+        return store.call("s1", "kv/deleterange", {"key": FENCE})
+
+
+def drop_the_history(store):
+    with contextlib.suppress(OSError):
+        latest = store.call("s0", "kv/range", {"key": FENCE})["header"]["revision"]
+        return store.call("s0", "kv/compaction", {"revision": latest, "physical": True})
+    store.try_write("s1")
+
+
+def rejoin_from_s0(store, name, job):
+    """A snapshot comes from etcd's leader. Returns whether that was still s0."""
+
+    def s0_leads():
+        with contextlib.suppress(OSError):
+            status = store.call("s0", "maintenance/status", {})
+            own = status["header"]["member_id"]
+            if status.get("leader") == own:
+                return True
+            for other in ("s1", "s2"):
+                with contextlib.suppress(OSError):
+                    store.call(other, "maintenance/transfer-leadership", {"targetID": own})
+
+    votes = lambda: store.log(name).read_text().count('"event":"voting"')
+    until(s0_leads, "s0 to lead", 60)
+    store.stop(name)
+    before = votes()
+    store.start(name)
+    until(lambda: votes() > before, f"{name} to vote", 120)
+    return os.environ.get("CONTROL") or within(10, lambda: lacks(store, name, job))
+
+
+def check():
+    plane, leader, _ = cell_of_agents(1)
+    store = plane.store
+    store.wait_until_whole()
+    store.processes["s0"].send_signal(signal.SIGSTOP)  # its etcd runs on
+    roll = {"kind": "rolling", "hosts": ["h0"], "not_before": time.time() + 3600, "must_fit": False}
+
+    def job_that_is_skipped():
+        if not os.environ.get("CONTROL"):
+            until(lambda: damage_the_fence(store, "s0"), "the damage")
+        status, job = plane.client(leader).try_call("POST", "/v1/jobs", roll)
+        if status >= 300:
+            return None
+        skipped = os.environ.get("CONTROL") or lacks(store, "s0", job["id"])
+        return skipped and job["id"]
+
+    job = until(job_that_is_skipped, "a confirmed job that the damaged member lacks", 60)
+    plane.kill(*plane.addresses)
+    if {"erased", "copied"} & set(sys.argv):
+        until(lambda: erase_the_fence(store), "the damaged record to go")
+        until(lambda: store.try_write("s1"), "a later write")
+        until(lambda: drop_the_history(store), "the history to go")
+    if "copied" in sys.argv:
+        store.churn("s0", 10_400)  # as in any store that has run for a while, the log has been cut
+        until(lambda: rejoin_from_s0(store, "s1", job), "s1 to copy the damage", 240)
+    plane.start_controllers(leader)  # it begins with s0
+    api = plane.client(leader)
+    answer = lambda: (said := api.try_call("GET", f"/v1/jobs/{job}"))[0] != 503 and said
+    status, _ = until(answer, "the next leader's answer", 60)
+    if status != 200:
+        return f"the job was confirmed, and the next leader answers {status} about it"
+
+
+main(check)
