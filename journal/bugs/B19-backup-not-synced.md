@@ -13,3 +13,5 @@
 **Test.** `backup_is_not_durable` failed before, and passed 5 runs of 5 after. It reads the system calls, and cuts no power.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester made each of the three syncs fail, killed the program at each, and filled the disk. It never said that it had saved, and the file was a whole backup each time. With a relative path, it synced the right folder. No power was cut.

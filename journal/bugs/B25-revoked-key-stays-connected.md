@@ -13,3 +13,5 @@
 **Test.** `revoked_key_keeps_its_host_out` failed before, and passed 5 runs of 5 after.
 
 **Cost.** Two look-ups a second for each connection.
+
+**Review.** On real processes, a tester had thieves at all three controllers. They sent no hello, never read, dribbled one endless frame, or flooded the connection with heartbeats. Each was dropped within 0.6 s of the revocation, or of its frozen controller's waking, and the host's new key worked.

@@ -17,3 +17,5 @@ A new fleet must not wait so for hosts that have yet to start. So each host keep
 **Test.** `silent_cell_is_left_out_of_all` failed before the fix, and passed 3 runs of 3. `unheard_hosts_guest_is_not_found` and its forms `restored`, `cell` and `all` got 404 before the second fix. In the form `rebooted`, only the disks of the other hosts show that the fleet is not new. Each of the five passed 5 runs of 5.
 
 **Cost.** A listed cell takes its share of the fleet's ceiling before any of its hosts has started. After a loss or a restore, one silent host stops every creation in the fleet until it is heard, found dead or unlisted. From then on, so does a host that is added to the file, until it starts. `Report`, `Orders` and the record of a host have new fields.
+
+**Review.** On real processes, a tester emptied all three members of the store while one cell was cut off. The other cell's hosts then rebooted, and later lost their disks, and every controller was killed both times. The silent hosts stayed listed, their guest's name was neither denied nor given again, and jobs on `all`, on their rack and on a selector waited for them.

@@ -13,3 +13,5 @@
 **Test.** `refused_job_runs_in_one_cell` left the roll running before the fix. Each case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** What the first part did between the lost answer and the refusal stays done. A host that it was patching is marked as failed, as after any cancellation.
+
+**Review.** On real processes, a tester raced four overlapping rolls over three cells 292 times, killed a controller in 36 of those rounds, and repeated each request with its key until it was answered. All 370 jobs that were accepted ran. Of the 798 that were refused, 200 had begun and were cancelled, and the rest did not exist.

@@ -13,3 +13,5 @@
 **Test.** `patched_host_is_cordoned_again`, unchanged. It failed at `1594943`, and passed on 0.3 with no further change. Each case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester rolled six hosts in two cells with a patch that only restarted their agents, while controllers were killed, restarted and frozen, and the store was frozen. The roll completed, with every host in service.

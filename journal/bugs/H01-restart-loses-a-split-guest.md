@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** `--run-dir` must be on a tmpfs, and an image can no longer be sealed.
+
+**Review.** On real processes, a tester cut the path of eight split guests, in both modes, and killed each one's old process. The source's agent was then killed or restarted seven times, often within milliseconds of its start, and the destination's once. Every move completed, and every page was right.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** That guest waits, for about a quarter of a second for each GiB.
+
+**Review.** On real processes, a tester aborted 16 moves of 200 MiB in a row to a host of 300 MiB, before and after they were prepared. For some, the waiting process was frozen or the agent was killed. The host never held more than 201 MiB, and was empty at the end.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester held three guests at their handover, sparse and dense and in both modes, and killed the destination's agent twice while it reserved 4 GiB. All three started within 0.1 s of being able to.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester kept a host's run folder out of space, and in a second run out of inodes too, through three elections and two kills of its agent. The host followed each new leader, its guests were shown as running after each, and it was evacuated.

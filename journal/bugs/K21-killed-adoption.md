@@ -13,3 +13,5 @@
 **Test.** `enrolment_by_postcopy_destroys_the_vm` has a migration fail at Ferry's end, and sees the original run on. No test kills `ferry-qemu` at that point.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester killed the destination's `ferry-qemu` before an enrolment's migration, twice during it, and four times just after libvirt had stopped the original. Each time the migration failed, and the original ran on. Once the migration had ended, such a kill ended the VM.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** The patch command may run twice, so it must be safe to repeat.
+
+**Review.** On real processes, a tester rolled six hosts in two cells three times, while controllers were killed, restarted and frozen, and the store was frozen. Each patch command rebooted its host twice, or restarted its agent twice. No host had a guest while its command ran, though several commands ran again.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** As for R1.
+
+**Review.** On real processes, a tester froze the whole store for 6 s, during which a patch command exited with 1. The roll halted, and that host got no guest before it was retried.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** A host stays closed through reboots until it is opened.
+
+**Review.** On real processes, a tester emptied the store twice in one patch, and rebooted the host each time. It stayed closed to a move that named it, also after an election.

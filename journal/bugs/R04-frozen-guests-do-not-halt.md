@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** A roll is held whenever a patched host is silent, as in a switch's reboot, so it takes longer.
+
+**Review.** On real processes, a tester had the flaw strike while the controller was down, and killed the controller again before and after the halt. The roll halted, and no guest went to a patched host afterwards. The only host to be patched after the flaw had been called safe before it.

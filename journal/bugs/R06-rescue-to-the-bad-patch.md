@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** A rescued guest must be moved again later.
+
+**Review.** On real processes, a tester cancelled the halted roll, deleted the lost guest, killed the controller, and only then evacuated the host, without `--urgent`. All six survivors went to the old firmware.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** Those pre-copies are thrown away.
+
+**Review.** On real processes, a tester killed a guest on the canary while the controller was down and two pre-copies were on their way there. The new leader halted the roll, and both were aborted.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** After an evacuation the operator must uncordon the host.
+
+**Review.** On real processes, a tester rebooted the emptied host twice with an empty disk while its rack was still being evacuated, once while the controller was down. It was sent no guest.

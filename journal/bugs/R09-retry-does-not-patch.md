@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester retried hosts whose patch command had failed, and one that had crashed after its patch, and the command ran again. A roll with no command had [a gap](jobs-retry-taken-for-patched.md).

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it also passes, but that proves little, as it looks for the word "barred".
 
 **Cost.** `max_host_failures` and `--bar-after` are gone.
+
+**Review.** On real processes, a tester sent three guests that had hung beforehand to one host that was already patched, and killed the controller meanwhile. After six aborted moves, that host was still in service and had not failed.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester cancelled a job with a throttled split guest in each of two cells, and raised its bandwidth between two elections, while one destination's agent was down. Both moves ended within a second of that agent's return, and both guests were right.

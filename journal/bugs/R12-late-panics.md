@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** As for [R4](R04-frozen-guests-do-not-halt.md).
+
+**Review.** On real processes, a tester had the flaw strike while the controller was down, and killed the controller again before and after the halt. The roll halted, and no guest went to a patched host afterwards. No patch began once the controller was back.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** The operator must label the hosts, and each kind takes a soak.
+
+**Review.** On real processes, a tester killed the controller twice while the second kind's canary was away, and once after the halt. The patch cost that one host.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester killed the controller during the first slow move to the canary, and in another run once the roll was held. Both times the canary failed, and no other host was patched.

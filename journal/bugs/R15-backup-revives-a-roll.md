@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** After a restore the operator must resume each job.
+
+**Review.** On real processes, a tester backed up a roll that was booked for later, cancelled it, and restored that backup twice. Each time it stayed paused past its start, through a change of its limits and an election, and moved and patched nothing.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** A roll with the defaults is slower.
+
+**Review.** On real processes, a tester rolled six hosts in two cells with the default ceiling, while controllers were killed, restarted and frozen, and the store was frozen. No two hosts were patched at once. Large fleets and windows were not tried.

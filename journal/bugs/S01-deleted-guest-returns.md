@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** The store keeps a record of deletions.
+
+**Review.** On real processes, a tester deleted guests whose old source was cut off, after a completed move and after a death in mid-move. The source's agent was killed, the controller lost power, and twice the name was given to a new guest. No deleted guest came back, no image was left, and the source could be evacuated.

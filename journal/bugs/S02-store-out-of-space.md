@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The script that first showed it was run again on 0.3, and no longer does.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester raised the alarm on all three members by hand, and then killed every controller, or cut all their power. `ferry-store status` named the alarm at each member, and so did `ferry status`. With one member down, `clear-alarm` mended the store, and exited with 5 for that member. A cordon was confirmed just after the alarm was raised, and it was kept. No store was really filled.

@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** The API's concerns, the metrics and the alerts changed their form.
+
+**Review.** On real processes, a tester hung guests in two cells while the controller was down, and killed one of their agents. `ferry status` named both guests. After another election it was asked 40 times, and never said that all was well, and the dashboard's title named the trouble.

@@ -14,3 +14,5 @@
 A second reader ran them on 0.3, where they passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** A job waits up to 30 s for its sick guests. The change brought in [another bug](jobs-moved-count.md).
+
+**Review.** On real processes, a tester killed a moved guest while the controller was down, then deleted it, and killed the controller before and after the job's end. The job failed, and still showed one guest lost.

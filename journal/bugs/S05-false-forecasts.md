@@ -14,3 +14,5 @@
 A second reader ran them on 0.3, where they passed, and not on the old code. The drill that first showed it was not repeated.
 
 **Cost.** There is no estimate while a job makes no progress.
+
+**Review.** On real processes, a tester froze the leader of a job that was late, and asked for the status 12 times in 39 s. It always named the dead controller. The job was called late again within 9 s, and showed no time left once it had halted.

@@ -13,3 +13,5 @@
 **Test.** `slip_in_hosts_file_brings_back_an_old_verdict` failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester took a host and its guests through over 200 random steps in three cells: changes of cell, slips in one controller's file, elections, crashes of its agent, declarations of death, cordons, labels and deletions. No running guest stayed lost once its loss had been retracted. Each step was given 4 s to settle.

@@ -18,3 +18,5 @@ each failed in every run of the tester's, and passed 5 runs of 5 after the fix.
 
 **Cost.** Each election reads the other cells' records of hosts. A cell that is given a host may wait 1.4 s for the old one, and has one more election if that is slower. The host is shown as unreachable until the old cell's leader has read the file. The records of hosts and guests have new fields.
 As the manual says, the host must have no move under way: such a guest is relearned from its host. A pending uncordon does not open a host that was called safe in another cell, and an event says so.
+
+**Review.** On real processes, a tester took a host and its guests through over 200 random steps in three cells: changes of cell, slips in one controller's file, elections, crashes of its agent, declarations of death, cordons, labels and deletions. Within 4 s of each step, the guests and their labels were as had been confirmed, and so was the cordon whenever the host was heard. No move or job was under way.

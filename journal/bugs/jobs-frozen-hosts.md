@@ -13,3 +13,5 @@
 **Test.** `firmware_freezes_each_host_once` froze 5 of 5 hosts before the fix, and now halts at two. Each case then passed 5 runs of 5, on a loaded machine. `Rolls.APatchThatFreezesEachHostOnceHaltsTheRollButASwitchsRebootDoesNot` also shows that a rack's silence doesn't count.
 
 **Cost.** Early in a roll, two patched hosts whose own links or agents fail for 3 s halt it, for an operator to look. A host's record has one more field.
+
+**Review.** On real processes, a tester killed the controller after each freeze, and the roll still halted. There was one gap: a freeze counted for nothing if the leader changed before it had ended. With an election in every freeze, the roll completed.

@@ -16,3 +16,5 @@ That guest was deleted, and the evacuation then said 0 of 3.
 `Jobs.AMovedGuestThatIsLostAndThenDeletedIsCountedOnce` cover the rest. Two tests that demanded the fall [were replaced](../replaced-checks.md).
 
 **Cost.** A job's counts may add up to more than its total, so a job can show `3/3 guests, 1 LOST`. The metric `ferry_job_guests` still has each guest in one state. A job's record has a new field.
+
+**Review.** On real processes, a tester rolled six hosts in two cells three times, while controllers were killed, restarted and frozen, and the store was frozen. In each roll a moved guest was deleted. The count was read up to ten times a second, and never fell.

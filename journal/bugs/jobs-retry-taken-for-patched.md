@@ -13,3 +13,5 @@
 **Test.** `retried_host_is_taken_for_patched`. It failed before the fix, and then passed 5 runs of 5.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester added two elections and a second reboot to the scene, with and without a patch command, and it held. There was one gap, in a roll with no patch command: a host that crashed in service after its patch, and was retried while it was away, counted as patched again when it booted.

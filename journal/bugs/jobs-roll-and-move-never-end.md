@@ -13,3 +13,5 @@
 **Test.** `Jobs.ARollAndAMoveOfOneGuestThatFitsNowhereBothEnd` and the seed both failed before the fix, and pass with it.
 
 **Cost.** A move to a dead host, of a guest whose host is in a roll, may now fail only when the roll has moved that guest. No second reader has seen this fix.
+
+**Review.** On real processes, a tester ran such a roll and such a move, and killed the controller while both waited. Both failed 60 s later, and said that the guest fitted nowhere.

@@ -13,3 +13,5 @@
 **Test.** `card_slows_after_a_fast_move` was not held before the fix. Each case then passed 5 runs of 5, on a loaded machine.
 
 **Cost.** A rack's uplink that falls to a tenth for a long time can now hold the roll, and then fail a patched host.
+
+**Review.** On real processes, a tester killed the controller once the slow card had held the roll, and the roll stayed held. A slow card on only one of the two other hosts did not hold it.
