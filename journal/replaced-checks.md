@@ -220,3 +220,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The simulator's note that a deletion was accepted | it [missed](bugs/suite-simulator-misses-a-deletion.md) the deletion of a guest that is presumed lost, and blamed Ferry for carrying it out | such a guest counts as deleted once the operator has asked for that very guest and the leader that was asked has stored the deletion | not yet reviewed |
 | `test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile` waited for a new leader to call the host safe to reboot | a host [is no longer called safe](bugs/status-safe-before-a-roll-opens.md) while a patch command has it | it waits until the new leader has heard the host, and demands that it is `patching`. The 3 s of watching and the demands on the runs are the same | not yet reviewed |
 | The simulator's operator checked, rebooted and uncordoned the hosts that the API called safe | for the same fix, it would have left alone the hosts that a patch command has | it asks the leader for those too, and so meddles with the same hosts as before | not yet reviewed |
+| `test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked`, `test_a_split_vm_outlives_both_agents_and_both_libvirtds` and `resumed_real_vm_corrupts_silently` | they were not wrong, but [a source is now `pmsuspended`](bugs/libvirt-suspend-in-a-handover.md), so libvirt itself refuses `virsh resume` | they demand that state. The two that resume also send `cont` through libvirt's monitor, which still reaches the frozen QEMU | not yet reviewed |
+| `command_waits_out_a_handover snapshot` | for the same reason libvirt now refuses that snapshot, so the case would prove nothing | `snapshot paused` suspends the VM first, and then the command still waits | not yet reviewed |

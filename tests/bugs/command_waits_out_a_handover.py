@@ -7,6 +7,7 @@ has taken the disks back, and before the domain is defined again.
     snapshot  after an external snapshot the VM writes to an overlay, but its definition names the disk beneath. Its
               next start loses every write since then
     suspend   `virsh suspend` succeeds, and the VM runs
+    paused    (with `snapshot`) the VM is suspended first, since libvirt now refuses that command in a running VM's handover
     control   (with any of those) the command is given once the move has been aborted
 
 It is a race, so there are several tries.
@@ -42,6 +43,9 @@ def try_once(bed, base, number):
     )
     vm = bed.create_tiny(nic=True, devices=disk_xml(top, format="qcow2"))
     bed.virsh_shows(vm)
+    if "paused" in sys.argv:
+        assert vm.virsh("suspend") == ""
+        until(lambda: vm.condition().get("suspended"), "Ferry to notice", 60)
     set_bridge(bed.b, "up")
     held = []
     bed.holds.on_hold = held.append

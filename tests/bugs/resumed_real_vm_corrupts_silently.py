@@ -1,7 +1,7 @@
 """As resumed_source_corrupts_silently.py, for a domain of libvirt that writes to its memory all the time.
 
-The source's QEMU is frozen from the handover on, so a `virsh resume` only waits. But any SIGCONT thaws it.
-    (default)  `virsh resume` and a SIGCONT, while ferry-qemu is hung. The VM must not run, and its move completes
+The source's QEMU is frozen from the handover on, so a `cont` through libvirt only waits. But any SIGCONT thaws it.
+    (default)  `virsh resume`, such a `cont` and a SIGCONT, while ferry-qemu is hung. The VM must not run, and its move completes
     forced     root tells ferry-qemu itself to run it. It must be stopped again, and its move never completed
 
 Breaks promises 1 and 2.
@@ -45,6 +45,7 @@ def check():
     if "forced" not in sys.argv:
         os.kill(pid, signal.SIGSTOP)
         in_background(lambda: vm.virsh("resume", on=bed.a))
+        in_background(lambda: vm.virsh("qemu-monitor-command", '{"execute": "cont"}', on=bed.a))
         os.kill(qemu, signal.SIGCONT)
         ran = runs(5) or digest() != handed_over
         os.kill(pid, signal.SIGCONT)

@@ -79,14 +79,17 @@ def test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked():
     vm.virsh("resume", on=bed.b)
     move.repeat_order()
     bed.reach("handover")
-    resuming = in_background(vm.virsh, "resume")
+    until(lambda: bed.a.libvirt.domains() == {vm.name: "pmsuspended"}, "libvirt to hear of it")
+    assert "domain is pmsuspended" in vm.virsh("resume")
+    resuming = in_background(vm.virsh, "qemu-monitor-command", '{"execute": "cont"}')
     waits_for_qemu(vm, bed.a)
-    assert bed.a.libvirt.domains() == bed.b.libvirt.domains() == {vm.name: "paused"}
+    assert bed.a.libvirt.domains() == {vm.name: "pmsuspended"}
+    assert bed.b.libvirt.domains() == {vm.name: "paused"}
     bed.release("handover")
     bed.reach("postcopy")
     cut = bed.fault("cut", move.path)
     until(lambda: bed.b.libvirt.domains() == {vm.name: "running"}, "virsh to answer in the cut")
-    assert bed.a.libvirt.domains() == {vm.name: "paused"}
+    assert bed.a.libvirt.domains() == {vm.name: "pmsuspended"}
     assert len(vm.record(bed.a).runs) == 1 and vm.record(bed.a).runs[0].stop
     bed.release()
     move.resumes(bed.heal(cut))
@@ -221,7 +224,7 @@ def test_a_split_vm_outlives_both_agents_and_both_libvirtds():
     for host in (bed.a, bed.b):
         bed.heal(bed.fault("crash", host.name))
     bed.a.libvirt.start()
-    until(lambda: bed.a.libvirt.domains() == {vm.name: "paused"}, "libvirtd to find its domain")
+    until(lambda: bed.a.libvirt.domains() == {vm.name: "pmsuspended"}, "libvirtd to find it")
     bed.release()
     move.resumes(bed.heal(cut))
     move.completes()
