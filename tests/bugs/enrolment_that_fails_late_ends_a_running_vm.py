@@ -58,7 +58,9 @@ def check():
         wrong.append(f"{state()} ({fleet.get('vms/db')['reason']})")
     assert here.domains() == {"db": "running"} and is_stamped(disk)
     if wrong:
-        return f"db has run on r0h0 all along, and Ferry showed it as {', and then as '.join(wrong)}"
+        return (
+            f"db has run on r0h0 all along, and Ferry showed it as {', and then as '.join(wrong)}"
+        )
     assert migrate() == ""
     until(lambda: state() == "running", "db to come under Ferry", 120)
 
