@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. That tests the check which each lab run without a crash makes of the figure, and `StallLog`'s unit tests cover the blackout. The trial on slow storage was not repeated.
 
 **Cost.** A real VM's threads are sampled every millisecond while it is split.
+
+**Review.** On real processes, a tester held up model guests of one and four vCPUs for 3 s, at the handover and by a cut just after it, and one by killing the destination's agent. The reported stall was 3.2 to 3.6 s, and always less than the move's length. No real VM was tried.

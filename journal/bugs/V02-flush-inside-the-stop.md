@@ -14,3 +14,5 @@
 A second reader ran it on 0.3, where it passed, and not on the old code. It shows the refusal. The trial on slow storage was not repeated, so the freeze has not been measured again.
 
 **Cost.** Such a domain must be changed before it can move.
+
+**Review.** On real processes, a tester created domains with eight kinds of disk. Every writable disk with a caching mode was refused, also one that said `default` or was shareable, and one with no mode ran with `none`. Slow storage was not tried.

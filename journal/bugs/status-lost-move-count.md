@@ -13,3 +13,5 @@
 **Test.** `lost_move_contradicts_itself`, which failed in 5 of 5 runs before the fix. It runs in post-copy only, as it needs a split guest with many pages to come.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester added elections before and after the destination's late figures, and restarts of its agent. The count equalled the ranges each time.
