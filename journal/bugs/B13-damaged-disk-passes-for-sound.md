@@ -42,6 +42,7 @@ After a write, it reads the other's history at the same revision: one of the wri
 History can't confirm an answer that wrote nothing, since a member that has skipped the latest write says what was once true. So that request is put to the other member too. If the answers differ, the later one counts, once a second member's history confirms it.
 A member that nobody confirms is passed over, like one that has failed. A store with one voter, as after `recover`, needs no second word.
 A controller that hears only one member sends no more writes until it hears a second, since its heartbeats would otherwise keep its cells from passing to another.
+`backup` also took one member's word, and saved a copy that lacked a confirmed write. It now saves nothing while any member reports a difference. Before that, it finds the damage only if the record is still in the copy's history.
 
 **What can't be fixed so.** Two members of three that share one damage confirm each other. A controller could ask all three, and stop at any dissent. But one damaged member would then stop the fleet, and it would not be enough:
 with the sound member silent, the two look exactly like a healthy store with one member down, which must work. Nor can the copy be prevented, since etcd sends a snapshot to any voter that has fallen far behind, and asks nobody.
@@ -54,6 +55,7 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 `damage_outvotes_the_sound_member`, which now demands that every member ends with the write, alone and with `cut_off`. All four passed 5 runs of 5 with it. `early_damage_is_never_found erased` has the damage whose record is gone, and is expected to fail.
 Those two open cases ask one member's etcd directly, as no controller does any more. `controller_believes_a_damaged_member`, alone and with `erased`, asks a real controller, which answered 404 for a confirmed job in the one run of each before the second word.
 Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied` the former has two damaged members, and is expected to fail.
+`early_damage_is_never_found erased backup` failed its one run before `backup` refused, and passed 5 runs of 5 after.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
 Its last entries were then most likely never confirmed, but nothing can show that.
