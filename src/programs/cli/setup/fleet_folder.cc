@@ -100,7 +100,10 @@ void equip(const fs::path& member, const Authorities& authorities,
   const fs::path kind = member.parent_path().filename();
   const auto& trusted = kind == "store" ? authorities.trusted_controls : authorities.trusted_roots;
   must(write_file(member / "ca.pem", trusted, Readers::kEveryone));
-  if (kind == "controllers" && authorities.signs_hosts) {
+  // With a signing key that the operator has taken away, a controller would renew a thief.
+  const bool is_taken_away =
+      fs::exists(member / "issuer-cert.pem") && !fs::exists(member / "issuer-key.pem");
+  if (kind == "controllers" && authorities.signs_hosts && !is_taken_away) {
     save_certificate(member, authorities.renewals, "issuer-");
   }
   if (!certificate) return;
