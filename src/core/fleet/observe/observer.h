@@ -91,6 +91,7 @@ class Observer {
   void absorb(const Host& host, const wire::MigrationReport& report);
   void note_last_trace(const Host& host, const wire::Outcome& outcome, bool is_first);
   void revive(const Host& host, const wire::MigrationReport& side);
+  void revive_moves(const Host& host, const Vm& vm);
   static bool has_all_arrived(const Migration& migration);
   void note_second_run(const Host& host, const wire::MigrationSpec& spec);
   void absorb_end(const Host& host, const wire::Outcome& outcome);

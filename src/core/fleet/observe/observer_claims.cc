@@ -134,6 +134,7 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
       if (!deletion ||
           (runs(guests[index].state()) && (may_have.contains(id) || deletion->hearsay()))) {
         vm = introduce(host, guests[index].spec());
+        if (vm && deletion) revive_moves(host, *vm);
       }
     }
     if (vm == nullptr) continue;

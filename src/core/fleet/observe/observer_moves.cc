@@ -167,6 +167,18 @@ void Observer::revive(const Host& host, const wire::MigrationReport& side) {
   model_.touch(*vm);
 }
 
+// So too a move that ended while its hosts were unheard, and that neither of them lists any more.
+void Observer::revive_moves(const Host& host, const Vm& vm) {
+  for (const auto& [id, move] : model_.migrations()) {
+    if (!observed(move).outlived_its_guest || *move.vm != nullptr || move.spec.vm().vm() != vm.id ||
+        (move.source != &host && move.destination != &host)) {
+      continue;
+    }
+    observed(move).outlived_its_guest = false;
+    model_.attach(move, &vm);
+  }
+}
+
 // The move may have ended long ago, on its destination's word, and nothing else would tell the
 // operator.
 void Observer::note_second_run(const Host& host, const wire::MigrationSpec& spec) {

@@ -341,6 +341,24 @@ TEST_F(VerdictsWithoutProbe, AGuestThatWasDeletedAsLostInMidMoveIsNotContestedIf
   EXPECT_EQ(std::ranges::count(rig.events, "conflict", &api::Event::state), 0);
 }
 
+TEST_F(VerdictsWithoutProbe, ItsMoveGetsItsTrueEndThoughThatCameWhileItsHostsWereUnheard) {
+  rig.hosts.pages_per_step = 1024;
+  move_until(Guest::SPLIT);
+  source.cut = destination.cut = true;
+  for (const char* name : {"r0h0", "r0h1"}) rig.cell->handle_disconnected(HostId(name), rig.now);
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  rig.command("declare_dead { host: 'r0h1' }");
+  rig.command("delete_vm: 'vm'");
+  rig.run(1s);
+  source.cut = destination.cut = false;
+  while (!source.images.empty()) rig.hosts.step();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("vm").state(), api::Vm::running);
+  ASSERT_EQ(rig.cell->migrations().size(), 1u);
+  EXPECT_EQ(rig.cell->migrations()[0].state(), api::Migration::completed);
+}
+
 // The backup is older than the guest, though it has the guest's hosts.
 class Restored : public Verdicts {
  protected:
