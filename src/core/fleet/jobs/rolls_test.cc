@@ -858,6 +858,29 @@ TEST(Rolls, APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll) {
   EXPECT_EQ(flashed_hosts(rig), 2U);
 }
 
+TEST(Rolls, AFreezeCountsThoughTheLeaderChangesBeforeItEnds) {
+  Rig rig(2, 4, 2048);
+  populate(rig, 1);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 30");
+  std::set<std::string> frozen;
+  rig.run_until(
+      [&] {
+        for (auto& [name, host] : rig.hosts.hosts) {
+          if (!rig.host(name).patched() || !frozen.insert(name).second) continue;
+          host.cut = true;
+          rig.run(5s);
+          rig.elect();
+          rig.run(1s);
+          host.cut = false;
+          rig.run(2s);
+        }
+        return rig.job().state() != api::Job::running;
+      },
+      1000s);
+  EXPECT_TRUE(rig.job().halted());
+  EXPECT_EQ(patched_hosts(rig), 2U);
+}
+
 TEST(Rolls, APatchThatFreezesEachHostOnceHaltsTheRollButASwitchsRebootDoesNot) {
   for (const bool whole_rack : {false, true}) {
     Rig rig(2, 4, 2048);
