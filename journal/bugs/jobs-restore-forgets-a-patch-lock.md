@@ -16,4 +16,4 @@
 
 **Cost.** If the owner never returns, the host can't be opened or patched until `--patch-time-limit-s` has passed from the restore.
 
-**Review.** A tester tried to break the fix, only by reading, and found one more gap. The backup may hold the lock of an earlier run for the same host, by another controller. The others then remember that lock in place of the newer one, its owner erases it, and nobody writes the frozen controller's again. An uncordon would be accepted as before. That has not been tried.
+**Review.** A tester tried to break the fix, only by reading, and found one more gap. The backup may hold the lock of an earlier run for the same host, by another controller. The others then remember that lock in place of the newer one, its owner erases it, and nobody writes the frozen controller's again. An uncordon was accepted as before, which [has been fixed](jobs-old-patch-lock-displaces-a-newer-one.md).

@@ -21,7 +21,8 @@ constexpr Duration kStartAllowance = 10s;
 constexpr Duration kFailureKept = 1h;
 
 // A key's value is its owner, and may have a second line with the heading of its run.
-std::string owner_of(const store::Entry& key) { return key.value.substr(0, key.value.find('\n')); }
+std::string owner_in(const std::string& value) { return value.substr(0, value.find('\n')); }
+std::string owner_of(const store::Entry& key) { return owner_in(key.value); }
 
 std::string heading_of(const store::Entry& key) {
   return key.value.substr(std::min(owner_of(key).size() + 1, key.value.size()));
@@ -107,7 +108,11 @@ Result<> PatchLocks::take_turn() {
     if (entry.key.starts_with(store::keys::kFailedPatches)) continue;
     const HostId host(entry.key.substr(prefix_.size()));
     Sighting& sighting = keys[host] = keys_[host];
-    if (sighting.written_at != entry.written_at)
+    if (prefix_ == store::keys::kPatches && sighting.written_at != 0 && sighting.store != store_id)
+      displaced_.try_emplace(host, sighting);
+    if (displaced_.contains(host) && owner_in(displaced_[host].value) == owner_of(entry))
+      displaced_.erase(host);
+    if (sighting.written_at != entry.written_at || sighting.value != entry.value)
       sighting = {entry.written_at, now(), owner_of(entry) == owner_, entry.value};
     sighting.store = store_id;
     const Duration age = now() - sighting.first_seen;
@@ -126,6 +131,15 @@ Result<> PatchLocks::take_turn() {
       std::ignore = store_.commit(unchanged.put(entry.key, entry.value));
     }
   }
+  std::erase_if(displaced_, [&](const auto& entry) {
+    const auto& [host, sighting] = entry;
+    if (!keys.contains(host)) {
+      keys_[host] = sighting;  // so it is written again, just below
+      return true;
+    }
+    return sighting.is_ours ? lock_here(host) != nullptr
+                            : now() - sighting.first_seen > time_limit_ + kStartAllowance;
+  });
   // A store that was emptied or restored has forgotten the runs that still go on here. It has also
   // forgotten the patches of other controllers, which may be unable to say so. Their keys are
   // written again for them, and each erases its own if the run has ended.
@@ -213,12 +227,16 @@ Result<> PatchLocks::share_runs(const std::vector<store::Entry>& stored,
 }
 
 // Takes the store's key for each host that a caller here is waiting to patch, and erases our other
-// keys.
+// keys. One that has displaced another controller's gives way to that instead.
 Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   store::Transaction transaction;
   for (const Claim& claim : claims) {
     const std::string key = prefix_ + claim.host.value;
     transaction.if_written_at(key, claim.replaces);
+    if (const auto displaced = displaced_.find(claim.host); displaced != displaced_.end()) {
+      transaction.put(key, displaced->second.value);
+      continue;
+    }
     const auto waiter = waiting_.find(claim.host);
     waiter != waiting_.end() ? transaction.put(key, waiter->second.value)
                              : transaction.erase({key});
@@ -227,6 +245,7 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   if (!committed) return fail(committed.error());
   if (!committed->succeeded) return fail("another controller wrote first");
   for (const Claim& claim : claims) {
+    if (displaced_.contains(claim.host)) continue;
     if (const auto waiter = waiting_.extract(claim.host)) {
       waiter.mapped().on_locked(claim.lock);
     } else {

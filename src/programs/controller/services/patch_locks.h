@@ -84,6 +84,9 @@ class PatchLocks {
   net::Timer soon_{loop_};
   std::map<HostId, Waiter> waiting_;
   std::map<HostId, Sighting> keys_;
+  // Locks in whose place a restored store has another owner's. Either may be the newer one, so
+  // these are written again only once that has gone.
+  std::map<HostId, Sighting> displaced_;
   std::map<store::Revision, Time> failures_seen_at_;
   mutable Mutex mutex_;
   std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
