@@ -73,6 +73,16 @@ const Roster::Member* Roster::holder(const Cell& entry) const {
   return member.is_alive() && member.heartbeat.boot() == entry.record.boot() ? &member : nullptr;
 }
 
+// A heartbeat that was sent before the claim may be an earlier run's, which the network has held
+// up. It does not show that the run which claimed the cell has ended.
+bool Roster::may_have_lease(const Cell& entry) const {
+  const auto found = members_.find(entry.record.controller());
+  if (found == members_.end()) return false;
+  const Member& member = found->second;
+  return member.silent_for < kDeadAfter && member.heartbeat.has_follows() &&
+         member.heartbeat.follows() < entry.written_at;
+}
+
 std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
   std::map<std::string, std::vector<CellId>> cells;
   for (const auto& [name, member] : members_) {
@@ -92,7 +102,8 @@ std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const 
     auto& [name, led] =
         *std::ranges::min_element(cells, {}, [](const auto& pair) { return pair.second.size(); });
     led.push_back(cell);
-    if (name == controller) ours.push_back(cell);
+    const bool must_wait = entry.record.controller() != controller && may_have_lease(entry);
+    if (name == controller && !must_wait) ours.push_back(cell);
   }
   return ours;
 }

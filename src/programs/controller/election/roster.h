@@ -52,6 +52,7 @@ class Roster {
   std::optional<CellId> cell_to_give_up(const std::string& controller) const;
 
  private:
+  bool may_have_lease(const Cell& entry) const;  // for a cell that has no holder
   std::map<std::string, std::vector<CellId>> cells_of_the_living() const;
 
   std::map<std::string, Member> members_;
