@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/decimal_options.h"
 #include "io/net/tcp.h"
 
 namespace ferry::controller {
@@ -98,6 +99,7 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--migrations-kept", options.migrations_kept, "Ended migrations, in each cell")
       ->check(CLI::Range(100, 1'000'000));
 
+  read_integers_in_decimal(app);
   try {
     app.parse(argc, argv);
     if (options.listen.starts_with("0.0.0.0:") || options.listen.starts_with("[::]:")) {

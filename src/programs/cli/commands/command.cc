@@ -51,6 +51,16 @@ void refuse_filters_of_a_list(const CLI::App& command) {
   }
 }
 
+// The parser drops an argument such as "," as if it had not been given, and a filter beside it
+// would then choose among all hosts.
+void refuse_empty_lists(const CLI::App& command) {
+  for (const CLI::Option* option : command.parse_order()) {
+    if (option->get_positional() && option->count() == 0) {
+      throw CLI::ValidationError(option->get_name(), "must not be empty");
+    }
+  }
+}
+
 }  // namespace
 
 Exit complain(Exit code, const std::string& why) {
@@ -167,6 +177,7 @@ Exit Command::run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
     refuse_filters_of_a_list(chosen(app));
+    refuse_empty_lists(chosen(app));
   } catch (const CLI::Success& help_or_version) {
     app.exit(help_or_version);
     return Exit::kOk;

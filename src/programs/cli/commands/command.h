@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "base/decimal_options.h"
 #include "programs/cli/client/client.h"
 
 namespace ferry::cli {
@@ -59,8 +60,9 @@ class Command {
     const auto set = [store = setter(usage.substr(0, space), key)](const Value& value) {
       store(boost::json::value_from(value));
     };
-    return app.add_option_function<Value>(usage.substr(0, space), set, help)
-        ->type_name(space == std::string::npos ? "" : usage.substr(space + 1))
+    CLI::Option* option = app.add_option_function<Value>(usage.substr(0, space), set, help);
+    if constexpr (std::is_integral_v<Value>) option->transform(in_decimal());
+    return option->type_name(space == std::string::npos ? "" : usage.substr(space + 1))
         ->run_callback_for_default();
   }
   void add_count(const std::string& name, const std::string& help, int least = 1);
