@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "base/files.h"
 #include "core/forecast/forecast.h"
@@ -90,11 +92,15 @@ Exit print_forecast(Client& client, const Json& given) {
 }
 
 Exit print_inventory(Client& client, const Json& given) {
+  const std::set<std::string> gone{"lost", "failed", "shut_down", "deleting", "dead"};
+  std::set<std::string> dead;  // the hosts are listed first
   const auto list = [&](const char* path, std::vector<const char*> keys) {
     boost::json::array kept;
     for (const Json& item : client.api().list(path, {})) {
-      // A job would not move such a guest, so leave it out.
-      if (text(item, "state") == "lost" || text(item, "state") == "failed") continue;
+      // A job would neither move such a guest, nor use or patch such a host.
+      const std::string state = text(item, "state");
+      if (state == "dead") dead.insert(text(item, "id"));
+      if (gone.contains(state) || dead.contains(text(item, "host"))) continue;
       auto& entry = kept.emplace_back(boost::json::object()).get_object();
       for (const char* key : keys) {
         if (!field(item, key).is_null()) entry[key] = field(item, key);
