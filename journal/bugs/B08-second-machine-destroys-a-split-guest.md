@@ -10,7 +10,11 @@
 
 **Fix.** The hello names the source's boot, and no other boot answers `SourceGone` unless the destination already has every page. After a real reboot the leader says that the source is dead. The destination then halts the guest and reports it lost, but keeps its half, so a true source that comes back takes the loss back.
 
-**Why the rest has no fix.** While the true host is cut off, its clone sends exactly what that host would send after a reboot: it has the same disk and the same addresses. The leader could take no new boot for a reboot until an operator said so, but then no host that crashed would have its losses reported. A serial number that is not on the disk would narrow the gap, but the agent may not read the board's, and a cloned VM can share even that. The leader also believes the clone when it says that it is safe to reboot, so find a clone before a roll reaches its host.
+**Why the rest has no fix.** While the true host is cut off, its clone sends exactly what that host would send after a reboot: it has the same disk and the same addresses. The leader could take no new boot for a reboot until an operator said so, but then no host that crashed would have its losses reported. A serial number that is not on the disk would narrow the gap, but the agent may not read the board's, and a cloned VM can share even that.
+
+Nor does a mark on the disk help, such as the name of the last boot: a clone that was taken during this boot has it, and a true host whose disk was replaced does not. A power probe says `on` in both cases. To wait for the true host only moves the error, since a cut can outlast any wait. So there are two histories in which the leader hears the same, and promise 5 demands `lost` in the one without a clone.
+
+The leader also believes the clone when it says that it is safe to reboot, so find a clone before a roll reaches its host.
 
 **Test.** `second_machine_destroys_a_split_guest` already passed before this fix. `twin_machine_destroys_a_split_guest` is new, and lost the guest before it. Each passed 5 runs in each mode. There is a unit test in `host_migrations_test.cc`. `clone_is_taken_for_a_reboot` is expected to fail, on what is left.
 
