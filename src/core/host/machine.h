@@ -32,6 +32,8 @@ class Machine {
   // Keeps stays_closed, closed_* and the cell for the next boot. A host whose disk has died must
   // still be able to say that it is safe, so this may fail silently: the store remembers it too.
   virtual void save_closed(const wire::Report& state) = 0;
+  // Keeps closed_at for the next boot, even of a host that was never called safe. It may fail too.
+  virtual void save_closed_at(uint64_t /*closed_at*/) {}
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kLongestWrite = 200ms;
 constexpr Duration kLongestSync = 2s;
 constexpr std::string_view kClosedFile = "closed";
+constexpr std::string_view kCordonFile = "cordon";
 constexpr std::string_view kPastFile = "past";
 
 wire::Past read_past(const std::filesystem::path& file) {
@@ -28,6 +29,12 @@ std::optional<wire::Report> read_mark(const std::filesystem::path& file) {
   if (!text) return std::nullopt;
   wire::Report mark;
   return mark.ParseFromString(*text) ? mark : wire::Report();
+}
+
+uint64_t read_closed_at(const std::filesystem::path& file) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(file, ignored)) return 0;
+  return read_mark(file).value_or(wire::Report()).closed_at();
 }
 
 Result<> replace_mark(const std::filesystem::path& file, const std::optional<std::string>& mark) {
@@ -59,7 +66,8 @@ std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(C
   thread_.post([this, promise] {
     promise->set_value({read_outcomes(folder_), read_past(runtime_.options.data_dir / kPastFile),
                         read_level(runtime_.options.patch_level_file),
-                        read_mark(runtime_.options.data_dir / kClosedFile)});
+                        read_mark(runtime_.options.data_dir / kClosedFile),
+                        read_closed_at(runtime_.options.data_dir / kCordonFile)});
   });
   if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
   log_warning("disk_slow");
@@ -100,6 +108,17 @@ void Disk::save_closed(const wire::Report& state) {
   if (!done_.wait_for(lock, was_closed ? kLongestWrite : kLongestSync, is_done)) {
     log_warning("disk_slow");
   }
+}
+
+void Disk::save_closed_at(uint64_t closed_at) {
+  thread_.post([this, closed_at] {
+    wire::Report mark;
+    mark.set_closed_at(closed_at);
+    const Result<> saved =
+        replace_mark(runtime_.options.data_dir / kCordonFile,
+                     closed_at != 0 ? std::optional(mark.SerializeAsString()) : std::nullopt);
+    if (!saved) log_error("disk_error", {{"reason", saved.error()}});
+  });
 }
 
 void Disk::write_mark() {

@@ -20,6 +20,7 @@ class Disk {
     wire::Past past;
     std::string patch_level;
     std::optional<wire::Report> closed;  // with its cell and closed_*, if they are known
+    uint64_t closed_at = 0;  // of an operator's cordon or evacuation, even if it has guests
   };
 
   explicit Disk(Runtime& runtime);
@@ -36,6 +37,8 @@ class Disk {
   // Waits some seconds for the disk, so call it only while the host has no guest. If the host was
   // closed already, it waits as save() does.
   void save_closed(const wire::Report& state);
+  void save_closed_at(
+      uint64_t closed_at);  // it does not wait, since guests may need the host's thread
 
  private:
   using Changes = std::map<std::filesystem::path, std::optional<std::string>>;

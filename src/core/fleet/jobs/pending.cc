@@ -73,9 +73,8 @@ void resume_pending(Model& model, const Host& host) {
       !still_holds(model, host, record.vouched())) {
     model.edit(host).record.clear_vouched();
   }
-  if (host.report->cordoned() && host.report->closed_at() > record.closed_at()) {
-    keep_forgotten_closing(model, host);
-  }
+  // A host that has rebooted since may have only the date left, and no cordon.
+  if (host.report->closed_at() > record.closed_at()) keep_forgotten_closing(model, host);
   if (record.awaits_date()) date_operators_word(model, host);
   if (!record.has_reopening() || host.intent->reopen) return;
   const Pending pending = record.reopening();
