@@ -106,6 +106,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
 void Destination::watch_progress(Time now) {
   const Pinger::Awaited owed = awaited();
   pinger_.set_congested(is_congested(now));
+  pinger_.set_starved(puller_.window().is_starved());
   if (has_lane(kUrgentLane) && !puller_.installs_urgent_answer()) {
     if (auto ping = pinger_.poll(owed, finder_.unanswered(), now)) {
       *send(kUrgentLane, now).message.mutable_ping() = std::move(*ping);

@@ -142,7 +142,13 @@ Time PathFinder::doubted_at(Path path) const {
   const Duration wait = channel_.is_starved           ? kNoProgressWhileStarved
                         : channel_.is_only_overworked ? kNoProgressWhileOverworked
                                                       : kNoProgress;
-  return is_slow ? progress_at_ + wait : Time::min();
+  if (!is_slow) return Time::min();
+  // A move that only waits for its turn gets pongs. A split guest that gets none can't wait as
+  // long: its channel would be given up just as the probe began, and dialled again on the same
+  // path.
+  const bool is_silent = asked_at_ && channel_.guest_at_stake;
+  const Time silent_at = is_silent ? std::max(progress_at_, *asked_at_) + kNoProgress : Time::max();
+  return std::min(progress_at_ + wait, silent_at);
 }
 
 // From when a path should have a probe, as things stand.

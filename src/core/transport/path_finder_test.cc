@@ -235,6 +235,50 @@ TEST_F(Finding, AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes) {
   EXPECT_EQ(run(1s).value().path, kBest);
 }
 
+// A channel is given up after 6 s of silence, and the next one would begin this wait again.
+TEST_F(Finding, ASilentSplitGuestOnAStarvedLinkFindsSmallSegmentsBeforeItsChannelIsGivenUp) {
+  resume_after_an_outage(100ms);
+  channel.congested = channel.is_starved = true;
+  carries = {kSmall};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(3s));
+  EXPECT_EQ(run(1s).value_or(PathFinder::Choice{}).path, kSmall);
+}
+
+TEST_F(Finding, AStarvedLinkIsSparedTheProbesOfMovesThatCanWait) {
+  resume_after_an_outage(100ms);
+  channel.congested = channel.is_starved = true;
+  dials.clear();
+  for (int pong = 0; pong < 2; ++pong) {
+    finder.on_asked(now);
+    EXPECT_FALSE(run(2500ms));
+    finder.on_heard(kUrgentLane, now);
+  }
+  finder.on_progress(now);
+  channel.guest_at_stake = false;
+  finder.on_asked(now);
+  EXPECT_FALSE(run(5s));
+  EXPECT_TRUE(dials.empty());
+}
+
+TEST(Pinging, AFaultThatWaitsForItsTurnOnAStarvedLinkAsksForOnePaddedPong) {
+  for (const bool starved : {false, true}) {
+    Pinger pinger;
+    pinger.set_congested(true);
+    pinger.set_starved(starved);
+    const Time start{1000s};
+    int padded = 0;
+    for (Time now = start; now < start + 12s; now += 1ms) {
+      const auto ping = pinger.poll(Pinger::Awaited::kFault, false, now);
+      if (!ping || ping->answer_padding() == 0) continue;
+      ++padded;
+      EXPECT_GE(now - start, 3s);
+      EXPECT_LT(now - start, 5s);
+    }
+    EXPECT_EQ(padded, starved ? 1 : 0);
+  }
+}
+
 TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {
   carries = connects = {kFallback};
   finder.on_asked(now);

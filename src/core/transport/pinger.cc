@@ -88,7 +88,9 @@ std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unansw
   }
   wire::LaneMessage::Ping ping;
   ping.set_sent_at_ns(stamp(now));
-  if (awaited == Awaited::kBulk && padded_at_ < *any_awaited_since_ &&
+  // On a starved link a fault's turn may be 12 s away, and only its page would show a black hole.
+  const bool doubts_size = awaited == Awaited::kBulk || (awaited == Awaited::kFault && starved_);
+  if (doubts_size && padded_at_ < *any_awaited_since_ &&
       now - *any_awaited_since_ >= kBulkWaitBeforePadding * (congested_ ? 3 : 1)) {
     padded_at_ = now;
     ping.set_answer_padding(padding_);

@@ -29,6 +29,7 @@ class Pinger {
   void demand_proof();
   void set_padding(size_t bytes) { padding_ = bytes; }
   void set_congested(bool congested) { congested_ = congested; }
+  void set_starved(bool starved) { starved_ = starved; }
   bool proved() const { return !proof_wanted_ && !proof_asked_at_; }
 
   // Something other than a heartbeat or a pong has arrived, in whole or in part.
@@ -51,6 +52,7 @@ class Pinger {
   Time padded_at_;
   size_t padding_ = kMostPaddingBytes;
   bool congested_ = false;
+  bool starved_ = false;
   bool proof_wanted_ = false;
   std::optional<Time> proof_asked_at_;
 };
