@@ -1,5 +1,7 @@
 #include "programs/cli/setup/laggards.h"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "base/files.h"
@@ -22,6 +24,21 @@ std::map<std::string, Json> keys_held(const Api& api) {
     }
   }
   return held;
+}
+
+// 0.2 did not note the members' addresses. A member that can't be called must not pass for one that
+// lags, or the operator would force the step, and so skip the check of everything else.
+void require_store_addresses(const fs::path& folder) {
+  std::error_code none;
+  for (const auto& member : fs::directory_iterator(folder / "store", none)) {
+    if (!member.is_directory() || fs::exists(member.path() / "url")) continue;
+    throw CommandError{
+        Exit::kFailed,
+        fmt::format("can't ask the store's member {1} whether it has taken the last step, as this "
+                    "folder lacks its address. Run 'ferry init {0} --store {1}=ADDRESS ...' with "
+                    "every member, at the addresses that you first gave, and try again",
+                    folder.string(), member.path().filename().string())};
+  }
 }
 
 // Calls each store member as a controller would after the step: with a certificate of the newest
@@ -50,6 +67,7 @@ std::vector<std::string> lagging_store_members(const fs::path& folder, const Aut
 }  // namespace
 
 std::vector<std::string> find_laggards(Api& api, const fs::path& folder, RotationStep step) {
+  require_store_addresses(folder);
   const Authorities newest = newest_authorities(folder);
   const bool signs_hosts = open_authorities(folder).signs_hosts;
   std::vector<std::string> laggards = lagging_store_members(folder, newest, step);

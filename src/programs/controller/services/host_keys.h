@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "base/mutex.h"
@@ -45,8 +46,10 @@ class HostKeys {
   HostKeys(std::string controller, OwnConcerns& concerns)
       : controller_(std::move(controller)), concerns_(concerns) {}
 
-  // `revoked` may be empty, for no list. A failure changes nothing.
-  Result<> load(const std::filesystem::path& tls_dir, const std::filesystem::path& revoked);
+  // Each of these changes nothing if it fails, and does not depend on the other's success. `list`
+  // may be empty, for no list. Call them on one thread.
+  Result<> load_revoked(const std::filesystem::path& list);
+  Result<> load_certificates(const std::filesystem::path& tls_dir);
 
   // Fails if the key is revoked.
   Result<> check_key(const std::string& host, const std::string& key);
@@ -66,6 +69,7 @@ class HostKeys {
 
   const std::string controller_;
   OwnConcerns& concerns_;
+  std::set<std::string> revoked_;  // the last good list; only the loading thread uses it
   mutable Mutex mutex_;
   std::shared_ptr<const Files> files_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, Member> members_ FERRY_GUARDED_BY(mutex_);
