@@ -24,7 +24,7 @@ In hybrid mode the slowest pre-copy resumed after 20, 23 and 26 s; its guest run
 **Test.** `storm-too-thin.json` is unchanged. It runs in both modes, and is expected to fail, but only by promise 4. In hybrid mode it has failed every time. **In post-copy it is now at the limit, and passed 2 runs of 3.**
 That is no cure, so it stays marked as open; the suite accepts either result from such a case. `AnswerQueue.OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle` fails without the fix.
 
-**Cost.** On a starved link, a guest that has had its first page may wait 12 s for its next, and not 4. A hung channel is probed after 6 s, and not 3.
+**Cost.** On a starved link, a guest that has had its first page may wait 12 s for its next, and not 4. A hung channel is probed after 6 s, and not 3, unless [it is a split guest's, and silent](transport-black-hole-on-a-thin-link.md).
 The host reports every 1.4 s, so its leader learns of changes later, and may more often find it too quiet to be given new work.
 
 **Review.** A tester tried it on real processes: at 50 kbit/s a move, a reset, a cut and a hang resumed in time. [A black hole](transport-black-hole-on-a-thin-link.md) did not.

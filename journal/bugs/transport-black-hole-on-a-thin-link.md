@@ -1,16 +1,32 @@
 # transport-black-hole-on-a-thin-link: on a thin link, getting round a black hole takes 12 to 25 s or more
 
-**Open.**
+**Partly fixed.** The slowest guest now gets its next page after 7 to 9.5 s as a rule. That is close to the limit, and one run with twelve guests took 13 s.
 
 **Found by.** A tester of the transport's fixes.
 
 **How it showed.** Six split guests shared a link of 0.3 or 3 Mbit/s, which began to drop large packets. The slowest got its next page after 12 s or more in 6 runs of 6, and once not within the 25 s that the script waits.
 On a link that was not slowed it took 0.6 s, which is about what [the documents](../../docs/internals/paths.md) say. Nothing was lost.
 
-**Cause.** Not shown. A congested path is doubted later, and that wait probably adds to the longer silence limit. We did not see whether earlier versions do the same.
+**Cause.** A log of the probes showed three things. The lost packets take the ration down until the link counts as [starved](../../docs/internals/congestion.md#storms), even at 3 Mbit/s.
+- A starved move probed only after 6 s without a page, which is also when a silent channel is given up. The new channel had full-sized segments again, and its welcome began the 6 s afresh. That could repeat for ever.
+- A move that waited for its turn got its small pongs, and so doubted nothing until its own page was lost. A turn can be 12 s away.
+- First pages then leave one at a time, up to 4 s for all of them.
 
-**What was tried.** No fix, for lack of time.
+**Fix.** A split guest whose pings have had no answer for 3 s probes then, on a starved link too. And a fault that has waited there for 3 s asks for one padded pong, as a bulk fetch already did.
 
-**Test.** `black_hole_on_a_thin_link`, which is expected to fail.
+| runs on a busy machine | before | after |
+| --- | --- | --- |
+| six guests on 0.3 Mbit/s: the slowest page, s | 21 and over 25 | 7.8 to 9.5, in 18 runs |
+| twelve guests on 0.6 Mbit/s | not run | 8.2, 8.7, 9.0 and 13.0 |
+| `storm-thinnest`, five runs in both modes: pauses (106 are allowed) | 80 to 83 | 80 to 85 |
+| the same: the slowest resume, s | 3.2 to 4.9 | 2.8 to 4.7 |
+| `storm-thin-wide`, once: pauses, and the slowest resume | 41, 3.2 s | 44, 4.1 s |
+| `storm-thin-small` and `storm-thin-resets`, once each: pauses | 80 and 162 | 80 and 161 |
+| `storm-too-thin` in post-copy, once: pauses, and the slowest resume | 101, 9.5 s | 91, 8.1 s |
 
-**Cost.** None.
+**What is left.** The moves that still get pongs find small segments after about 6.5 s, and the queue of first pages adds its 4 s. Each move learns of the black hole by itself. A cure would have the first move tell the others of its host, which run on other threads. That was not tried.
+
+**Test.** `Finding.ASilentSplitGuestOnAStarvedLinkFindsSmallSegmentsBeforeItsChannelIsGivenUp` and `Pinging.AFaultThatWaitsForItsTurnOnAStarvedLinkAsksForOnePaddedPong` each fail without their half of the fix.
+`black_hole_on_a_thin_link` is unchanged, and passed those 18 runs. It stays marked as open, since the same scene with more guests can fail; the suite accepts either result from such a case.
+
+**Cost.** On a starved link, one more packet for each page that waits over 3 s, and a handshake 3 s sooner for a channel that is silent.

@@ -1,4 +1,4 @@
-"""Six split guests share a link of 300 kbit/s, which begins to drop large packets. Some get no page for over 10 s.
+"""Six split guests share a link of 300 kbit/s, which begins to drop large packets. Some can get no page for over 10 s.
 
 MBIT sets the link. With `control` it is not slowed.
 """
