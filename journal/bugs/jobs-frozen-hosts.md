@@ -14,4 +14,4 @@
 
 **Cost.** Early in a roll, two patched hosts whose own links or agents fail for 3 s halt it, for an operator to look. A host's record has one more field.
 
-**Review.** On real processes, a tester killed the controller after each freeze, and the roll still halted. There was one gap: a freeze counted for nothing if the leader changed before it had ended. With an election in every freeze, the roll completed.
+**Review.** On real processes, a tester killed the controller after each freeze, and the roll still halted. There was one gap: a freeze counted for nothing if the leader changed before it had ended. With an election in every freeze, the roll completed. [That is fixed](jobs-election-forgets-a-freeze.md).

@@ -278,6 +278,39 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
   return arrivals;
 }
 
+bool is_only_in_backup(const records::Vm& guest, uint64_t store_id) {
+  return guest.life() == records::Vm::LOST && guest.vanished() && guest.store() != store_id;
+}
+
+Result<std::set<std::string>> found_in(store::Client& store, const std::set<CellId>& cells,
+                                       const std::vector<records::Vm>& guests) {
+  std::set<std::string> found;
+  for (const CellId& cell : cells) {
+    for (size_t next = 0; next < guests.size();) {
+      store::Transaction reads;
+      std::map<std::string, uint64_t> generations;
+      for (; next < guests.size() && generations.size() < store::Transaction::kMaxSteps / 2;
+           ++next) {
+        generations[guests[next].spec().vm()] = guests[next].generation();
+        reads.read({store::keys::records(cell) + "vm/" + guests[next].spec().vm()});
+      }
+      const auto read = store.commit(reads);
+      if (!read) return fail(read.error());
+      for (const store::Entry& entry : read->entries) {
+        records::Record record;
+        if (!record.ParseFromString(entry.value)) continue;
+        const records::Vm& theirs = record.vm();
+        const auto ours = generations.find(theirs.spec().vm());
+        if (ours != generations.end() && theirs.generation() > ours->second &&
+            theirs.store() == store.store_id() && !theirs.vanished()) {
+          found.insert(ours->first);
+        }
+      }
+    }
+  }
+  return found;
+}
+
 Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
                                     const std::set<std::string>& hosts) {
   const auto stays = stays_elsewhere(store, cell, hosts);

@@ -36,6 +36,13 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
 Result<> catch_up_with(store::Client& store, const CellId& other, const std::string& host,
                        Records& all, Changes& changes);
 
+// A backup may place a guest in one cell, and a host that has changed its cell since have it in
+// another. This says whether only a backup names the guest, and none of this cell's hosts has it.
+bool is_only_in_backup(const records::Vm& guest, uint64_t store_id);
+// Those of such guests that one of the cells has since found, in a later generation.
+Result<std::set<std::string>> found_in(store::Client& store, const std::set<CellId>& cells,
+                                       const std::vector<records::Vm>& guests);
+
 Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
                                     const std::set<std::string>& hosts);
 // Those of the hosts that another cell has taken over, and has not released.

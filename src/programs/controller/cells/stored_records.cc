@@ -62,6 +62,22 @@ void hand_over_counts(Records& all, const std::string& host, Changes& changes) {
   }
 }
 
+Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cells, Records& all,
+                              Changes& changes) {
+  std::vector<records::Vm> missing;
+  for (const auto& [key, record] : all) {
+    if (is_only_in_backup(record.vm(), store.store_id())) missing.push_back(record.vm());
+  }
+  const auto found = found_in(store, cells, missing);
+  if (!found) return fail(found.error());
+  for (const std::string& guest : *found) {
+    log_warning("guest_found_in_another_cell", {{"vm_uid", guest}});
+    all.erase("vm/" + guest);
+    changes.push_back({"vm/" + guest});
+  }
+  return {};
+}
+
 // A transaction may write a key only once. Each keeps the place of its last change.
 void keep_last_of_each(Changes& changes) {
   std::set<std::string> seen;
@@ -121,6 +137,10 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
   Result<Arrivals> arrivals = welcome(store, cell, listed, led, all, changes);
   if (!arrivals) return fail(arrivals.error());
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
+  std::set<CellId> other_cells = led;
+  other_cells.erase(cell);
+  const Result<> dropped = drop_guests_found_in(store, other_cells, all, changes);
+  if (!dropped) return fail(dropped.error());
 
   if (!changes.empty()) {
     keep_last_of_each(changes);
