@@ -1,5 +1,8 @@
 """What the reproducers of libvirt's bugs share: domains whose whole system is one boot sector."""
 
+import contextlib
+import socket
+
 from fleet import *
 from tests.integration.rigs.agents import Move
 from tests.integration.rigs.real_vms import STORAGE, LinuxAgents
@@ -7,6 +10,11 @@ from tests.lab.linux import image
 from tests.lab.linux.domain import disk_xml, domain_xml
 
 COUNT_AT = 0x7D00
+LOOKUP_BY_NAME, GET_JOB_INFO, UNDEFINE_FLAGS = (
+    23,
+    163,
+    231,
+)  # as libvirt's protocol numbers its calls
 
 
 def boot_sector(code):
@@ -36,6 +44,37 @@ def result_of(move):
     if outcome["result"] == "COMPLETED":
         move.vm.host, move.vm.generation = move.destination, move.vm.generation + 1
     return outcome["result"], outcome.get("reason", "")
+
+
+def relay(host, on_call):
+    """Takes the place of that libvirtd's socket. Each call waits for on_call(the connection's earlier calls, the call)."""
+    path = host.run_dir / "libvirt/libvirt-sock"
+    real, ours = path.with_name("real-sock"), path.with_name("relay-sock")
+    os.link(path, real)
+    listener = socket.create_server(str(ours), family=socket.AF_UNIX)
+    ours.rename(path)
+
+    def pass_on(source, sink):
+        earlier = []
+        with contextlib.suppress(OSError), source.makefile("rb") as stream:
+            while size := stream.read(4):
+                message = stream.read(int.from_bytes(size, "big") - 4)
+                call, is_reply = int.from_bytes(message[8:12], "big"), any(message[12:16])
+                if not is_reply:
+                    on_call(earlier, call)
+                    earlier.append(call)
+                sink.sendall(size + message)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        while True:
+            client, server = listener.accept()[0], socket.socket(socket.AF_UNIX)
+            server.connect(str(real))
+            in_background(pass_on, client, server)
+            in_background(pass_on, server, client)
+
+    in_background(serve)
 
 
 def run(check):
