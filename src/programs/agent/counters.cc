@@ -24,6 +24,8 @@ constexpr std::array<Description, static_cast<size_t>(Counter::kCount)> kCounter
     {"bad_frames", "Malformed, corrupt or unexpected frames, each of which cost a channel."},
     {"bad_guest_messages", "Answers from guests that made no sense."},
     {"damaged_images", "Guests that were ended because they had truncated their images."},
+    {"changes_left_behind",
+     "Real VMs that left with a change to their domains still on this host."},
     {"refused_connections",
      "Connections that did not prove a right to a migration or to give orders."},
     {"refused_orders", "Orders that were stale, malformed or for another host."},

@@ -15,6 +15,7 @@ enum class Counter {
   kBadFrames,
   kBadGuestMessages,
   kDamagedImages,
+  kChangesLeftBehind,
   kRefusedConnections,
   kRefusedOrders,
   kDiskErrors,
