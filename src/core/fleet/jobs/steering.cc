@@ -104,9 +104,12 @@ Reply retry_host(Model& model, const Host& host) {
   records::Host& record = model.edit(host).record;
   record.clear_skipped();
   record.set_cordoned(!record.cordon_reason().empty());
-  // A host that is still away from its patch gets another deadline, and is not emptied again.
-  const bool away =
-      !host.status->reachable && host.vms->empty() && record.trial() != record.UNPATCHED;
+  // A host that is still away from its patch gets another deadline, and is not emptied again. One
+  // that had passed its patch has only crashed, and without a command its boot would pass for a
+  // second patch.
+  const bool is_in_patch = model.settings.patch_command ? record.trial() != record.UNPATCHED
+                                                        : record.trial() == record.FLASHED;
+  const bool away = !host.status->reachable && host.vms->empty() && is_in_patch;
   const bool was_only_skipped = record.patch_failure().empty();
   record.set_trial(away && !was_only_skipped ? record.FLASHED : record.UNPATCHED);
   const auto* kind = find(roll_of(host)->watch.allowances, hardware_of(host));
