@@ -230,9 +230,20 @@ TEST_F(Finding, CongestionDoesNotDelayAMoveToTheOtherNetwork) {
 TEST_F(Finding, AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes) {
   channel.congested = channel.is_overworked = channel.is_only_overworked = true;
   carries = connects = {kBest};
+  finder.on_progress(now);
   finder.on_asked(now);
-  EXPECT_FALSE(run(1s));
-  EXPECT_EQ(run(1s).value().path, kBest);
+  EXPECT_FALSE(run(1400ms));
+  EXPECT_TRUE(run(600ms));
+}
+
+TEST_F(Finding, AnOverworkedHostKeepsASlowProbeAndIsSlowToBlameThePacketsSize) {
+  finder.set_addresses("main", "");
+  channel.congested = channel.is_overworked = channel.is_only_overworked = true;
+  carries = {kSmall};
+  finder.on_asked(now);
+  EXPECT_FALSE(run(4500ms));
+  EXPECT_EQ(dials[kBest], 1);
+  EXPECT_EQ(run(1s).value_or(PathFinder::Choice{}).path, kSmall);
 }
 
 // A channel is given up after 6 s of silence, and the next one would begin this wait again.
