@@ -222,3 +222,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The simulator's operator checked, rebooted and uncordoned the hosts that the API called safe | for the same fix, it would have left alone the hosts that a patch command has | it asks the leader for those too, and so meddles with the same hosts as before | not yet reviewed |
 | `test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked`, `test_a_split_vm_outlives_both_agents_and_both_libvirtds` and `resumed_real_vm_corrupts_silently` | they were not wrong, but [a source is now `pmsuspended`](bugs/libvirt-suspend-in-a-handover.md), so libvirt itself refuses `virsh resume` | they demand that state. The two that resume also send `cont` through libvirt's monitor, which still reaches the frozen QEMU | not yet reviewed |
 | `command_waits_out_a_handover snapshot` | for the same reason libvirt now refuses that snapshot, so the case would prove nothing | `snapshot paused` suspends the VM first, and then the command still waits | not yet reviewed |
+| `test_a_dead_controller_and_its_store_member_need_attention` cut the power as soon as the hosts were listed | it once found a second member listed as down. In 2 starts of 10, a member that was still joining was rightly listed at that moment, which is the likely cause | it first waits for a whole store and a calm status, and then demands the same | not yet reviewed |

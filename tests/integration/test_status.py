@@ -129,6 +129,9 @@ def test_time_left_follows_a_slowdown_and_knows_the_windows_end():
 @sandboxed
 def test_a_dead_controller_and_its_store_member_need_attention():
     fleet = Fleet(guests=0, controllers=3)
+    # A member that is slow to start is rightly listed too, for a moment.
+    until(lambda: fleet.controllers["c0"].ask_store("status").returncode == 0, "a whole store")
+    becomes_calm(fleet)
     outage = fleet.fault("power_off", "c2")
     assert concern(fleet, "controller_dead")["subjects"] == ["c2"]
     member = f"{fleet.controllers['c2'].place.address}:{STORE_PORT}"
