@@ -217,6 +217,7 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | by reading, stricter in what it demands, but **shorter:** a verdict that turned to `lost` after more than 5 s would have failed the old check, and passes this one. No timer in the code does that, and the unit test covers a change of leader |
 | `vm_is_bound_to_a_bridge_it_has_left`, when [its bug](bugs/libvirt-old-bridge-is-demanded.md) was fixed | it gave Ferry 12 s to notice the change, and Ferry looks at a domain only every 10 s. Its waits had never been reached | it waits up to 60 s for that and 180 s for the evacuation, and demands the same | **not as strict in time,** by reading. A planner that keeps to the old bridge still fails. But [the guide](../docs/guides/hypervisor.md) says that it hears of the change within about 12 s, and it may now take 60 s or more |
 | The mutant `room-before-memory` | the line that it changed had gained a second condition | it takes out the same condition, and leaves the new one | as strict, by reading; it was not run for this |
+| `Finding.AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` | it passed without [its fix](bugs/transport-overwork.md), since its channel had never made progress | the channel makes progress first, and no probe may win in 1.4 s, where it was 1 s. One must still win by 2 s, and only the best path carries any | not yet reviewed |
 | The simulator's note that a deletion was accepted | it [missed](bugs/suite-simulator-misses-a-deletion.md) the deletion of a guest that is presumed lost, and blamed Ferry for carrying it out | such a guest counts as deleted once the operator has asked for that very guest and the leader that was asked has stored the deletion | not yet reviewed |
 | `test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile` waited for a new leader to call the host safe to reboot | a host [is no longer called safe](bugs/status-safe-before-a-roll-opens.md) while a patch command has it | it waits until the new leader has heard the host, and demands that it is `patching`. The 3 s of watching and the demands on the runs are the same | not yet reviewed |
 | The simulator's operator checked, rebooted and uncordoned the hosts that the API called safe | for the same fix, it would have left alone the hosts that a patch command has | it asks the leader for those too, and so meddles with the same hosts as before | not yet reviewed |

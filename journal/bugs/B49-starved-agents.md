@@ -11,7 +11,16 @@
 **Fix.** A handshake whose time is up gets 50 ms more, from the moment at which the destination notices (`destination_channel.cc`).
 
 Each message still waits for its reader to run. So a resume takes up to three periods with a blocked vCPU, and six without. Agents that run less often than every 3.3 s, or 1.6 s, can't keep promise 4.
-No fix for that was tried. Any resume needs an answer from the other agent, so fewer messages would only move the limit.
+
+**What was tried for the rest.** Every resume with no blocked vCPU dialled its bulk lanes beside the urgent one, as one on a long path does. That saved one period, in hybrid mode:
+
+| period, s | resume as it is, s (2 runs) | with early bulk lanes, s (4 runs) |
+| --- | --- | --- |
+| 2 | 11.0 | 9.0 |
+| 3 | 16.5 | 13.5 |
+
+It was not kept. The open case still fails, and it puts the bulk lanes' handshakes before the first page, which [thin links](../thin-links.md) and [overworked hosts](transport-overwork.md) were cured by not doing.
+To fit a period of 3 s, the hello itself would have to ask for a pre-copy's first page, before the two sides have reconciled. That changes the protocol, and would still fail at 3.3 s, since any resume needs answers from the other agent.
 
 **Test.** `starved_agents_resume_late` took 10.5 s in post-copy before the fix, and takes 7.5 s. Its hybrid case has a period of 1 s, takes 5.5 s, and passed before too. Each passed at least 3 runs of 3 on the final code.
 The hybrid case with `PERIOD_S=3` is expected to fail. It did in 5 runs of 5, with a resume after 16.5 s.

@@ -13,7 +13,7 @@ A move that merely waited behind the others was aborted after 10 s.
 **Fix.** An agent launches guests for 0.2 s in each tick, and reports between (`host_guests.cc`). It reserves a small guest's memory on one thread, and not on eight.
 If either host of a move has had 8 moves at once, the leader waits for 10 s of silence. It also allows 2 s more for each of those moves, counted from when the destination's queue last got shorter (`jobs.cc`).
 
-**Test.** `HostGuests.ReportsGoOutBetweenSlowLaunches` and `Jobs.OnlyAHostWithACrowdOfMovesMayBeSilentForAWhile`. [transport-overwork](transport-overwork.md) has the runs of the scenario.
+**Test.** `HostGuests.ReportsGoOutBetweenSlowLaunches` and `Jobs.OnlyAHostWithACrowdOfMovesMayBeSilentForAWhile`. Each fails when its part of the fix is taken out. [transport-overwork](transport-overwork.md) has the runs of the scenario.
 
 **Cost.** In such a crowd, a move whose destination is dead is tried elsewhere after 10 s and not 3 s. One of 20 that can't connect is tried elsewhere after 50 s or more, and not 10 s. Its guest runs meanwhile.
 

@@ -27,7 +27,10 @@ The runs had a limit of 8 moves, and not 16, so a host stayed overworked until m
 
 The fix then made a calm run late: at full size on 32 cores, which this scenario fills, one move of 492 took 10.1 s to leave a hung stream. It had waited 3 s before it probed, and then behind the other moves' handshakes. A host that is only overworked now probes after 1.5 s. In the one run since, on 26 cores beside other work, the slowest resume took 5.6 s.
 
-**Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. `AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` covers the earlier probe. What is left shows only in the scenario. That is expected to fail if tasks waited for cores for 30 s of its run, the job took over 115 s, and all that the lab reports is that at most 100 guests resumed late, by under 30 s each.
+**Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. Each fails when its part of the fix is taken out.
+`AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` covers the earlier probe. It passed without that fix at first, because its channel had never made progress, so the wait was long over. It has been mended, and now fails without it.
+`AnOverworkedHostKeepsASlowProbeAndIsSlowToBlameThePacketsSize` and `AnOverworkedHostKeepsADialThatMayBeWaitingForItsTurn` were added later, and fail without the longer waits for a probe, for small segments and for a dial.
+The unit tests don't notice if the destination fails to tell its path finder that it is only overworked. What is left shows only in the scenario. That is expected to fail if tasks waited for cores for 30 s of its run, the job took over 115 s, and all that the lab reports is that at most 100 guests resumed late, by under 30 s each.
 
 **Cost.** On an overworked host a hung stream is probed after 1.5 s, and a cut is a pause after 6 s. Its bulk transfer is a trickle while lanes connect. Heartbeats have a new field.
 

@@ -25,7 +25,7 @@ The first version also took an operator's cap for such a standstill. A fetch now
 
 These are one to three runs each, of the fix or its last drafts, on a busy machine, so the first row shows only noise. The whole main job, in post-copy, on 16 cores with 40% of each taken, took 284 s of its 400. A larger window changed nothing, and sending with no pace at all reached 158 MB/s.
 
-**Test.** `AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem` gets 33 MB/s without the fix, where it demands 140. `ACapIsNotTakenForAStandstill` covers the cap. The script is not in the suite, since it would disturb the tests beside it.
+**Test.** `AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem` gets 33 MB/s without the fix, where it demands 140. `ACapIsNotTakenForAStandstill` fails without the rule for caps, and `ABulkFetchSaysWhetherItsMoveHasACap` if a fetch does not tell of one. The unit tests don't notice if the source fails to pass that on to its pacer. The script is not in the suite, since it would disturb the tests beside it.
 
 The three scenarios in which it has shown are expected to fail, but only if the job ran out of time while the machine's host took at least a tenth of its CPU time (three tenths for the main job), over 2 GiB was sent, and no guest waited longer than its faults explain.
 Pages must also have flowed to the end: every host with a move under way sent some in the last 10 s, and no guest had been blocked or stopped for 2 s.

@@ -49,6 +49,36 @@ TEST(DestinationChannel, BothEndsWaitLongerWhileEitherIsOverworked) {
   }
 }
 
+TEST(DestinationChannel, AnOverworkedHostKeepsADialThatMayBeWaitingForItsTurn) {
+  constexpr uint64_t kPages = 8;
+  for (const bool overworked : {false, true}) {
+    DestinationRecord record{};
+    Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                         std::string(wire::kProofBytes, 's'));
+    const Time start{1000s};
+    Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, start);
+    destination.on_prepared();
+    if (overworked) destination.on_overworked(start);
+    destination.poll(start);
+    destination.poll(start + 4s);
+    EXPECT_EQ(destination.epoch(), Epoch(overworked ? 1 : 2));
+  }
+}
+
+TEST(DestinationChannel, ABulkFetchSaysWhetherItsMoveHasACap) {
+  for (const uint32_t mbit : {0U, 100U}) {
+    wire::Orders::Migrate order = testing::Pair::order_for(4096);
+    order.mutable_spec()->set_bandwidth_mbit(mbit);
+    testing::Pair pair(order);
+    bool capped = false;
+    ASSERT_TRUE(pair.run_until([&](const testing::Packet& packet) {
+      capped = packet.message.fetch().capped();
+      return packet.message.has_fetch() && packet.lane.index != kUrgentLane;
+    }));
+    EXPECT_EQ(capped, mbit != 0);
+  }
+}
+
 TEST(DestinationChannel, AnOverworkedMoveLeavesRoomForHandshakesButNeverStops) {
   for (const bool overworked : {false, true}) {
     testing::Pair pair(testing::Pair::order_for(16384));
