@@ -13,3 +13,5 @@
 **Test.** `enrolment_that_fails_late_ends_a_running_vm`, which also migrates again. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it. Its form `paused` has the VM arrive suspended.
 
 **Cost.** libvirt is asked every second about a domain whose enrolment waits. One that arrives suspended comes under Ferry up to a second later.
+
+**Review.** A tester showed that the first fix did not see a migration's job while libvirtd was up: if `virsh` stalled before its last step, the VM was still taken a second later. `ferry-qemu` now asks for the domain's job itself. `enrolment_that_stalls_is_taken_too_soon` failed 2 runs of 2 before that, and passed 5 runs of 5 after it.
