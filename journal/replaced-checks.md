@@ -224,3 +224,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked`, `test_a_split_vm_outlives_both_agents_and_both_libvirtds` and `resumed_real_vm_corrupts_silently` | they were not wrong, but [a source is now `pmsuspended`](bugs/libvirt-suspend-in-a-handover.md), so libvirt itself refuses `virsh resume` | they demand that state. The two that resume also send `cont` through libvirt's monitor, which still reaches the frozen QEMU | not yet reviewed |
 | `command_waits_out_a_handover snapshot` | for the same reason libvirt now refuses that snapshot, so the case would prove nothing | `snapshot paused` suspends the VM first, and then the command still waits | not yet reviewed |
 | `test_a_dead_controller_and_its_store_member_need_attention` cut the power as soon as the hosts were listed | it once found a second member listed as down. In 2 starts of 10, a member that was still joining was rightly listed at that moment, which is the likely cause | it first waits for a whole store and a calm status, and then demands the same | not yet reviewed |
+| `waiting_enrolment_is_called_a_loss`, again | it watched for only 5 s after the verdict | it also watches until 60 s after the reboot, as it first did | not yet reviewed |
+| `vm_is_bound_to_a_bridge_it_has_left`, again | it allowed 60 s, where the guide said about 12 s. No clock can check that figure on a slow machine | the guide now says that Ferry looks every 10 s, and that the next look tells the planner. The case lets only that look reach libvirtd, and fails if two looks are over 20 s apart. The way from the look to the planner has 120 s | not yet reviewed |

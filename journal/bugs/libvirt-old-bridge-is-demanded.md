@@ -14,4 +14,4 @@
 
 **Cost.** A new field in a guest's status and condition. Ferry looks at a domain every 10 s, so for that long the planner can still go by the old bridge.
 
-**Review.** A tester tried to break the fix, only by reading, and found no way to start a VM without a bridge that it runs on: the destination's `ferry-qemu` checks each before the stop. An agent from before the fix still demands the old bridge as a destination, and a `ferry-qemu` from before it reports no bridges for as long as it runs.
+**Review.** A tester tried to break the fix, only by reading, and found no way to start a VM without a bridge that it runs on: the destination's `ferry-qemu` checks each before the stop. An agent from before the fix still demands the old bridge as a destination, and a `ferry-qemu` from before it reports no bridges for as long as it runs. Both are drafts of this release, and neither was tried.

@@ -27,7 +27,22 @@ def check():
     (path := sandbox.ROOT / "card.xml").write_text(rewired(card))
     virsh("update-device", "web", path, "--live", "--config")
     assert "bridge='tenants'" not in virsh("dumpxml", "web") + virsh("dumpxml", "web", "--inactive")
-    within(60, lambda: fleet.ferry("evacuate r0h0 --dry-run").returncode == 0)
+    # A look ends with this call, so the second look is the first that surely began after the change.
+    looks, is_judged = [time.monotonic()], threading.Event()
+
+    def allow_one_look(_, call):
+        if call == GET_JOB_INFO and not is_judged.is_set():
+            looks.append(time.monotonic())
+            if len(looks) > 2:
+                is_judged.wait()
+
+    relay(fleet.hosts["r0h0"], allow_one_look)
+    has_heard = within(120, lambda: fleet.ferry("evacuate r0h0 --dry-run").returncode == 0)
+    is_judged.set()
+    if not has_heard:
+        return "web no longer uses the bridge 'tenants', and one look did not tell the planner"
+    if any(later - earlier > 20 for earlier, later in zip(looks, looks[1:])):
+        return "Ferry did not look at web for 20 s, and the guide says every 10 s"
     done = fleet.ferry("evacuate r0h0 --timeout 180")
     if done.returncode != 0:
         assert "tenants" in done.text, done.text

@@ -22,9 +22,11 @@ def check():
     until(lambda: fleet.get("vms/db")["state"] == "stopped", "the enrolment", 30)
     if "control" not in sys.argv:
         fleet.reboot("r0h1")
+        rebooted_at = time.monotonic()
         has_verdict = lambda: fleet.get("vms/db")["state"] in ("lost", "presumed_lost")
         until(has_verdict, "a verdict", 120)
-    is_lost = within(5, lambda: fleet.get("vms/db")["state"] == "lost")
+    watch_s = 15 if "control" in sys.argv else max(5, rebooted_at + 60 - time.monotonic())
+    is_lost = within(watch_s, lambda: fleet.get("vms/db")["state"] == "lost")
     assert is_stamped(disk)
     if is_lost:
         concerns = [
