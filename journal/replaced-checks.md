@@ -205,7 +205,7 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `running_member_skips_a_write later` did its damage as soon as the store worked | it was not wrong. [A change to B13's fix](bugs/B13-damaged-disk-passes-for-sound.md) gave a member a say only after a whole pass of agreement, so earlier damage is no longer found | it waits for that pass first. `early_damage_is_never_found` has the earlier damage, with the same demand and the same 40 s, and is expected to fail. It makes a member rejoin first, as the old scene came before that pass only by chance | **not as strict:** a reviewer found that the wait hid a part of the bug, and had not been declared. The open case and the README's line were added for that. **Mended,** by a second reviewer's reading: `early_damage_is_never_found` has the old demand and the old 40 s, and is now expected to pass. Only its `erased` form is open, and the README names that. It comes before the first pass after a rejoin, and not before a new store's first |
 | `drain-rack` and `one-guest-8gib` | they were not wrong | each is expected to fail for [one open bug](bugs/transport-stolen-cores.md), only while the machine is losing its cores | **mended:** a move that hung for good was excused too. Pages must now flow to the end, as the reviewer proposed |
 | `main-job` | it was not wrong | it showed the same symptom in CI, and is expected to fail on the same terms. A pre-copy's progress counts as a flow of pages | **not as strict,** by reading: a run that is out of time on stolen cores failed before, and is now excused. A pre-copy's progress also widens the excuse of the other two. Any other violation still fails. A second reviewer found that it excuses **more than that symptom,** as first written. One flowing move is enough: on real processes, a run in which another had been cut off in its pre-copy for 18 s passed for flowing, though one with every move cut off did not. And a tenth of the CPU time is too little to explain a timeout: with 40% taken, the mended job needs 284 s of its 400 **Mended since:** every host that has begun to send a guest must have sent in the last 10 s, and the main job needs three tenths stolen. The reviewer judged the same three records again: the run with one move cut off is no longer excused, and the one that was only slow still passes for flowing. By reading, a move that hangs beside a flowing one of the same source, or before its first page, would still be excused |
-| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused. A second reviewer read the change: **still not as strict.** The wait is the whole machine's, and counts the scenario's own load, so it does not tell a slow machine from a calm one. In effect promise 4 has 30 s here, for up to 100 guests. The calm run's resume of 10.1 s, which was a regression, would be excused, and so would five pairs of hosts whose moves all resume late. A job out of time, a loss or any other violation still fails. **Narrowed since,** as that reviewer proposed: the job must also have taken over 115 s. Calm runs have taken 107 to 117 s, so the slowest of those would still be excused |
+| `in-flight-2000` | it was not wrong | it is expected to fail for [one open bug](bugs/transport-overwork.md): only if the job ended, took over 115 s, and all that the lab reports is resumes that took 10 to 40 s | **not as strict, and wider than its bug,** by reading. Nothing measures a lack of CPU: a job of over 115 s is taken for that, and a bug that delays resumes can itself add those 20 s on an idle machine. It excuses any number of resumes of up to 40 s, where the README knows of a few, of 13 s. So the late resumes that CI saw before the fix would be excused too. Any other violation still fails. **Changed since:** in place of the job's time it needs 30 s in which tasks waited for cores, and it excuses at most 100 guests, of under 30 s each. This scenario fills 32 cores even on a calm machine, so there too a few late resumes are now excused. A second reviewer read the change: **still not as strict.** The wait is the whole machine's, and counts the scenario's own load, so it does not tell a slow machine from a calm one. In effect promise 4 has 30 s here, for up to 100 guests. The calm run's resume of 10.1 s, which was a regression, would be excused, and so would five pairs of hosts whose moves all resume late. A job out of time, a loss or any other violation still fails. **Narrowed since,** as that reviewer proposed: the job must also have taken over 115 s. Calm runs have taken 107 to 117 s, so the slowest of those would still be excused. A third reviewer read that: it only adds a condition, so it is stricter than the last form, and **still not as strict** as the scenario was. A regression that delays resumes also lengthens the job, and a few seconds are enough to be excused |
 | The rule of P72 in tests/promises | it blamed Ferry for patching again a host whose health command had failed, and that a client had retried, if no view of the job had shown that failure | the recorder notes each health command that fails, and a refusal to resume that names the host counts too. A second patch now also needs a `retry` between the two runs, which the old rule did not ask for | stricter. The record that the old rule blamed passes, and fails again when its retries are changed to refusals |
 | The rule of P69 in tests/promises | it excused a patch that failed while its leader changed, which [has been fixed](bugs/jobs-failed-patch-forgotten.md) | only a run that ended within half a second of a controller's loss of power is excused. A failed patch that is run again with no `retry` is now a breach too, unless the whole store was lost | stricter, by reading, but for one corner: a failure within that half second of any controller's loss of power is excused even if it is not run again |
 | The rule of P30 in tests/promises | it called a loss not final when an older backup had been restored since, and the guest's host had lost its disk. No record of that loss was left anywhere ([B29](bugs/B29-loss-dropped-after-a-restore.md)) | `lost` may become `presumed_lost`, and nothing else, only across a restore and only for the reason that nothing but the backup names the guest | **not as strict, as first written:** it took Ferry's reason on trust, and did not ask whether the host had lost its disk. The record still passed with every host's disk changed to kept. **Mended** since: the record must now show that the guest went with its host's power, which leaves no note of its death on any disk, or that this host has lost its disk. The reviewer accepts that: the record passes, and breaks the rule once no host has lost its disk or its power |
@@ -217,12 +217,13 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `waiting_enrolment_is_called_a_loss`, when [its bug](bugs/libvirt-waiting-enrolment-is-lost.md) was fixed | it was not wrong, but once it passed it would have watched for a whole minute | it waits for a verdict, watches for 5 s more, and demands the true reason | by reading, stricter in what it demands, but **shorter:** a verdict that turned to `lost` after more than 5 s would have failed the old check, and passes this one. No timer in the code does that, and the unit test covers a change of leader |
 | `vm_is_bound_to_a_bridge_it_has_left`, when [its bug](bugs/libvirt-old-bridge-is-demanded.md) was fixed | it gave Ferry 12 s to notice the change, and Ferry looks at a domain only every 10 s. Its waits had never been reached | it waits up to 60 s for that and 180 s for the evacuation, and demands the same | **not as strict in time,** by reading. A planner that keeps to the old bridge still fails. But [the guide](../docs/guides/hypervisor.md) says that it hears of the change within about 12 s, and it may now take 60 s or more |
 | The mutant `room-before-memory` | the line that it changed had gained a second condition | it takes out the same condition, and leaves the new one | as strict, by reading; it was not run for this |
-| `Finding.AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` | it passed without [its fix](bugs/transport-overwork.md), since its channel had never made progress | the channel makes progress first, and no probe may win in 1.4 s, where it was 1 s. One must still win by 2 s, and only the best path carries any | not yet reviewed |
-| The simulator's note that a deletion was accepted | it [missed](bugs/suite-simulator-misses-a-deletion.md) the deletion of a guest that is presumed lost, and blamed Ferry for carrying it out | such a guest counts as deleted once the operator has asked for that very guest and the leader that was asked has stored the deletion | not yet reviewed |
-| `test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile` waited for a new leader to call the host safe to reboot | a host [is no longer called safe](bugs/status-safe-before-a-roll-opens.md) while a patch command has it | it waits until the new leader has heard the host, and demands that it is `patching`. The 3 s of watching and the demands on the runs are the same | not yet reviewed |
-| The simulator's operator checked, rebooted and uncordoned the hosts that the API called safe | for the same fix, it would have left alone the hosts that a patch command has | it asks the leader for those too, and so meddles with the same hosts as before | not yet reviewed |
-| `test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked`, `test_a_split_vm_outlives_both_agents_and_both_libvirtds` and `resumed_real_vm_corrupts_silently` | they were not wrong, but [a source is now `pmsuspended`](bugs/libvirt-suspend-in-a-handover.md), so libvirt itself refuses `virsh resume` | they demand that state. The two that resume also send `cont` through libvirt's monitor, which still reaches the frozen QEMU | not yet reviewed |
-| `command_waits_out_a_handover snapshot` | for the same reason libvirt now refuses that snapshot, so the case would prove nothing | `snapshot paused` suspends the VM first, and then the command still waits | not yet reviewed |
-| `test_a_dead_controller_and_its_store_member_need_attention` cut the power as soon as the hosts were listed | it once found a second member listed as down. In 2 starts of 10, a member that was still joining was rightly listed at that moment, which is the likely cause | it first waits for a whole store and a calm status, and then demands the same | not yet reviewed |
-| `waiting_enrolment_is_called_a_loss`, again | it watched for only 5 s after the verdict | it also watches until 60 s after the reboot, as it first did | not yet reviewed |
-| `vm_is_bound_to_a_bridge_it_has_left`, again | it allowed 60 s, where the guide said about 12 s. No clock can check that figure on a slow machine | the guide now says that Ferry looks every 10 s, and that the next look tells the planner. The case lets only that look reach libvirtd, and fails if two looks are over 20 s apart. The way from the look to the planner has 120 s | not yet reviewed |
+| `Finding.AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` | it passed without [its fix](bugs/transport-overwork.md), since its channel had never made progress | the channel makes progress first, and no probe may win in 1.4 s, where it was 1 s. One must still win by 2 s, and only the best path carries any | stricter, by reading |
+| The simulator's note that a deletion was accepted | it [missed](bugs/suite-simulator-misses-a-deletion.md) the deletion of a guest that is presumed lost, and blamed Ferry for carrying it out | such a guest counts as deleted once the operator has asked for that very guest and the leader that was asked has stored the deletion | as strict, by reading: it excuses only a guest that the operator asked to delete, once that is stored. The ask is noted even if it was refused, but only the stored deletion of that guest makes it count |
+| `test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile` waited for a new leader to call the host safe to reboot | a host [is no longer called safe](bugs/status-safe-before-a-roll-opens.md) while a patch command has it | it waits until the new leader has heard the host, and demands that it is `patching`. The 3 s of watching and the demands on the runs are the same | as strict, by reading. A host is `reachable` only once that leader has heard it, so the 3 s may begin one write to the store earlier, at most. The second run, which is still demanded, shows that the host was ready |
+| The simulator's operator checked, rebooted and uncordoned the hosts that the API called safe | for the same fix, it would have left alone the hosts that a patch command has | it asks the leader for those too, and so meddles with the same hosts as before | as strict, by reading: a roll's host is safe only from `PATCHING` on, so the two conditions together are the old one. The simulator does not check that the API now says no; two scripts do |
+| `test_virsh_resume_runs_no_second_copy_though_no_disk_is_locked`, `test_a_split_vm_outlives_both_agents_and_both_libvirtds` and `resumed_real_vm_corrupts_silently` | they were not wrong, but [a source is now `pmsuspended`](bugs/libvirt-suspend-in-a-handover.md), so libvirt itself refuses `virsh resume` | they demand that state. The two that resume also send `cont` through libvirt's monitor, which still reaches the frozen QEMU | as strict, by reading: the same `cont` reaches the same QEMU, and the refusal is demanded too |
+| `command_waits_out_a_handover snapshot` | for the same reason libvirt now refuses that snapshot, so the case would prove nothing | `snapshot paused` suspends the VM first, and then the command still waits | as strict for its bug: with the mending of the definition taken out, the new case failed at its first try. A snapshot that waits for a running VM, which libvirt may have begun just before the stop, is no longer tried; `resize` and `pull` still wait for one |
+| `test_a_dead_controller_and_its_store_member_need_attention` cut the power as soon as the hosts were listed | it once found a second member listed as down. In 2 starts of 10, a member that was still joining was rightly listed at that moment, which is the likely cause | it first waits for a whole store and a calm status, and then demands the same | as strict, by reading: the demands are the same, and a store that never becomes whole or calm fails too |
+| `waiting_enrolment_is_called_a_loss`, again | it watched for only 5 s after the verdict | it also watches until 60 s after the reboot, as it first did | as strict as it first was, by reading: it watches for at least as long, and still demands the true reason |
+| `vm_is_bound_to_a_bridge_it_has_left`, again | it allowed 60 s, where the guide said about 12 s. No clock can check that figure on a slow machine | the guide now says that Ferry looks every 10 s, and that the next look tells the planner. The case lets only that look reach libvirtd, and fails if two looks are over 20 s apart. The way from the look to the planner has 120 s | by reading, stricter than the last form about the looks, but **still not as strict in time** as the first: the news may take 120 s from the look to the planner. The guide now gives no time for that, which is a weaker statement |
+| The simulator's "nothing stranded", with `--restores` | it was not wrong, and is unchanged without that flag, whose runs are new | once the store has gone back, a dead or made-up guest may stay `presumed_lost`, for the reason that only a backup names it | sound for guests that run, by reading: the allowance is reached only for one that is dead or made up. For those it takes Ferry's reason on trust, so it would also excuse a death that a host had told of. The reviewer tried to deny it to each guest that had been stored as alive since the restore, and 5 seeds of 547 failed. The two that were looked at had lost their host's power before the restore, so that rule is too tight |

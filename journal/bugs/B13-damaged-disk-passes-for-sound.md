@@ -70,3 +70,8 @@ A controller that reaches only one of several voters can do nothing, and nor can
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.
 
 **Review.** A tester tried to make the check that needs no vote convict a sound member, on real processes. Two stores of three took writes, deletions, leases, compactions and defragmentations for 100 s, while members were frozen, and in one also killed. They checked their databases 31 times. None stopped itself or saw a difference, and no confirmed key was lost. No new kind of damage was tried.
+
+**Review.** A tester attacked the second word on real processes. Clients submitted, cancelled and read jobs while members of stores of three and five were frozen, slowed, cut off, killed and rejoined, the history was compacted ten times a second, every member lost power, and the store was recovered to one voter. A store of one was frozen, compacted and lost power.
+No answer was wrong, none of over 1,000 confirmed jobs was lost, and no sound members were said to differ. With one member damaged and another frozen, the controller answered only 503, whichever it asked first, and was right again after the thaw.
+It costs more time than before: a fault of a follower often stopped commands for 2 to 4 s, where it had mostly gone unnoticed. Once, with two of five cut off, none was taken for the whole 8 s of the cut; ten more such cuts did not repeat that, and its cause is not known.
+And a slow store is given up sooner, since both calls must fit in the lease. With every answer 500 ms late, the cell refused 15 commands of 19, and before the change none of 6. At 300 ms it refused none, and at 600 ms both versions refused all.

@@ -13,3 +13,5 @@
 **Test.** `slips_of_the_pen_change_a_command hosts` failed without the fix, and passed 5 runs of 5 with it. It also tries empty selectors and states, whose refusal had no test.
 
 **Cost.** None.
+
+**Review.** A tester ran 14 more command lines with empty or blank lists, selectors and states against a real fleet. Each was refused, and no host changed.

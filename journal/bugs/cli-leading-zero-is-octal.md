@@ -13,3 +13,5 @@
 **Test.** `slips_of_the_pen_change_a_command octal` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Whoever meant octal now gets decimal.
+
+**Review.** On real processes, `09`, `00`, `+010` and `-01` were read in decimal, and a patch level of `007` kept its zeros. A number with a space before its zero, as in `' 010'`, is still read as octal.

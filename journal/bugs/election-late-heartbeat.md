@@ -13,3 +13,5 @@
 **Test.** `late_heartbeat_cuts_a_lease_short`, with and without `crash`, failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A heartbeat has a new field, `follows`. If a leader crashes and is back within its lease, other controllers take its cells one heartbeat later, which is 0.2 s.
+
+**Review.** A tester looked for a cell that now waits for ever. On real processes under load, leaders were stopped, killed, and killed 16 times in a row. The cell took commands again each time, and no answer was wrong. Late heartbeats were tried only by reading, and it held.

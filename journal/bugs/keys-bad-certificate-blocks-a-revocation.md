@@ -13,3 +13,5 @@
 **Test.** `bad_certificate_blocks_a_revocation` failed in the one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester read it, and found no gap: a later load of the certificates keeps the last good list.

@@ -19,3 +19,5 @@
 **Cost.** A source calls libvirt five times a second for each VM that it has handed over.
 
 **Review.** A tester defined the domain twice during the held handover, on real processes. After the abort it had the second definition. That was one run.
+
+**Review.** A tester looked for a false report of a late change, in four completed and two aborted moves of a real VM. No file was saved.

@@ -13,3 +13,5 @@
 **Test.** `panicked_vm_is_said_to_have_shut_down`. It failed its one run without the fix, and passed 5 runs of 5 with it. Its form `reset` checks that the panic is forgotten.
 
 **Cost.** A panicked VM that libvirt has kept is lost too, and no longer shut down, if an operator destroys it without a reset.
+
+**Review.** A tester read it for a VM that libvirt ends, restarts or keeps, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `vm_that_powers_off_in_a_handover_loses_its_definition`, and its form `destination`. Each failed its one run without the fix, and passed 5 runs of 5 with it. The tester's script, in which the guest powers itself off on the destination, passed its one run.
 
 **Cost.** If libvirtd is down or hung just then, the VM's end is reported 4 to 8 s later, and the definition is still only in the source's `definitions` folder.
+
+**Review.** A tester read it for a way to have the domain defined on both hosts, and found none: a copy that is held, or has been handed over, defines nothing.

@@ -15,3 +15,5 @@
 **Test.** `suspend_in_a_handover_is_lost`, for a move that completes. It failed its one run without the fix, and passed 5 runs of 5 with it. Its form `restart` has libvirtd miss the event. `command_waits_out_a_handover suspend` covers an aborted move, and was expected to fail until now.
 
 **Cost.** `virsh list` and libvirt's events call a source's stopped copy `pmsuspended`, though the VM is not asleep, and an orchestrator must expect that. libvirt refuses `resume` and snapshots there too, where they used to wait. A VM that a disk error has stopped is `paused` already, in a move or not, and libvirt still confirms a suspend of it.
+
+**Review.** On a real VM, a tester gave `suspend`, `resume` and `dompmwakeup` on the stopped source, in aborted and completed moves. The first two were refused, the last waited, and the VM then ran, with libvirt saying so. A suspend on the destination [is still lost](libvirt-suspend-of-a-waiting-copy.md).

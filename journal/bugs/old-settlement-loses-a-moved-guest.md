@@ -13,3 +13,5 @@
 **Test.** `Lies.NorOneThatWasMovingWhenTheBackupWasMade`, with either end heard last. It fails without the fix, and so does the seed.
 
 **Cost.** If such a guest really died while no leader was watching, and the loser still claims it, it is in `conflict` until the operator settles that again.
+
+**Review.** A tester read it, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `Lies.NorIsOneOfAGuestThatCameBackAfterItWasDeletedAsLost`. It fails without the fix, and so do the seeds.
 
 **Cost.** The record of a deletion has a new field, `grant_key`. Only the latest 5,000 deletions are kept, so a guest that comes back later still gets a new key.
+
+**Review.** A tester read it, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `rotation_renews_the_thief` follows the new recipe. It failed before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** Controllers renew no host until the operator has asked for a new signing key, as the recipe says.
+
+**Review.** A tester read it, and found no command that puts the key back. A controller that is added during the rotation has neither file, so it does get a signing key, which must be deleted too.

@@ -13,3 +13,5 @@
 **Test.** `Lies.AGuestThatWaitsForAQuarantineSaysSo` fails without it.
 
 **Cost.** None.
+
+**Review.** A tester compared the text with the planner's condition, by reading, and they agree.

@@ -15,3 +15,5 @@
 **Cost.** A patch or health command that waits for `ferry host safe-to-reboot` now waits in vain, since Ferry can't tell its question from an operator's. It need not ask. Nor is a host called safe if its command has ended and left the reboot to somebody else. A host that a restored roll is patching or checking is not called safe until that roll has gone on, or has been cancelled. Orders and reports have a new field, `roll_may_open`.
 
 **Review.** A tester tried to break the first fix, only by reading, and it held for the API, the CLI and the dashboard, which share one view of a host.
+
+**Review.** A tester attacked the second fix on real processes. The API, the CLI and the gauge all said no during the patch command, also after a restart of the agent or the controller, in a paused roll, and for a host that had been evacuated before. That host was safe again after its roll. If the roll is cancelled while the command runs, the gauge goes to 1 though the API says no. The host then stays closed, so a reboot kills no guest.

@@ -13,3 +13,5 @@
 **Test.** `backup_gives_up_on_a_slow_store` failed its one run before the fix, and passed 5 runs of 5 after it.
 
 **Cost.** A backup of a store that is really down takes 15 s to fail.
+
+**Review.** A tester read it, and found no gap. On real processes, a backup also outlasted a freeze of 5 s of the member that it had chosen.

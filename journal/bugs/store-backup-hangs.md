@@ -13,3 +13,5 @@
 **Test.** `backup_hangs_on_a_dead_member` failed in both of the tester's runs, which watched for 60 s and 100 s, and passed 5 runs of 5 after the fix.
 
 **Cost.** It does not go on to another member, so the backup must be run again.
+
+**Review.** On real processes, a tester froze the chosen member for good, and the backup failed after 19 s and left no `etcdctl` behind. When that member was killed and restarted at once, three times, or frozen for 5 s, the backup succeeded and had every confirmed key.
