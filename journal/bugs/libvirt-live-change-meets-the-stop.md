@@ -16,4 +16,4 @@
 
 **Cost.** One more look at the domain before each stop, while the VM still runs; 200 ms more if a command is waiting. It was not measured.
 
-**Review.** A tester tried to break the fix, only by reading, and found no new way to lose a change. If the new look fails, the VM runs on and QEMU reads libvirt's commands again. But a stop now asks libvirt twice, for up to 4 s each, and the agent still gives it 5 s. So a libvirtd that takes 2.5 to 4 s for each look would now abort every move.
+**Review.** A tester tried to break the fix, only by reading, and found no new way to lose a change. If the new look fails, the VM runs on and QEMU reads libvirt's commands again. But a stop now asks libvirt twice, for up to 4 s each, and the agent still gives it 5 s. So a libvirtd that takes 2.5 to 4 s for each look would now abort every move. That was then [shown, and fixed](libvirt-slow-looks-abort-a-move.md).

@@ -99,6 +99,23 @@ TEST_F(SupervisorTest, TakesAStopThatLeavesTheGuestRunningAsARefusal) {
   EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kRefused);
 }
 
+TEST_F(SupervisorTest, GivesARealVmsStopTimeForTwoLooksAtLibvirt) {
+  wire::Orders::Migrate order;
+  order.mutable_spec()->mutable_vm()->mutable_machine();
+  outbound.begin(order);
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  ask(GuestRequest::kStop);
+  EXPECT_EQ(next(), Command::kStop);
+  wait(40);  // 4 s for each
+  next();
+  EXPECT_TRUE(answers.empty());
+  EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
+  wait(5);
+  next();
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kOverdue);
+}
+
 TEST_F(SupervisorTest, UndoesAStopThatIsAnsweredAfterItWasWithdrawn) {
   outbound.phase = SourcePhase::kOffered;
   attach(Status::RUNNING);
