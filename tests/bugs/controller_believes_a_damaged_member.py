@@ -18,16 +18,18 @@ def stored_fence(store, name):
 
 
 def damage_the_fence(store, name):
-    """Returns whether the member now holds another fence than s2. etcd may write a page again."""
-    sound = stored_fence(store, "s2")
-    if not sound:
+    """Returns whether the member holds another fence than s2, and flips a bit if not. etcd may write a page again."""
+    sound, held = stored_fence(store, "s2"), stored_fence(store, name)
+    if not sound or not held or sound != stored_fence(store, "s2"):
         return False
+    if held != sound:
+        return True
     at = len(sound) // 2
     with etcd_file(store, name, "snap/db").open("r+b") as file:
         for found in re.finditer(re.escape(sound), file.read()):
             file.seek(found.start() + at)
             file.write(bytes([sound[at] ^ 1]))
-    return stored_fence(store, name) == sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]
+    return False
 
 
 def lacks(store, name, job):
@@ -82,7 +84,10 @@ def check():
     def job_that_is_skipped():
         if not os.environ.get("CONTROL"):
             until(lambda: damage_the_fence(store, "s0"), "the damage")
-        status, job = plane.client(leader).try_call("POST", "/v1/jobs", roll)
+        api = plane.client(leader)
+        for earlier in api.items("/v1/jobs"):  # one whose answer was lost would hold the host
+            api.try_call("POST", f"/v1/jobs/{earlier['id']}/cancel", {})
+        status, job = api.try_call("POST", "/v1/jobs", roll)
         if status >= 300:
             return None
         skipped = os.environ.get("CONTROL") or lacks(store, "s0", job["id"])

@@ -17,9 +17,11 @@ def check():
         wanted = lambda name: True
     else:
         plane.kill(leader)
+        failures = lambda: plane.log(leader).read_text().count("store_away")
+        before = failures()
         unused = ",".join(f"{ip}:9" for ip in list(store.addresses.values())[1:])
         plane.start_controllers(leader, members=f"{store.addresses['s0']}:2379,{unused}")
-        until(lambda: "no second member" in plane.log(leader).read_text(), "it to say why", 60)
+        until(lambda: failures() > before, "it to give up", 60)
         wanted = lambda name: name != leader
     api = plane.client(other)
 
