@@ -359,6 +359,13 @@ class History:
             (job for job, views in self.views["job"].items() if views[0].item["kind"] == "rolling"),
             key=self.submitted,
         )
+        # A backup may bring back a roll that had ended, and not the roll that patched its hosts next.
+        of_forgotten_rolls = [
+            run
+            for job, _, runs in (self.whole.rolls() if self.start else [])
+            for run in runs
+            if job not in jobs and run["began"] < self.start
+        ]
         for job in jobs:
             end = self.end_of(job)
             span = (
@@ -379,7 +386,9 @@ class History:
                 yield job, request, [
                     run
                     for run in self.patches
-                    if span[0] < run["began"] < span[1] and run["host"] in hosts
+                    if span[0] < run["began"] < span[1]
+                    and run["host"] in hosts
+                    and run not in of_forgotten_rolls
                 ]
 
     def summary(self):
@@ -994,6 +1003,17 @@ def no_guest_is_called_corrupt(h):
             yield f"a verification is {result}", f"{h.name_of[uid]} {h.told(view)}"
 
 
+def came_by_a_forgotten_move(h, life, aborted):
+    """Whether it was made after the abort, and handed over while the store was being lost.
+
+    No client may then see its move, or only with the `started_at` at which a new leader found it.
+    """
+    return life["created"] > aborted["ended_at"] and any(
+        aborted["ended_at"] < loss["began"] < life["runs"][0][0] < loss["ended"]
+        for loss in h.whole.entries["loss"]
+    )
+
+
 @rule(34)
 def a_moves_end_is_true_and_final(h):
     for id, move in each(h, 34, h.moves.items()):
@@ -1029,6 +1049,7 @@ def a_moves_end_is_true_and_final(h):
         arrived = any(
             life["host"] == move["destination"] and span[0] < life["created"] < span[1]
             for life in h.line(move["vm"])
+            if move["state"] == "completed" or not came_by_a_forgotten_move(h, life, move)
         )
         if arrived != (move["state"] == "completed"):
             yield f"a move is {move['state']}, though its guest {'ran' if arrived else 'never ran'} on the destination", f"{id} of {move['vm']} at {h.at(span[0])}"
