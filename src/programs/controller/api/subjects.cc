@@ -21,6 +21,23 @@ bool is_drawn_uid_of(const api::Vm& vm, std::string_view text) {
   return vm.uid() == text && text.size() == kDrawnUidBytes && text.starts_with("g-");
 }
 
+// A backup may place a guest in one cell while it runs in another, if a host has changed its cell
+// since. A deletion binds only the cell that takes it, so every other must know that it lacks the
+// guest. Returns whether the call was refused.
+bool may_run_in_another_cell(const CallPtr& call, const std::vector<Answer>& answers) {
+  if (std::ranges::none_of(answers, &Answer::is_only_in_backup)) return false;
+  if (call->failed(answers)) return true;
+  for (const Answer& answer : answers) {
+    const std::string& host = answer.absence().unheard_host();
+    if (host.empty() || answer.absence().was_deleted()) continue;
+    call->refuse(503, "only a restored backup names that guest, and " + host +
+                          ", in another cell, has not been heard since, so it may have it. Wait "
+                          "for that host, declare it dead, or take it out of the hosts file");
+    return true;
+  }
+  return false;
+}
+
 // Guests in two cells may share a name, so every cell is asked. A silent cell may have the guest
 // that is meant, so then no guest is changed by its name.
 void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector<Answer>& answers) {
@@ -44,6 +61,7 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
   const bool needs_every_cell = found.empty() || (by_uid.empty() && call->request.method != "GET");
   if (needs_every_cell && call->failed(answers)) return;
   if (found.empty() && call->failed(doubt_about_absence(answers))) return;
+  if (call->request.method == "DELETE" && may_run_in_another_cell(call, answers)) return;
   found.empty() ? call->refuse(404, "there is no guest " + call->id) : on_found(found[0]);
 }
 

@@ -136,6 +136,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       add(answer.mutable_vms(), cell.vms({.vm = question.vm()}));
       stands_alone = !answer.vms().empty();
       if (!stands_alone) note_absence(cell, question.vm(), answer);
+      answer.set_is_only_in_backup(cell.is_only_in_backup(VmId(question.vm())));
       break;
     case Question::kMigration:
       stands_alone =
