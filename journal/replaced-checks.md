@@ -229,3 +229,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The simulator's "nothing stranded", with `--restores` | it was not wrong, and is unchanged without that flag, whose runs are new | once the store has gone back, a dead or made-up guest may stay `presumed_lost`, for the reason that only a backup names it | sound for guests that run, by reading: the allowance is reached only for one that is dead or made up. For those it takes Ferry's reason on trust, so it would also excuse a death that a host had told of. The reviewer tried to deny it to each guest that had been stored as alive since the restore, and 5 seeds of 547 failed. The two that were looked at had lost their host's power before the restore, so that rule is too tight |
 | Which patches the rules in tests/promises give to a roll | after a restore, a roll that the backup brought back was blamed for the patches of a later roll that it lacked (seed 40005) | a patch from before that store is left out if the whole record gives it to a roll that this store never showed. It is judged with that roll. The record fails again if that roll's patch is made to fail, or if that roll is taken out of it | not yet reviewed |
 | The rule of P34 in tests/promises, on aborted moves | it took a guest's later arrival on the same host for the aborted move's, if the store was lost under that later move (seed 40027) | a process doesn't count if it was made after the abort, and began to run while the store was being lost. An aborted move that itself started its guest in just those seconds would pass. The record fails again if the first process is made to run, or the second to start before the loss | not yet reviewed |
+| `controller_that_reaches_one_member` waited for the controller to log "no second member" | only the first of a run of failures is logged, and that may have another reason | it waits for any `store_away`, and then demands the same | as strict about who leads the cell, by reading. It no longer checks the reason in the log |

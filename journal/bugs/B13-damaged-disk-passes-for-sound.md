@@ -73,5 +73,5 @@ its commit index. Now any entry that can be read counts, even beyond damage in t
 
 **Review.** A tester attacked the second word on real processes. Clients submitted, cancelled and read jobs while members of stores of three and five were frozen, slowed, cut off, killed and rejoined, the history was compacted ten times a second, every member lost power, and the store was recovered to one voter. A store of one was frozen, compacted and lost power.
 No answer was wrong, none of over 1,000 confirmed jobs was lost, and no sound members were said to differ. With one member damaged and another frozen, the controller answered only 503, whichever it asked first, and was right again after the thaw.
-It costs more time than before: a fault of a follower often stopped commands for 2 to 4 s, where it had mostly gone unnoticed. Once, with two of five cut off, none was taken for the whole 8 s of the cut; ten more such cuts did not repeat that, and its cause is not known.
+It costs more time than before: a fault of a follower often stopped commands for 2 to 4 s, where it had mostly gone unnoticed. When etcd's leader and one more of five were cut off, 19 times with each version on an overloaded machine, commands stopped for up to 8 s, and before the change for up to 5 s. In one earlier cut of two, none was taken for all of its 8 s.
 And a slow store is given up sooner, since both calls must fit in the lease. With every answer 500 ms late, the cell refused 15 commands of 19, and before the change none of 6. At 300 ms it refused none, and at 600 ms both versions refused all.

@@ -13,3 +13,5 @@
 **Test.** `restore_lists_a_running_guest_as_gone` failed 4 runs of 4 before the fix, and passed 5 of 5 with it. Its finder gave the list 10 s to be right. In the suite it has 40 s, since the fix needs an election and the bug lasted for good.
 
 **Cost.** One election in that cell. While such guests are listed, its leader reads up to 64 records of each other cell every 2 s.
+
+**Review.** A tester read it for a way to elect for ever or to drop a live guest's record, and found none.

@@ -13,3 +13,5 @@
 **Test.** `lost_guest_cannot_be_deleted_after_an_election` failed 3 runs of 3 before the fix, and passed 5 of 5 with it.
 
 **Cost.** None.
+
+**Review.** On real processes, a tester declared a frozen host dead, restarted the controller, deleted the guest and used its name again. When the host returned, both guests were listed, with a warning, and neither was harmed. With a restore and another election before it, the deletion waited, and ended once the host was back and uncordoned.

@@ -17,3 +17,5 @@
 **Cost.** One more synced write for each cordon, evacuation and uncordon. A host whose disk comes back old may be cordoned again after a restore, and says why.
 
 **Review.** A tester found that the fix had caused a small bug. A host that was uncordoned while it was off booted with the date and no cordon, so it was never told to open, and a later restore cordoned it again. An uncordon now lasts until the host reports neither. `lifted_cordon_returns_after_a_restore` failed in the tester's 3 runs of 3 before that, and passed 5 runs of 5 after.
+
+**Review.** The tester then tried six hosts at once, on real processes. Two cordons outlasted two reboots and a restore, and an evacuation outlasted one of each. No cordon came back that had been lifted while its host was off, with or without a restart of the controller, or after a reboot.

@@ -15,3 +15,5 @@
 **Test.** `old_patch_lock_displaces_a_newer_one` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None beyond that of the earlier fix.
+
+**Review.** A tester read it, and found no gap beyond the one that is named above.

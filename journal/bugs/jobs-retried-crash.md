@@ -13,3 +13,5 @@
 **Test.** `retried_crash_counts_as_a_second_patch` failed in the one run without the fix, and passed 5 runs of 5 in each mode with it.
 
 **Cost.** If the roll is resumed while that host is still away, another host can become the canary first. Resume it after the host is back to avoid that.
+
+**Review.** A tester read it, and found no gap.

@@ -13,3 +13,5 @@
 **Test.** `move_kills_a_vm_that_was_enrolled_paused`, `move_kills_a_dumped_vm`, and its form `hidden`. Each failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Such a VM holds up an evacuation until it is resumed, if only for a moment. That includes one that was restored paused, which could have moved.
+
+**Review.** A tester looked for a VM that now waits without need. A real VM moved after a dump while it ran, and three times in a row while suspended. Dumped after that, it waited with the right reason, and moved once it was resumed.

@@ -13,3 +13,5 @@
 **Test.** The unit test `GivesARealVmsStopTimeForTwoLooksAtLibvirt`. The scene with the relay failed its one run without the fix, and passed its one run with it. It is not in the suite, since it has only 0.4 s to spare either way.
 
 **Cost.** If `ferry-qemu` hangs in a stop, its move is aborted 4 s later than before.
+
+**Review.** A tester read it, and found no gap.
