@@ -227,6 +227,6 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `waiting_enrolment_is_called_a_loss`, again | it watched for only 5 s after the verdict | it also watches until 60 s after the reboot, as it first did | as strict as it first was, by reading: it watches for at least as long, and still demands the true reason |
 | `vm_is_bound_to_a_bridge_it_has_left`, again | it allowed 60 s, where the guide said about 12 s. No clock can check that figure on a slow machine | the guide now says that Ferry looks every 10 s, and that the next look tells the planner. The case lets only that look reach libvirtd, and fails if two looks are over 20 s apart. The way from the look to the planner has 120 s | by reading, stricter than the last form about the looks, but **still not as strict in time** as the first: the news may take 120 s from the look to the planner. The guide now gives no time for that, which is a weaker statement |
 | The simulator's "nothing stranded", with `--restores` | it was not wrong, and is unchanged without that flag, whose runs are new | once the store has gone back, a dead or made-up guest may stay `presumed_lost`, for the reason that only a backup names it | sound for guests that run, by reading: the allowance is reached only for one that is dead or made up. For those it takes Ferry's reason on trust, so it would also excuse a death that a host had told of. The reviewer tried to deny it to each guest that had been stored as alive since the restore, and 5 seeds of 547 failed. The two that were looked at had lost their host's power before the restore, so that rule is too tight |
-| Which patches the rules in tests/promises give to a roll | after a restore, a roll that the backup brought back was blamed for the patches of a later roll that it lacked (seed 40005) | a patch from before that store is left out if the whole record gives it to a roll that this store never showed. It is judged with that roll. The record fails again if that roll's patch is made to fail, or if that roll is taken out of it | not yet reviewed |
-| The rule of P34 in tests/promises, on aborted moves | it took a guest's later arrival on the same host for the aborted move's, if the store was lost under that later move (seed 40027) | a process doesn't count if it was made after the abort, and began to run while the store was being lost. An aborted move that itself started its guest in just those seconds would pass. The record fails again if the first process is made to run, or the second to start before the loss | not yet reviewed |
+| Which patches the rules in tests/promises give to a roll | after a restore, a roll that the backup brought back was blamed for the patches of a later roll that it lacked (seed 40005) | a patch from before that store is left out if the whole record gives it to a roll that this store never showed. It is judged with that roll. The record fails again if that roll's patch is made to fail, or if that roll is taken out of it | as strict, by reading: only a patch from before the restore is left out, and only if another roll has it. Every patch after the restore is still judged |
+| The rule of P34 in tests/promises, on aborted moves | it took a guest's later arrival on the same host for the aborted move's, if the store was lost under that later move (seed 40027) | a process doesn't count if it was made after the abort, and began to run while the store was being lost. An aborted move that itself started its guest in just those seconds would pass. The record fails again if the first process is made to run, or the second to start before the loss | **not quite as strict,** by reading, in just the corner that is declared. A process that was made before the abort, as the aborted move's own normally is, still counts, and the rule on completed moves is unchanged |
 | `controller_that_reaches_one_member` waited for the controller to log "no second member" | only the first of a run of failures is logged, and that may have another reason | it waits for any `store_away`, and then demands the same | as strict about who leads the cell, by reading. It no longer checks the reason in the log |
