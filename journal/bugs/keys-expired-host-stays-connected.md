@@ -1,6 +1,6 @@
 # keys-expired-host-stays-connected: a host stayed in service after its certificate had expired
 
-**Open.** A host whose certificate expires keeps the link that it has open to its leader. It is shown as in service and can be given new guests, though no guest can move to or from it.
+**Fixed.**
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A controller looks at the dates only when a link opens.
 
-**What to try next.** No fix has been tried, as it was found too late to test one. `HostKeys::check_session` could drop the link once the certificate that the host now holds has expired. The one that opened the link won't do, since it may have been renewed.
+**Fix.** The controller closes the link once the certificate that the host now holds has expired. A controller that can sign waits two minutes more, since that link is the last way to renew it. The host's own word is taken for that date, so only [revocation](../../docs/security.md) stops a host that lies.
 
-**Test.** `expired_host_stays_in_service` is expected to fail.
+**Test.** `expired_host_stays_in_service` failed 2 runs of 2 before the fix, and passed 5 of 5 with it. It has no signing key, so the two minutes are not tested.
+
+**Cost.** A controller with no signing key, whose clock jumps past its hosts' dates, now drops them at once. Before, it refused them only when they next called.

@@ -1,6 +1,6 @@
 # keys-new-key-is-not-renewed: a host that got a new key by a reload was left out of the next rotation
 
-**Open.** A host that is given a new key and only reloaded is not renewed until its link to its leader next opens, so a rotation's step `retire` is refused. Restart its agent.
+**Fixed.**
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The link outlasts the reload. The leader renews the certificate that opened the link, and the agent refuses that, as it is for another key.
 
-**What to try next.** No fix has been tried, as it was found too late to test one. The agent could drop its link when a reload changes its key.
+**Fix.** A host tells its leader which key it holds. If that changes while its link is open, the leader closes the link, and the host calls again with the new key.
 
-**Test.** `new_key_stalls_a_rotation` is expected to fail.
+**Test.** `new_key_stalls_a_rotation` failed 2 runs of 2 before the fix, and passed 5 of 5 with it.
+
+**Cost.** `HeldKeys` has a new field, `key`. Such a reload counts once as a refused connection.

@@ -303,6 +303,7 @@ wire::HeldKeys held_keys(const std::filesystem::path& folder) {
   for (const Certificate& authority : authorities) keys.add_authorities(authority.key_id());
   if (const auto root = Certificate::verify(chain, authorities)) keys.set_signed_by(root->key_id());
   if (!chain.empty()) keys.set_expires_at(chain[0].validity().until / 1s);
+  if (!chain.empty()) keys.set_key(chain[0].key_id());
   return keys;
 }
 

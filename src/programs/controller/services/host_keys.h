@@ -27,6 +27,7 @@ class HostKeys {
     net::Certificate certificate;  // that it called with
     std::string key = certificate.key_id();
     std::optional<wire::HeldKeys> held;  // as the host reports them
+    bool has_new_key = false;            // since it called
 
     Time next_check;
     Time next_offer;
