@@ -1,6 +1,6 @@
-# libvirt-panic-at-the-stop: a VM that panics just before its stop is moved, and shown as running
+# libvirt-panic-at-the-stop: a VM that panics just before its stop was moved, and shown as running
 
-**Open.** It was found last, and no fix was tried.
+**Fixed.**
 
 **Found by.** A tester of the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The source looks for a crash only before it saves the VM. The destination then runs it, which ends the state that told of the panic.
 
-**What might mend it.** To refuse the stop is not enough, since the source would run the VM again, with the same result. The panic could travel with the VM's state, for the destination to report until the next reset.
+**Fix.** A VM that has panicked by the time that it is saved counts as suspended, so neither host runs it. The panic travels with its state, and Ferry shows it as crashed until it is reset or resumed.
 
-**Test.** `panic_at_the_stop_is_hidden`, which is expected to fail. It runs `ferry-qemu` and QEMU by turns to meet the moment.
+**Test.** `panic_at_the_stop_is_hidden` runs `ferry-qemu` and QEMU by turns to meet the moment. It fails without the fix, and passed 5 runs of 5 in each mode with it. Its first form wrote the byte that makes the guest panic only once, and in about one run in ten that byte was overwritten before the guest had read it. It is now written until the guest panics.
 
-**Cost.** None.
+**Cost.** Such a VM moves, and libvirt on the destination has it as `paused`, not `crashed`. It needs `virsh resume` after its reset. The saved state has a new field, `panicked`.

@@ -48,6 +48,13 @@ def check():
     until(lambda: any(disk.read_bytes()[1024:1536]), "the guest to boot", 120)
     bed.virsh_shows(vm)
     ferry, qemu = vm.pid(bed.a), vm.qemu()
+
+    def has_panicked():
+        # The guest's own writes to the next sector can put this byte back, so it is written again.
+        with open(disk, "r+b") as file:
+            os.pwrite(file.fileno(), b"!", 512)
+        return vm.virsh("domstate") == "crashed"
+
     for turn_s in (
         0.02,
         0.04,
@@ -61,9 +68,7 @@ def check():
         has_met = run_by_turns(ferry, qemu, turn_s)
         os.kill(qemu, signal.SIGCONT)
         if has_met:
-            with open(disk, "r+b") as file:
-                os.pwrite(file.fileno(), b"!", 512)
-            until(lambda: vm.virsh("domstate") == "crashed", "the panic", 120)
+            until(has_panicked, "the panic", 120)
         os.kill(ferry, signal.SIGCONT)
         result = result_of(move)[0]
         if has_met:
