@@ -3,11 +3,13 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (2)
+## Open (4)
 | | |
 | --- | --- |
-| [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeds, and the VM runs on |
-| [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
+| [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
+| [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
+| [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover leaves the VM paused |
+| [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
 ## Partly fixed (13)
 | | |
@@ -20,13 +22,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
-| [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
+| [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (201)
+## Fixed (234)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -124,19 +126,26 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
+| [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
 | [cells-old-verdict-returns](cells-old-verdict-returns.md) | a slip in one controller's hosts file brought back a loss that had been retracted |
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
+| [cells-restored-guest-is-listed-twice](cells-restored-guest-is-listed-twice.md) | after a restore, a running guest was also listed as presumed lost, in another cell |
 | [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
 | [cells-retried-failure-stays-behind](cells-retried-failure-stays-behind.md) | a retried host's failure was forgotten when it changed its cell |
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
 | [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
+| [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
+| [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
+| [cli-leading-zero-is-octal](cli-leading-zero-is-octal.md) | a number with a leading zero was read as octal |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
+| [election-blocks-a-lost-guests-deletion](election-blocks-a-lost-guests-deletion.md) | after an election, a lost guest could not be deleted if its host had been declared dead |
+| [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
 | [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
 | [guest-hang-before-the-first-run](guest-hang-before-the-first-run.md) | a move whose guest hung between its Load and its Run stood at 99%, and did not say why |
@@ -144,11 +153,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
+| [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
 | [jobs-changed-level-skips-a-host](jobs-changed-level-skips-a-host.md) | a roll with no level never ran its patch command on a host |
 | [jobs-dead-canary](jobs-dead-canary.md) | a roll went on after its patch had killed the canary |
+| [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
 | [jobs-evacuated-host-fails](jobs-evacuated-host-fails.md) | an evacuated host failed a roll by being rebooted |
 | [jobs-failed-patch-forgotten](jobs-failed-patch-forgotten.md) | a patch command that failed while its leader changed did not halt the roll |
 | [jobs-frozen-hosts](jobs-frozen-hosts.md) | firmware that froze each whole host once reached every host |
@@ -160,13 +171,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 | [jobs-old-health-check](jobs-old-health-check.md) | the health check of an earlier attempt opened a host after its second patch |
 | [jobs-old-level-passes](jobs-old-level-passes.md) | a roll completed with its canary back at the old level |
+| [jobs-old-patch-lock-displaces-a-newer-one](jobs-old-patch-lock-displaces-a-newer-one.md) | a restored lock made the controllers forget a patch that still ran |
 | [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
 | [jobs-restore-forgets-a-patch-lock](jobs-restore-forgets-a-patch-lock.md) | after a restore, a host could be uncordoned while its patch command ran |
 | [jobs-restored-evacuation](jobs-restored-evacuation.md) | an evacuation from a backup completed while one of its hosts ran a guest |
+| [jobs-restored-roll-blames-a-planned-reboot](jobs-restored-roll-blames-a-planned-reboot.md) | a restored roll failed a host for a reboot that an operator had made |
 | [jobs-restored-roll-opens-a-host](jobs-restored-roll-opens-a-host.md) | a paused roll from a backup opened a host that had been closed since |
+| [jobs-retried-crash](jobs-retried-crash.md) | a patched host that crashed, and was retried while away, was never patched again |
 | [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
@@ -175,6 +189,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
+| [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
+| [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
+| [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
+| [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
 | [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
 | [libvirt-blockpull-crash](libvirt-blockpull-crash.md) | Ferry's questions could crash a QEMU whose `virsh blockpull` was ending |
@@ -184,13 +202,19 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
+| [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
+| [libvirt-enrolment-fails-late](libvirt-enrolment-fails-late.md) | a VM whose enrolling migration failed at its end was shown on the wrong host, and then as shut down |
 | [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
+| [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
 | [libvirt-old-bridge-is-demanded](libvirt-old-bridge-is-demanded.md) | a VM that was rewired to another bridge can go only to hosts that have the old one |
+| [libvirt-panic-at-the-stop](libvirt-panic-at-the-stop.md) | a VM that panics just before its stop was moved, and shown as running |
+| [libvirt-panic-is-called-a-shutdown](libvirt-panic-is-called-a-shutdown.md) | a VM that panicked was said to have shut itself down |
 | [libvirt-panic-unseen](libvirt-panic-unseen.md) | VMs that panicked on a patch were shown as running, and the roll completed |
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
+| [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
@@ -199,15 +223,21 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
+| [libvirt-slow-looks-abort-a-move](libvirt-slow-looks-abort-a-move.md) | a slow libvirtd aborted a move that it had answered in time |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |
 | [libvirt-stall-with-spare-vcpus](libvirt-stall-with-spare-vcpus.md) | the stall of a VM with room for more vCPUs left out all its waits for pages |
 | [libvirt-suspend-after-a-disk-error](libvirt-suspend-after-a-disk-error.md) | `virsh suspend` was undone for a VM that an operator had once resumed after a full disk |
+| [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeded, and the VM ran on |
 | [libvirt-suspended-uefi](libvirt-suspended-uefi.md) | a suspended VM's UEFI variables did not reach its new host's file |
 | [libvirt-suspended-vm-without-disks](libvirt-suspended-vm-without-disks.md) | after an aborted move, a suspended VM never took its disks back |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
+| [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
 | [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |
+| [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
+| [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
+| [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
 | [status-job-metrics-go-back](status-job-metrics-go-back.md) | a running job's metrics fell when one cell's part of it ended |
@@ -218,8 +248,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-new-subject-unannounced](status-new-subject-unannounced.md) | a second lost guest was never paged if the first was deleted at that moment |
 | [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
 | [status-patching-with-guests](status-patching-with-guests.md) | after a restore, a host with guests was listed as patching |
+| [status-quarantine-is-called-silence](status-quarantine-is-called-silence.md) | a job said that a quarantined host was silent or flapping |
 | [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
+| [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
+| [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
+| [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
 | [store-half-stored-decision](store-half-stored-decision.md) | a leader that died in a large write left half of it |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
@@ -229,4 +263,5 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
+| [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
