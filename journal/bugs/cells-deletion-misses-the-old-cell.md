@@ -14,3 +14,5 @@ The guest is still shown as presumed lost meanwhile, and its reason, "no host ha
 **Test.** `deletion_misses_a_guest_in_its_old_cell` failed in the one run without the fix, and passed 5 runs of 5 in each mode with it. It also demands that the guest can be deleted once its host is back.
 
 **Cost.** After a restore, one silent host or cell holds up such deletions in every other cell, until it is heard, declared dead or taken out of the hosts file. A leader's answer to another controller has a new field, `is_only_in_backup`.
+
+**Review.** On real processes, a tester also asked for the deletion by the guest's name, with the CLI and the API, and after a restart of the controller. Each was refused while the host was silent, in one or two runs, and the guest could be deleted once the host was back. Just after its return, both cells listed the guest for a moment, and the refusal then asked for a uid though one had been given.

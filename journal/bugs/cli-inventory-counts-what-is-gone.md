@@ -13,3 +13,5 @@
 **Test.** `inventory_counts_what_is_gone`, with and without `dead`, failed in the tester's 2 runs of 2 without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** On real processes, in one run, a tester froze a host and declared it dead. It left the inventory with its guest, and both were listed again when it woke. The inventory does not say that a host is silent or quarantined, so in those two states the plan passed while a dry run found no place for that host's guest.

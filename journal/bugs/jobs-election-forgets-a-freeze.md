@@ -13,3 +13,5 @@
 **Test.** `election_forgets_a_freeze` and `Rolls.AFreezeCountsThoughTheLeaderChangesBeforeItEnds`. Both fail without the fix.
 
 **Cost.** A host's record has a new field, `is_silent_alone`, and is written once more for each such silence.
+
+**Review.** On real processes, in one run, a tester also ended each freeze while no controller ran. The roll halted.

@@ -15,3 +15,5 @@
 **Test.** `restored_roll_blames_a_planned_reboot` and `restored_roll_fails_healthy_hosts` each failed without the fix, and passed 5 runs of 5 with it. In the first one's `crash` form, the host must still fail for a reboot in service.
 
 **Cost.** A report has a new field, `booted_closed`.
+
+**Review.** On real processes, a tester added a restart of the agent before the restore, and one of the controller after it. The planned reboot was not blamed, even once the roll was resumed. A crash in service after the planned reboot still failed the host. Each was run once.

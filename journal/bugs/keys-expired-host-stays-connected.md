@@ -13,3 +13,5 @@
 **Test.** `expired_host_stays_in_service` failed 2 runs of 2 before the fix, and passed 5 of 5 with it. It has no signing key, so the two minutes are not tested.
 
 **Cost.** A controller with no signing key, whose clock jumps past its hosts' dates, now drops them at once. Before, it refused them only when they next called.
+
+**Review.** A tester attacked it on real processes, with one run of each scene. A host that was reloaded with a new certificate in time was not dropped. One whose certificate the controller could renew was still in service 135 s after the old date. When both ends of a split guest expired, the move ended without a leader, and the guest's memory was verified after a reload. The two minutes were only read.

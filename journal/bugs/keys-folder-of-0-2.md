@@ -13,3 +13,5 @@
 **Test.** `fleet_of_0_2_cannot_rotate` removes the file from a new folder. It failed in the one run without the fix, and passed 5 runs of 5 with it. The advice also worked in one run on a folder that 0.2 itself had made, with three members.
 
 **Cost.** One more command before an upgraded fleet's first rotation.
+
+**Review.** A tester read it, and found no gap. On real processes, `--force` still took the step without the address.

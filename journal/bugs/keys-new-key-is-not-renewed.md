@@ -13,3 +13,5 @@
 **Test.** `new_key_stalls_a_rotation` failed 2 runs of 2 before the fix, and passed 5 of 5 with it.
 
 **Cost.** `HeldKeys` has a new field, `key`. Such a reload counts once as a refused connection.
+
+**Review.** On real processes, in one run, a tester gave four hosts new keys four times in 5 s, starting with an evacuation. The job completed, and every host was heard afterwards. A host that had been dropped for its date also came back by a reload with a new key.

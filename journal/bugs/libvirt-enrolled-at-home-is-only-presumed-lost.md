@@ -13,3 +13,5 @@
 **Test.** `domain_enrolled_at_home_dies_with_its_host`. It failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** libvirt is asked about such a domain every second, where it was every ten. By reading, one that is shut down or migrated away in the last seconds before its host dies is called lost.
+
+**Review.** On real processes, in one run, a tester suspended the domain, and restarted the agent and the controller, before the host lost power. The VM was called lost.

@@ -13,3 +13,5 @@
 **Test.** `returned_guests_move_stays_lost`, which failed 4 runs of 4 before the fix, and `VerdictsWithoutProbe.ItsMoveGetsItsTrueEndThoughThatCameWhileItsHostsWereUnheard`, which fails without it.
 
 **Cost.** The leader looks through its moves once for each guest that comes back.
+
+**Review.** On real processes, a tester added an election between the deletion and the return, and in another run left the source switched off for good. The move was `completed` each time, also after one more election. Its job had ended by then, and still says that a guest was lost, as it does without the deletion.

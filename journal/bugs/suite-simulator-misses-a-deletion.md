@@ -13,3 +13,5 @@
 **Test.** Those seeds failed before the change, and passed just after it. Later changes to the leader give them other traces.
 
 **Cost.** None.
+
+**Review.** A tester read it, and found no gap: it excuses only a guest whose deletion was both asked for and stored.

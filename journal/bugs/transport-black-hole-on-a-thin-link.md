@@ -30,3 +30,5 @@ On a link that was not slowed it took 0.6 s, which is about what [the documents]
 `black_hole_on_a_thin_link` is unchanged, and passed those 18 runs. It stays marked as open, since the same scene with more guests can fail; the suite accepts either result from such a case.
 
 **Cost.** On a starved link, one more packet for each page that waits over 3 s, and a handshake 3 s sooner for a channel that is silent.
+
+**Review.** A tester read the change, and found no way to lose or mix up a page: it changes only when a probe or a padded ping is sent. In one more run of the case on 0.3 Mbit/s, and one on 3 Mbit/s, the slowest page came after 8.4 and 7.4 s. No other scene was tried.
