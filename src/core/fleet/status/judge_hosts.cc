@@ -241,11 +241,14 @@ std::optional<Orders::Verdict> Judge::verdict_for(const Host& host,
 // refusal that a committed source needs to resume the guest, so a third host's claim to run it is
 // not enough, and nor is a declaration that the source is dead.
 bool Judge::is_superseded(const Host& host, const Vm& vm, const wire::GuestReport& image) const {
-  if (image.state() != wire::GuestReport::ORPHANED || !vm.status->runs_whole ||
-      vm.status->recorded.generation < image.generation()) {
-    return false;
-  }
+  if (image.state() != wire::GuestReport::ORPHANED) return false;
   const Migration* move = find(model_.migrations(), image.arrived_by());
+  // A source that has itself aborted the move needs no refusal, whatever became of its guest.
+  if (move && move->destination == &host && move->spec.vm().vm() == vm.id &&
+      observed(*move).source.result == wire::Outcome::ABORTED) {
+    return true;
+  }
+  if (!vm.status->runs_whole || vm.status->recorded.generation < image.generation()) return false;
   if (move && move->status->state == api::Migration::aborted) return true;
   return std::ranges::any_of(host.report->orphans(), [&](const wire::MigrationReport& side) {
     const Host* source = find(model_.hosts(), side.spec().source());

@@ -754,6 +754,33 @@ TEST_F(Verdicts, AFrozenImageWithAnOrphanedReceiverIsNotPresumedLost) {
   EXPECT_FALSE(becomes(api::Vm::presumed_lost, 100s));
 }
 
+// The simulator's seed 3900909301.
+TEST_F(Verdicts, AnOrphanOfAMoveThatItsSourceAbortedGoesThoughTheGuestHasEnded) {
+  move_until(Guest::INCOMING);
+  Guest orphan = destination.images.at("vm").guest;
+  orphan.set_state(Guest::ORPHANED);
+  orphan.set_arrived_by(destination.images.at("vm").inbound->spec().id());
+  wire::Orders orders;
+  orders.set_term(source.self.highest_term());
+  orders.set_incarnation(source.self.incarnation());
+  orders.set_sequence(source.self.orders_sequence());
+  orders.add_verdicts()->set_migration(orphan.arrived_by());
+  rig.hosts.obey(source, orders);
+  rig.hosts.kill_guest(source, "vm");
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  ASSERT_EQ(rig.cell->migrations().at(0).state(), api::Migration::aborted);
+
+  destination.images.clear();
+  rig.run(2s);
+  wire::Report report = rig.hosts.report(destination);
+  *report.add_guests() = orphan;
+  rig.cell->handle_report(report, rig.now);
+  EXPECT_TRUE(std::ranges::any_of(rig.cell->poll(rig.now).orders, [](const auto& entry) {
+    return std::ranges::count(entry.second.verdicts(), wire::Orders::Verdict::SUPERSEDED,
+                              &wire::Orders::Verdict::kind) > 0;
+  }));
+}
+
 // The source took the guest back from r0h1 and sent it to r0h2, but no record shows that.
 class ForgottenOrphan : public Verdicts {
  protected:
