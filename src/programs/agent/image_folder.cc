@@ -4,6 +4,12 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
+#include <cerrno>
+#include <cstdlib>
+#include <iostream>
+
+#include "base/log.h"
+
 namespace ferry::agent {
 
 namespace fs = std::filesystem;
@@ -50,7 +56,16 @@ bool ImageFolder::has(const fs::path& name) const {
 }
 
 Result<ImageFolder::Memory> ImageFolder::open(const fs::path& name) const {
-  return memory::GuestMemory::open(find(name));
+  const fs::path folder = find(name);
+  errno = 0;
+  Result<Memory> opened = memory::GuestMemory::open(folder);
+  if (!opened && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == EAGAIN)) {
+    flush_log();
+    std::cerr << "ferry-agent: can't tell yet whether a move needs " << folder.string() << ": "
+              << opened.error() << '\n';
+    std::_Exit(1);
+  }
+  return opened;
 }
 
 std::shared_ptr<memory::GuestMemory> ImageFolder::share(Memory memory, Charge charge) {

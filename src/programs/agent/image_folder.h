@@ -32,6 +32,8 @@ class ImageFolder {
   // `name` is that of the guest's folder.
   Result<Memory> create(const std::filesystem::path& name, const wire::VmSpec& spec);
   bool has(const std::filesystem::path& name) const;
+  // A failure means that the image is of no use to any move, and it is then freed. A lack of
+  // descriptors or memory proves no such thing, so that ends the agent, and the next tries again.
   Result<Memory> open(const std::filesystem::path& name) const;
   std::shared_ptr<memory::GuestMemory> share(Memory memory, Charge charge);
   // An image that has no charge, because no guest was found for it, is given one.
