@@ -1,0 +1,15 @@
+# libvirt-ended-vm-is-called-enrolled: `ferry vm enrol` said "enrolled" of a VM that had just shut down, and enrolled nothing
+
+**Fixed.**
+
+**Found by.** A tester, in 1 run of 5. Its developer then showed it on demand.
+
+**How it showed.** An enrolled VM was shut down, and at once enrolled again, without being deleted. The command said "enrolled" and exited with 0, though no host waited for the domain.
+
+**Cause.** The request was the same as the first, so the API answered with the first one's guest. The command took every state but `failed` for a success, even `shut_down`.
+
+**Fix.** The command exits with 1 for a guest that has shut down or is lost. If it is given an earlier guest that is said to run, it waits up to 10 s for another state, since a shutdown takes a moment to reach the leader.
+
+**Test.** `ended_vm_is_said_to_be_enrolled`. It failed its one run without the fix, and passed 5 runs of 5 with it.
+
+**Cost.** A repeated enrolment can take 10 s longer. If the leader still shows the VM as running after that, the command says "enrolled", as before.
