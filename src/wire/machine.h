@@ -11,6 +11,8 @@
 namespace ferry::wire {
 
 constexpr size_t kMaxDomainBytes = 48 * kKiB;
+// It can grow later, through libvirt. A leader refuses a whole report that has more than this.
+constexpr size_t kMaxLiveDomainBytes = kMiB;
 
 // The kinds of thing that a VM needs and a host offers, and the name of one such thing.
 constexpr std::string_view kDomainType = "domain type";

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "wire/labels.h"
+#include "wire/machine.h"
 #include "wire/texts.h"
 
 namespace ferry::fleet {
@@ -20,7 +21,6 @@ constexpr size_t kMostImagesOfAGuest = 64;
 constexpr int kMostProofs = 64;
 constexpr int kMostRangeNumbers = 2 * 1024;
 constexpr size_t kLongestPageMap = 128;
-constexpr size_t kLongestLiveDomain = kMiB;
 
 Result<> check_images(const wire::Report& report) {
   std::map<std::string_view, std::set<uint64_t>> generations;
@@ -30,7 +30,7 @@ Result<> check_images(const wire::Report& report) {
       return fail("it lists one guest again and again");
     }
     if (image.proofs_size() > kMostProofs ||
-        image.condition().domain().size() > kLongestLiveDomain) {
+        image.condition().domain().size() > wire::kMaxLiveDomainBytes) {
       return fail("it says too much of one guest");
     }
   }
