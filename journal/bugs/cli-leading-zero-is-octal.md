@@ -14,4 +14,4 @@
 
 **Cost.** Whoever meant octal now gets decimal.
 
-**Review.** On real processes, `09`, `00`, `+010` and `-01` were read in decimal, and a patch level of `007` kept its zeros. A number with a space before its zero, as in `' 010'`, is still read as octal.
+**Review.** On real processes, `09`, `00`, `+010` and `-01` were read in decimal, and a patch level of `007` kept its zeros. A number with a space before its zero, as in `' 010'`, was still read as octal. That is fixed too, and the test has a check for it, which failed without the fix.

@@ -10,7 +10,9 @@ namespace ferry {
 // A transform that drops a number's leading zeros.
 inline CLI::Validator in_decimal() {
   const auto strip = [](std::string& text) {
-    const size_t at = text.starts_with('-') || text.starts_with('+');
+    size_t at = 0;
+    while (std::isspace(static_cast<unsigned char>(text[at])) != 0) ++at;  // as the parser does
+    if (text[at] == '-' || text[at] == '+') ++at;
     while (text[at] == '0' && std::isdigit(static_cast<unsigned char>(text[at + 1])) != 0) {
       text.erase(at, 1);
     }

@@ -40,6 +40,9 @@ def check_octal():
     ]
     if read != [20, 400, 600]:
         return f"020, 0400 and 0600 were read as {read}"
+    assert fleet.ferry("vm create db --memory 16 --priority ' 010' --host r0h1").returncode == 0
+    if (priority := fleet.get("vms/db")["priority"]) != 10:
+        return f"' 010' was read as {priority}"
 
 
 main(check_octal if "octal" in sys.argv else check_hosts)
