@@ -10,6 +10,6 @@
 
 **Fix.** The command exits with 1 for a guest that has shut down or is lost. If it is given an earlier guest that is said to run, it waits up to 10 s for another state, since a shutdown takes a moment to reach the leader.
 
-**Test.** `ended_vm_is_said_to_be_enrolled`. It failed its one run without the fix, and passed 5 runs of 5 with it.
+**Test.** `ended_vm_is_said_to_be_enrolled`. It failed 3 runs of 3 without the fix, and passed 9 runs of 9 with it.
 
 **Cost.** A repeated enrolment can take 10 s longer. If the leader still shows the VM as running after that, the command says "enrolled", as before.

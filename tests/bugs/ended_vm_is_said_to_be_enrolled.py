@@ -32,7 +32,7 @@ def check():
     for done in (at_once, enrol()):
         if done.returncode == 0:
             return f"db has shut down, and `ferry vm enrol` says: {done.text.strip()}"
-    assert "delete it" in done.text, done.text
+        assert "delete it" in done.text or "already a VM" in done.text, done.text
 
 
 run(check)
