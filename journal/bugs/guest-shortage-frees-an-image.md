@@ -13,3 +13,5 @@
 **Test.** `short_agent_frees_a_needed_image`, in three forms and both modes. Each of the six failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** While such a shortage lasts, an agent that finds a dead guest's image does not stay up, and its host's other moves wait. That was already so if it could not open a live guest's process.
+
+**Review.** A tester read it, and found no way in which those four errors still free an image. Any other error still does. Nothing was run.

@@ -13,3 +13,5 @@
 **Test.** `Verdicts.AnOrphanOfAMoveThatItsSourceAbortedGoesThoughTheGuestHasEnded` fails without the fix.
 
 **Cost.** None.
+
+**Review.** A tester tried to break it, only by reading, and it held. The word must be the source's own, about that very move, and the destination obeys only for an orphan that has refused the guest.

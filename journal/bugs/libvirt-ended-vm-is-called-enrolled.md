@@ -13,3 +13,5 @@
 **Test.** `ended_vm_is_said_to_be_enrolled`. It failed 3 runs of 3 without the fix, and passed 9 runs of 9 with it.
 
 **Cost.** A repeated enrolment can take 10 s longer. If the leader still shows the VM as running after that, the command says "enrolled", as before.
+
+**Review.** A tester read it, and found no gap but the one under its cost. Nothing was run.

@@ -13,3 +13,5 @@
 **Test.** `long_xml_silences_its_host`. It failed 2 runs of 2 without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None. Such a VM could not move before either.
+
+**Review.** A tester read it, and the two limits agree. They are for each VM, and the sum for many such VMs that leave one host at once was not checked. Nothing was run.

@@ -13,3 +13,5 @@
 **Test.** `panic_at_the_stop_is_hidden` runs `ferry-qemu` and QEMU by turns to meet the moment. It fails without the fix, and passed 5 runs of 5 in each mode with it. Its first form wrote the byte that makes the guest panic only once, and in about one run in ten that byte was overwritten before the guest had read it. It is now written until the guest panics.
 
 **Cost.** Such a VM moves, and libvirt on the destination has it as `paused`, not `crashed`. It needs `virsh resume` after its reset. The saved state has a new field, `panicked`.
+
+**Review.** On real processes, a tester let the move complete in one run, and had the destination refuse it in another. The VM was shown as crashed, also after a restart of its agent. After a reset and a resume it wrote to its disk, and moved again. But a VM with UEFI variables [moved without them](libvirt-panicked-vm-leaves-its-variables.md), which is now fixed. No `on_crash` other than `preserve` was tried.

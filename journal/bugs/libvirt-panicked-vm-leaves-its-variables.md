@@ -13,3 +13,5 @@
 **Test.** `panicked_vm_leaves_its_uefi_variables_behind` fails without the fix, and passed 5 runs of 5 in each mode with it.
 
 **Cost.** None.
+
+**Review.** On real processes, in one run, the tester who found it went on after the aborted move. The VM was still shown as crashed after a restart of its agent. After a reset and a resume it wrote to its disk, and then moved with its variables. The scene has SeaBIOS in flash and a mark in the file, not UEFI firmware.
