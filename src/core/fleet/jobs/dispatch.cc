@@ -204,6 +204,9 @@ class Survey {
     const Phase::Phase phase = joins ? first_phase(job->request(), host) : host.phase();
     const uint64_t used = std::min(host.status->used_pages, record.memory_pages);
     const bool written_off = job && phase >= Phase::LATCHING && is_written_off(model_, *job, host);
+    // A failed patch's cordon has no reason, and a roll lifts it.
+    const bool is_cordoned =
+        host.intent->record.cordoned() && !host.intent->record.cordon_reason().empty();
     host.index_in_plan = hosts.size();
     hosts.push_back(&host);
     layout.hosts.push_back(
@@ -218,7 +221,8 @@ class Survey {
          .sent_mbit = recent_mbit(model_.peaks->sent, host.name(), model_.now()),
          .received_mbit = recent_mbit(model_.peaks->received, host.name(), model_.now()),
          .last_resort = is_last_resort(model_, host),
-         .suspect = is_suspect(model_, host)});
+         .suspect = is_suspect(model_, host),
+         .kept_closed = record.quarantined || host.intent->record.evacuated() || is_cordoned});
     if (job && phase == Phase::WAITING && !job->watch.allowances.empty()) {
       const auto& kinds = job->watch.allowances;
       const auto kind = kinds.find(hardware_of(host));

@@ -52,6 +52,7 @@ struct Layout {
     bool suspect = false;      // its patch is in doubt, so only a rescue may use it at all
     Index hardware = 0;  // while it waits: which of its job's `hosts_to_begin` it counts against
     bool would_be_canary = false;
+    bool kept_closed = false;  // no roll opens it, even once it is patched
   };
 
   // A guest that a job has yet to move.

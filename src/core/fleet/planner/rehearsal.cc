@@ -27,7 +27,8 @@ bool turn_hosts(Layout& layout, Index job, bool& stuck) {
     Layout::Host& host = layout.hosts[index];
     if (host.job != job || host.stage != Stage::kEmptying || occupied[index]) continue;
     host.stage = Stage::kSettled;
-    changed = host.open = true;
+    host.open = !host.kept_closed;
+    changed = true;
   }
 
   const Wave wave = plan_wave(layout, job);

@@ -272,7 +272,7 @@ void apply(const Wave& wave, Layout& layout) {
   }
   if (wave.give_back == kNone) return;
   layout.hosts[wave.give_back].stage = Stage::kWaiting;
-  layout.hosts[wave.give_back].open = true;
+  layout.hosts[wave.give_back].open = !layout.hosts[wave.give_back].kept_closed;
 }
 
 }  // namespace ferry::fleet

@@ -62,16 +62,49 @@ void hand_over_counts(Records& all, const std::string& host, Changes& changes) {
   }
 }
 
-Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cells, Records& all,
+bool is_in_flight(const records::Record& record) {
+  return record.has_migration() && record.migration().view().state() < api::Migration::completed;
+}
+
+// The keys of the guests that only a backup names, and shows on their way to one of those hosts.
+// This cell will never hear from that host how the move ended.
+std::set<std::string> guests_bound_for(const std::set<std::string>& hosts, const Records& all,
+                                       uint64_t store_id) {
+  std::set<std::string> keys;
+  for (const auto& [key, record] : all) {
+    const wire::MigrationSpec& move = record.migration().spec();
+    if (!is_in_flight(record) || !hosts.contains(move.destination())) continue;
+    const auto found = all.find("vm/" + move.vm().vm());
+    if (found == all.end()) continue;
+    const records::Vm& guest = found->second.vm();
+    if (guest.store() != 0 && guest.store() != store_id && guest.life() == records::Vm::ALIVE &&
+        !guest.deletion_asked() && !hosts.contains(guest.host())) {
+      keys.insert(found->first);
+    }
+  }
+  return keys;
+}
+
+Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cells,
+                              const std::set<std::string>& bound_away, Records& all,
                               Changes& changes) {
   std::vector<records::Vm> missing;
   for (const auto& [key, record] : all) {
-    if (is_only_in_backup(record.vm(), store.store_id())) missing.push_back(record.vm());
+    if (is_only_in_backup(record.vm(), store.store_id()) || bound_away.contains(key))
+      missing.push_back(record.vm());
   }
   const auto found = found_in(store, cells, missing);
   if (!found) return fail(found.error());
   for (const std::string& guest : *found) {
     log_warning("guest_found_in_another_cell", {{"vm_uid", guest}});
+    // Its moves go first, as each would bring it back.
+    if (bound_away.contains("vm/" + guest)) {
+      for (auto& [key, record] : all) {
+        if (!is_in_flight(record) || record.migration().spec().vm().vm() != guest) continue;
+        changes.push_back({key});
+        record.Clear();
+      }
+    }
     all.erase("vm/" + guest);
     changes.push_back({"vm/" + guest});
   }
@@ -139,7 +172,8 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
   std::set<CellId> other_cells = led;
   other_cells.erase(cell);
-  const Result<> dropped = drop_guests_found_in(store, other_cells, all, changes);
+  std::set<std::string> bound_away = guests_bound_for(away, all, store.store_id());
+  const Result<> dropped = drop_guests_found_in(store, other_cells, bound_away, all, changes);
   if (!dropped) return fail(dropped.error());
 
   if (!changes.empty()) {
@@ -166,7 +200,7 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     guests_away.emplace(wire::name_of(guest.spec()), guest.host());
   }
   return SoundRecords{std::move(*entries), std::move(away), std::move(guests_away),
-                      std::move(*arrivals)};
+                      std::move(*arrivals), std::move(bound_away)};
 }
 
 }  // namespace ferry::controller
