@@ -180,3 +180,9 @@ CI refused `8d6063c` after 77 minutes, as three large scenarios failed while its
 The next run of the suite, at `4887314`, was stopped after its first three scenarios. It had found [a race](bugs/cells-host-heard-before-its-record.md), a mutant whose line had changed, and one late resume among 2,000 moves.
 
 Outside the suite, at a load average of 370, `ferry-store backup` once failed in each of `old_roll_reopens_an_evacuated_host` and `old_job_lifts_a_later_cordon roll`. We did not find the cause. Both then passed 3 runs of 3.
+
+## After the store's second word
+*2027-01-06*
+
+At `cc586da` every stage before the scenarios passed. We stopped that run after `main-job`, in both modes, and `in-flight-2000`, to make room for the last fixes.
+Those three passed with no excuse, in jobs of 93, 90 and 102 s. So did 38 small runs of the same programs, most with faults of controllers or the store, on a machine that was busy with other work.

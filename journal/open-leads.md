@@ -1,0 +1,21 @@
+# Suspicions that nobody has settled
+
+*2027-01-06* The last testers were still finding bugs when they stopped, so there are surely more than [the README](../README.md#known-issues) lists.
+These were read in the code or seen once. None has been repeated, and none has a test.
+
+**Guests and real VMs**
+- A late acknowledgement can erase a host's newer outcome that has the same id. A second reader found no loss that this hides.
+- If one of three racing creations of a name can't search the cells, it drops their shared reservation, and two guests could get that name.
+- A guest that powered off while libvirtd was down was once shown as running.
+- After a pending `virsh setmaxmem --config`, an enrolled domain's next start once failed, and it became `presumed_lost`.
+- A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
+- `ferry migration abort` once said "had been handed over" of a move that was shown as lost, and later as aborted.
+- If a source's key is revoked between its commit and the start, the move is aborted and the guest runs on, but the API still shows `handover`.
+
+**Hosts, keys and the store**
+- [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) may have a mirror image, where the guest's new host changed its cell.
+- An agent's gauge `safe_to_reboot` is 1 after a roll is cancelled in mid-patch.
+- The example `patch-host` may report a false failure if ssh breaks just after it has printed the boot's id.
+- A controller that is added during a rotation still gets a signing key, and a retired member's folder may block a rotation.
+- After a lost store, `ferry status` once exited with 0 while a whole cell was unreachable.
+- With the store's alarm for space raised by hand, a cordon was confirmed and kept, though the status said that the store takes no writes.
