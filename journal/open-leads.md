@@ -1,7 +1,7 @@
 # Suspicions that nobody has settled
 
 *2027-01-06* The last testers were still finding bugs when they stopped, so there are surely more than [the README](../README.md#known-issues) lists.
-These were read in the code or seen once. None has been repeated, and none has a test.
+These were read in the code, or seen in passing. None has been followed up, and none has a test.
 
 **Guests and real VMs**
 - A late acknowledgement can erase a host's newer outcome that has the same id. A second reader found no loss that this hides.
@@ -14,6 +14,7 @@ These were read in the code or seen once. None has been repeated, and none has a
 
 **Hosts, keys and the store**
 - [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) may have a mirror image, where the guest's new host changed its cell.
+- `ferry plan` passes while a dry run refuses, if a guest's host is silent or quarantined. A job still says "1 guest lost" after that guest has come back.
 - An agent's gauge `safe_to_reboot` is 1 after a roll is cancelled in mid-patch.
 - The example `patch-host` may report a false failure if ssh breaks just after it has printed the boot's id.
 - A controller that is added during a rotation still gets a signing key, and a retired member's folder may block a rotation.

@@ -230,4 +230,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | Which patches the rules in tests/promises give to a roll | after a restore, a roll that the backup brought back was blamed for the patches of a later roll that it lacked (seed 40005) | a patch from before that store is left out if the whole record gives it to a roll that this store never showed. It is judged with that roll. The record fails again if that roll's patch is made to fail, or if that roll is taken out of it | as strict, by reading: only a patch from before the restore is left out, and only if another roll has it. Every patch after the restore is still judged |
 | The rule of P34 in tests/promises, on aborted moves | it took a guest's later arrival on the same host for the aborted move's, if the store was lost under that later move (seed 40027) | a process doesn't count if it was made after the abort, and began to run while the store was being lost. An aborted move that itself started its guest in just those seconds would pass. The record fails again if the first process is made to run, or the second to start before the loss | **not quite as strict,** by reading, in just the corner that is declared. A process that was made before the abort, as the aborted move's own normally is, still counts, and the rule on completed moves is unchanged |
 | `controller_that_reaches_one_member` waited for the controller to log "no second member" | only the first of a run of failures is logged, and that may have another reason | it waits for any `store_away`, and then demands the same | as strict about who leads the cell, by reading. It no longer checks the reason in the log |
-| `restored_move_leaves_a_ghost_host`, when [its bug](bugs/cells-restored-move-leaves-a-ghost.md) was fixed | it did not check that the job ends | it demands the same lists in the same 20 s, and then that the job ends and does not call its guest deleted | not reviewed; it only adds demands |
+| `restored_move_leaves_a_ghost_host`, when [its bug](bugs/cells-restored-move-leaves-a-ghost.md) was fixed | it did not check that the job ends | it demands the same lists in the same 20 s, and then that the job ends and does not call its guest deleted | as strict, by reading: it demands the same lists in the same 20 s, and only adds demands |

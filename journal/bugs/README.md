@@ -3,11 +3,9 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (4)
+## Open (2)
 | | |
 | --- | --- |
-| [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
-| [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover leaves the VM paused |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
@@ -28,7 +26,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (234)
+## Fixed (241)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -134,6 +132,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-old-verdict-returns](cells-old-verdict-returns.md) | a slip in one controller's hosts file brought back a loss that had been retracted |
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
 | [cells-restored-guest-is-listed-twice](cells-restored-guest-is-listed-twice.md) | after a restore, a running guest was also listed as presumed lost, in another cell |
+| [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
 | [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
 | [cells-retried-failure-stays-behind](cells-retried-failure-stays-behind.md) | a retried host's failure was forgotten when it changed its cell |
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
@@ -153,6 +152,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
+| [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
@@ -173,6 +173,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-old-level-passes](jobs-old-level-passes.md) | a roll completed with its canary back at the old level |
 | [jobs-old-patch-lock-displaces-a-newer-one](jobs-old-patch-lock-displaces-a-newer-one.md) | a restored lock made the controllers forget a patch that still ran |
 | [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
+| [jobs-orphan-of-an-aborted-move](jobs-orphan-of-an-aborted-move.md) | an evacuation failed because its host kept an image that nobody needed |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
@@ -185,6 +186,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
+| [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
 | [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
@@ -202,10 +204,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
+| [libvirt-ended-vm-is-called-enrolled](libvirt-ended-vm-is-called-enrolled.md) | `ferry vm enrol` said "enrolled" of a VM that had just shut down, and enrolled nothing |
 | [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
 | [libvirt-enrolment-fails-late](libvirt-enrolment-fails-late.md) | a VM whose enrolling migration failed at its end was shown on the wrong host, and then as shut down |
 | [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
+| [libvirt-long-xml-silences-a-host](libvirt-long-xml-silences-a-host.md) | a VM with more than 1 MiB of XML had its host's reports refused |
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
@@ -213,6 +217,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-panic-at-the-stop](libvirt-panic-at-the-stop.md) | a VM that panics just before its stop was moved, and shown as running |
 | [libvirt-panic-is-called-a-shutdown](libvirt-panic-is-called-a-shutdown.md) | a VM that panicked was said to have shut itself down |
 | [libvirt-panic-unseen](libvirt-panic-unseen.md) | VMs that panicked on a patch were shown as running, and the roll completed |
+| [libvirt-panicked-vm-leaves-its-variables](libvirt-panicked-vm-leaves-its-variables.md) | a VM that panicked at its stop moved without its UEFI variables |
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |

@@ -18,3 +18,5 @@ With the guest dropped, its job said "was deleted before it had moved" when it w
 **Test.** `restored_move_leaves_a_ghost_host` failed 2 runs of 2 before the fix. With it, it passed 5 of 5 in each mode, as did its variant `resume`. It now also checks that the job ends.
 
 **Cost.** At most one more election in that cell for each time that guests are found. The move is no longer listed, and its job does not count it.
+
+**Review.** A tester read the change, and saw no way to break it. Nothing was run.

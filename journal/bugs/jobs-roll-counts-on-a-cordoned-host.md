@@ -13,3 +13,5 @@
 **Test.** `roll_counts_on_a_cordoned_host` failed 3 runs of 3 before the fix, and passed 5 of 5 with it.
 
 **Cost.** A roll that fits only if somebody uncordons a host on the way is now refused. `--best-effort` starts it anyway.
+
+**Review.** A tester read the change, and saw no way to break it. Nothing was run.
