@@ -3,9 +3,10 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (2)
+## Open (3)
 | | |
 | --- | --- |
+| [jobs-guests-that-hang-together](jobs-guests-that-hang-together.md) | a roll goes on after several guests have hung together on a patched host, and woken |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover leaves the VM paused |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
