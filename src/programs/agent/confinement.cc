@@ -87,7 +87,8 @@ Result<Fd> make_confinement(const Options& options) {
   for (const fs::path& path : hidden) {
     fs::path above;
     for (const fs::path& part : path) {
-      if (hidden.contains(above /= part)) break;
+      above /= part;
+      if (hidden.contains(above)) break;
       on_the_way.insert(above);
     }
   }
