@@ -231,3 +231,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | The rule of P34 in tests/promises, on aborted moves | it took a guest's later arrival on the same host for the aborted move's, if the store was lost under that later move (seed 40027) | a process doesn't count if it was made after the abort, and began to run while the store was being lost. An aborted move that itself started its guest in just those seconds would pass. The record fails again if the first process is made to run, or the second to start before the loss | **not quite as strict,** by reading, in just the corner that is declared. A process that was made before the abort, as the aborted move's own normally is, still counts, and the rule on completed moves is unchanged |
 | `controller_that_reaches_one_member` waited for the controller to log "no second member" | only the first of a run of failures is logged, and that may have another reason | it waits for any `store_away`, and then demands the same | as strict about who leads the cell, by reading. It no longer checks the reason in the log |
 | `restored_move_leaves_a_ghost_host`, when [its bug](bugs/cells-restored-move-leaves-a-ghost.md) was fixed | it did not check that the job ends | it demands the same lists in the same 20 s, and then that the job ends and does not call its guest deleted | as strict, by reading: it demands the same lists in the same 20 s, and only adds demands |
+| `roll_goes_on_after_guests_hung_together`, when [its bug](bugs/jobs-guests-that-hang-together.md) was fixed | its second guest reached the canary only after the soak, so the other host was patched before the guests hung. It failed whatever the roll did about them | of three hosts, the second is kept in its patch while two guests hang on the canary and wake. It demands a halt, and no third patch. It fails without the fix | not yet reviewed |

@@ -3,7 +3,8 @@
 //
 // - A host is unwell while it is silent, off its main network or slow, or a guest hangs on it.
 // - It is proven once it has been well, and carried guests, for the soak time.
-// - It fails if it stays unwell, if a guest is lost on it, or if harm that passed comes again.
+// - It fails if it stays unwell, if a guest is lost on it, if several hang together, or if harm
+//   that passed comes again.
 #pragma once
 
 #include "core/fleet/model/model.h"

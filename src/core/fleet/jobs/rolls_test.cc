@@ -858,6 +858,54 @@ TEST(Rolls, APatchThatHangsAGuestOnceOnEveryHostHaltsTheRoll) {
   EXPECT_EQ(flashed_hosts(rig), 2U);
 }
 
+// Returns the canary, once several guests have arrived on it.
+ModelHosts::Host& await_full_canary(Rig& rig) {
+  populate(rig, 2);
+  rig.submit(kRoll + "canary_hosts: 1 soak_s: 30");
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
+  rig.run(10s);
+  ModelHosts::Host& host = rig.hosts[rig.job().canary().hosts(0)];
+  EXPECT_GE(host.images.size(), 2U);
+  return host;
+}
+
+void trouble_all(ModelHosts::Host& host, wire::GuestCondition::Trouble trouble) {
+  for (auto& [vm, image] : host.images) image.guest.mutable_condition()->set_trouble(trouble);
+}
+
+TEST(Rolls, GuestsThatHungTogetherFailTheirHostThoughTheLeaderHasChanged) {
+  Rig rig(1, 3, 2048);
+  ModelHosts::Host& host = await_full_canary(rig);
+  trouble_all(host, wire::GuestCondition::UNRESPONSIVE);
+  rig.run(2s);
+  EXPECT_THAT(rig.job().held(), HasSubstr("unresponsive"));
+  trouble_all(host, wire::GuestCondition::NONE);
+  rig.elect();
+  rig.run(200s);
+  EXPECT_TRUE(rig.job().halted());
+  EXPECT_THAT(rig.job().reason(), HasSubstr("several guests hung"));
+  EXPECT_EQ(flashed_hosts(rig), 1U);
+  rig.command(fmt::format("uncordon_host: '{}'", host.self.host()));
+  rig.command("resume_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Rolls, GuestsThatWaitedForTheirHostOrTheirAgentCountAsOneMishap) {
+  for (const bool stalls : {true, false}) {
+    Rig rig(1, 3, 2048);
+    ModelHosts::Host& host = await_full_canary(rig);
+    host.cut = stalls;
+    rig.run(5s);
+    trouble_all(host, stalls ? wire::GuestCondition::UNRESPONSIVE : wire::GuestCondition::STOPPED);
+    host.cut = false;
+    ASSERT_TRUE(
+        rig.run_until([&] { return rig.job().held().find("unresponsive") != std::string::npos; }));
+    rig.run(1s);
+    trouble_all(host, wire::GuestCondition::NONE);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  }
+}
+
 TEST(Rolls, AFreezeCountsThoughTheLeaderChangesBeforeItEnds) {
   Rig rig(2, 4, 2048);
   populate(rig, 1);
