@@ -107,11 +107,17 @@ void add_guest(CellLayout& cell, const api::Vm& vm, bool is_in_job) {
   cell.guests.push_back({std::move(spec), vm.host(), is_in_job});
 }
 
+// Whether no job would give it guests. One that a job is emptying or patching is taken to reopen.
+bool is_closed(api::HostState state) {
+  return state != api::in_service && state != api::draining && state != api::patching;
+}
+
 Result<Cells> sort_into_cells(const Inventory& inventory) {
   struct Place {
     size_t cell;
     int64_t free_mib;
     bool is_in_job;
+    api::HostState state;
   };
   Cells cells;
   std::map<std::string, size_t> cell_numbers;
@@ -119,14 +125,15 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
   const std::set<std::string> named(inventory.evacuate().begin(), inventory.evacuate().end());
   std::set<std::string> unknown = named;
   for (const api::Host& host : inventory.hosts()) {
-    const Place place{cell_numbers.try_emplace(host.cell(), cells.size()).first->second,
-                      host.memory_mib(),
-                      named.empty() || named.contains(host.id()) || named.contains(host.rack())};
+    const Place place{
+        cell_numbers.try_emplace(host.cell(), cells.size()).first->second, host.memory_mib(),
+        named.empty() || named.contains(host.id()) || named.contains(host.rack()), host.state()};
     if (!is_valid_name(host.id()) || !places.emplace(host.id(), place).second) {
       return fail(fmt::format("host '{}' is listed twice, or that is not a name", host.id()));
     }
     cells.resize(cell_numbers.size());
     add_host(cells[place.cell], host, inventory);
+    if (is_closed(host.state())) cells[place.cell].closed_hosts.push_back(host.id());
     if (place.is_in_job) cells[place.cell].job.mutable_request()->add_hosts(host.id());
     unknown.erase(host.id());
     unknown.erase(host.rack());
@@ -139,6 +146,11 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
       return fail(fmt::format("guest '{}' has no valid name, or its host is not listed", vm.id()));
     }
     Place& place = places.at(vm.host());
+    if (place.is_in_job && (place.state == api::unreachable || place.state == api::quarantined)) {
+      return fail(fmt::format(
+          "{} can't move while {} is {}. To plan as if that host were well, take out its state",
+          vm.id(), vm.host(), api::HostState_Name(place.state)));
+    }
     place.free_mib -= vm.memory_mib();
     if (vm.memory_mib() == 0 || place.free_mib < 0) {
       return fail(fmt::format("{} has no memory_mib, or does not fit on {}", vm.id(), vm.host()));

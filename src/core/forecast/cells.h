@@ -20,6 +20,7 @@ struct CellLayout {
   };
 
   std::map<std::string, wire::Report> hosts;
+  std::vector<std::string> closed_hosts;  // they take no guests, even after their patch
   std::set<std::string> racks;
   std::vector<Guest> guests;
   api::Command::SubmitJob job;

@@ -35,6 +35,25 @@ TEST(Forecast, SaysHowManySparesAFullFleetNeeds) {
   EXPECT_EQ(predict_text(fleet + "window_hours: 2.5")->spare_hosts_needed(), 4u);
 }
 
+TEST(Forecast, CountsOnNoRoomInAClosedHost) {
+  const std::string fleet = R"(
+      hosts { id: "a" memory_mib: 100 } vms { id: "vm" host: "a" memory_mib: 80 }
+      host_link_mbit: 800 patch_s: 1000 )";
+  const std::string open = "hosts { id: 'c' memory_mib: 100 }";
+  for (const std::string state : {"cordoned", "safe_to_reboot", "unreachable", "quarantined"}) {
+    const std::string closed = "hosts { id: 'b' memory_mib: 100 state: " + state + " }";
+    EXPECT_FALSE(predict_text(fleet + closed)->fits());
+    EXPECT_EQ(predict_text(fleet + closed)->spare_hosts_needed(), 1u);
+    EXPECT_TRUE(predict_text(fleet + closed + open)->fits());
+  }
+  const std::string guest = "vms { id: 'x' host: 'b' memory_mib: 10 }";
+  EXPECT_TRUE(
+      predict_text(fleet + open + guest + "hosts { id: 'b' memory_mib: 100 state: cordoned }")
+          ->fits());
+  EXPECT_FALSE(
+      predict_text(fleet + open + guest + "hosts { id: 'b' memory_mib: 100 state: unreachable }"));
+}
+
 const std::string kTwoRacks = R"(
     hosts { id: "a1" rack: "a" memory_mib: 10000 } hosts { id: "a2" rack: "a" memory_mib: 10000 }
     hosts { id: "b1" rack: "b" memory_mib: 10000 } hosts { id: "b2" rack: "b" memory_mib: 10001 }

@@ -46,6 +46,12 @@ Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener,
   leader_.set_rules(rules);
   leader_.set_hosts(listed);
   exchange(now);
+  for (const std::string& name : cell.closed_hosts) {
+    api::Command command;
+    command.mutable_cordon_host()->set_host(name);
+    leader_.handle_command(fleet::CommandId(), command, now);
+  }
+  if (!cell.closed_hosts.empty()) exchange(now);
   submit(cell, now);
 }
 

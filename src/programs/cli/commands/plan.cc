@@ -109,7 +109,7 @@ Exit print_inventory(Client& client, const Json& given) {
     return kept;
   };
   boost::json::object inventory = given.as_object();
-  inventory["hosts"] = list("/v1/hosts", {"id", "rack", "cell", "memory_mib", "labels"});
+  inventory["hosts"] = list("/v1/hosts", {"id", "rack", "cell", "state", "memory_mib", "labels"});
   inventory["vms"] = list("/v1/vms", {"id", "host", "memory_mib", "priority", "anti_affinity",
                                       "labels", "host_selector"});
   fmt::print("{}\n", indented(inventory));
