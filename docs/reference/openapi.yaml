@@ -646,7 +646,7 @@ components:
             moving: {type: integer}
             paused: {type: integer, description: Of those moving}
             moved: {type: integer, description: "At least once, so it never falls. Such a guest may also be lost, waiting or moving, and is only once in the total"}
-            lost: {type: integer, description: "While it was unfinished: on its hosts, in its moves, or after them"}
+            lost: {type: integer, description: "While it was unfinished: on its hosts, in its moves, or after them. If one is found again after the end, only `reason` says so"}
             sick: {type: integer, description: "Of the same guests, those that are stopped, unresponsive or presumed lost"}
         hosts:
           type: object

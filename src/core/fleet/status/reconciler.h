@@ -33,6 +33,7 @@ class Reconciler {
   void update(const Migration& migration, MigrationStatus status);
   void update(const Host& host);
   void count_losses(const std::vector<std::string>& jobs, int change);
+  void note_return(const std::vector<std::string>& jobs);
   void count_for_job(const Migration& migration, const MigrationStatus& before);
   void count_attempt(const Migration& migration, const Job* job);
   static void count_for_job(const HostStatus& status, int change);
