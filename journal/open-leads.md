@@ -5,7 +5,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 **Guests and real VMs**
 - A late acknowledgement can erase a host's newer outcome that has the same id. A second reader found no loss that this hides.
-- If one of three racing creations of a name can't search the cells, it drops their shared reservation, and two guests could get that name.
 - A guest that powered off while libvirtd was down was once shown as running.
 - After a pending `virsh setmaxmem --config`, an enrolled domain's next start once failed, and it became `presumed_lost`.
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
@@ -13,10 +12,11 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - If a source's key is revoked between its commit and the start, the move is aborted and the guest runs on, but the API still shows `handover`.
 
 **Hosts, keys and the store**
-- [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) may have a mirror image, where the guest's new host changed its cell.
-- `ferry plan` passes while a dry run refuses, if a guest's host is silent or quarantined. A job still says "1 guest lost" after that guest has come back.
 - An agent's gauge `safe_to_reboot` is 1 after a roll is cancelled in mid-patch.
 - The example `patch-host` may report a false failure if ssh breaks just after it has printed the boot's id.
 - A controller that is added during a rotation still gets a signing key, and a retired member's folder may block a rotation.
 - After a lost store, `ferry status` once exited with 0 while a whole cell was unreachable.
 - With the store's alarm for space raised by hand, a cordon was confirmed and kept, though the status said that the store takes no writes.
+
+## Settled
+- [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) has no mirror image. `deletion_misses_a_guest_in_its_old_cell mirror` gives the guest's new host to another cell, and passes with no change to the code.

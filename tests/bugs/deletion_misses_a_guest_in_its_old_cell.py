@@ -4,6 +4,7 @@ A deletion that is asked for after a restore binds like any other.
 
 Scene: a backup is taken. A host is evacuated, and given to another cell. The backup is restored while the guest's present host is silent.
 The guest is deleted, and that host returns. With `control` the first host stays in its cell.
+With `mirror` it is the guest's present host that is given to another cell.
 
 Cause: take_guests (controller/cells/arrivals.cc) gives the new cell the backup's record, and that cell's resync covers only its own hosts.
 """
@@ -15,7 +16,8 @@ from stolen_key import reload_controllers
 def check():
     fleet = Fleet(racks_per_cell=1)
     fleet.start()
-    member, host = fleet.controllers["c0"], fleet.hosts["r0h0"]
+    name = "r0h1" if "mirror" in sys.argv else "r0h0"
+    member, host = fleet.controllers["c0"], fleet.hosts[name]
     fleet.boot("db", "r0h0")
     uid = fleet.get("vms/db")["uid"]
     member.ask_store("backup", str(BACKUP)).check_returncode()
@@ -23,11 +25,13 @@ def check():
     assert fleet.ferry(f"job watch {job} --timeout 30").returncode == 0
     if not CONTROL:
         hosts = credentials.HOSTS_FILE
-        hosts.write_text(hosts.read_text().replace("r0h0 r0 cell0", "r0h0 r0 cell1"))
+        hosts.write_text(hosts.read_text().replace(f"{name} r0 cell0", f"{name} r0 cell1"))
         reload_controllers(fleet)
         host.flags["cell"] = "cell1"
         host.restart()
-        until(lambda: fleet.call("GET", "/v1/hosts/r0h0")[1].get("cell") == "cell1", "its move", 60)
+        until(
+            lambda: fleet.call("GET", f"/v1/hosts/{name}")[1].get("cell") == "cell1", "its move", 60
+        )
     until(lambda: all_hosts_heard(fleet), "the hosts", 60)
 
     back = fleet.hosts["r0h1"].crash()
