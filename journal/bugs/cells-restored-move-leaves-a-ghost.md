@@ -19,4 +19,5 @@ With the guest dropped, its job said "was deleted before it had moved" when it w
 
 **Cost.** At most one more election in that cell for each time that guests are found. The move is no longer listed, and its job does not count it.
 
-**Review.** A tester read the change, and saw no way to break it. Nothing was run.
+**Review.** A tester read the change, and saw no way to break it.
+A tester later ran it on real processes, once for each case. It held when the move had been aborted, when the guest had moved on within the old cell, and when the source changed its cell instead. It did not hold, in 2 runs of 2, when the guest had been deleted before the restore: the host was listed twice, the job stayed `cancelling`, and the guest could not be deleted.

@@ -14,4 +14,5 @@
 
 **Cost.** While such a shortage lasts, an agent that finds a dead guest's image does not stay up, and its host's other moves wait. That was already so if it could not open a live guest's process.
 
-**Review.** A tester read it, and found no way in which those four errors still free an image. Any other error still does. Nothing was run.
+**Review.** A tester read it, and found no way in which those four errors still free an image. Any other error still does.
+A tester later started a source's agent under 50 limits on its address space, from 40 MiB to 2,980 MiB, while it held a split guest's image and that guest's process was dead. Six agents exited with the new message, and eight ended earlier. The image stayed, and the move then completed. Limits of 5 to 59 descriptors ended the agent before it looked at the image.

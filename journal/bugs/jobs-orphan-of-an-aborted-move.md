@@ -15,3 +15,4 @@
 **Cost.** None.
 
 **Review.** A tester tried to break it, only by reading, and it held. The word must be the source's own, about that very move, and the destination obeys only for an orphan that has refused the guest.
+A tester later ran three cases on real processes, once each, with the two hosts cut off from each other. When a source that had been declared dead came back with its move aborted, the orphan went at once. When it came back committed, the orphan stayed until the cut healed, and the guest then ran on the source and was verified. When the source's guest was killed before the handover, the move was shown as lost, the orphan stayed until the cut healed, and an evacuation of its host failed meanwhile.

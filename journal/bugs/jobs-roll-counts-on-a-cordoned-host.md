@@ -14,4 +14,5 @@
 
 **Cost.** A roll that fits only if somebody uncordons a host on the way is now refused. `--best-effort` starts it anyway.
 
-**Review.** A tester read the change, and saw no way to break it. Nothing was run.
+**Review.** A tester read the change, and saw no way to break it.
+A tester later rolled six random fleets of three or four hosts on real processes, with one or two hosts cordoned or evacuated, also with an empty reason. The three rolls that passed their dry runs completed, and the three that did not pass failed under `--best-effort`.

@@ -14,4 +14,5 @@
 
 **Cost.** A repeated enrolment can take 10 s longer. If the leader still shows the VM as running after that, the command says "enrolled", as before.
 
-**Review.** A tester read it, and found no gap but the one under its cost. Nothing was run.
+**Review.** A tester read it, and found no gap but the one under its cost.
+A tester later enrolled a VM again on real processes, once for each case: just after destroying it while suspended, while panicked, or while its agent was down for 15 s, and after a reboot had ended its enrolment. Each time the command failed, and did not say "enrolled".

@@ -14,4 +14,5 @@
 
 **Cost.** None. Such a VM could not move before either.
 
-**Review.** A tester read it, and the two limits agree. They are for each VM, and the sum for many such VMs that leave one host at once was not checked. Nothing was run.
+**Review.** A tester read it, and the two limits agree. They are for each VM, and the sum for many such VMs that leave one host at once was not checked.
+A tester later moved a VM on real processes with descriptions of 100,000 and 900,000 bytes, which arrived whole. With 1,048,000 bytes the move was aborted with the true reason, and the VM moved once that was shortened. A host with 34 VMs of 1,000,000 bytes each was evacuated, with no move aborted. How many of them were offered at once was not recorded.

@@ -15,3 +15,4 @@
 **Cost.** None.
 
 **Review.** On real processes, in one run, the tester who found it went on after the aborted move. The VM was still shown as crashed after a restart of its agent. After a reset and a resume it wrote to its disk, and then moved with its variables. The scene has SeaBIOS in flash and a mark in the file, not UEFI firmware.
+A tester later ran the scene once each with an `on_crash` of `restart` and of `destroy`. Both moves were aborted, and the variables stayed. The first VM ran again on its source, and the second was reported as ended by its panic.
