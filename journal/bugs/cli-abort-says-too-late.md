@@ -1,0 +1,15 @@
+# cli-abort-says-too-late: `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost
+
+**Fixed.**
+
+**Found by.** A tester, in passing. A developer then showed it on real processes.
+
+**How it showed.** The source had committed unheard, and the destination obeyed the abort. The command exited with 1 and said that it was too late, and the move was then aborted (P35). It said the same when the source lost its power before any handover.
+
+**Cause.** It stopped waiting at any state after `preparing`, and took all but `aborted` for a start on the destination.
+
+**Fix.** It waits until the move has ended or is in `postcopy`. It says so if the guest is lost, and exits with 3 if the move is no longer listed.
+
+**Test.** `abort_says_it_was_too_late`, with `refused` and with `lost`. A move that is no longer listed has no test.
+
+**Cost.** If the abort meets a handover and the move then pauses, the command waits for the path to heal, or for its `--timeout`.
