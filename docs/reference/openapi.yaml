@@ -514,7 +514,7 @@ components:
         why_not_hybrid: {type: string, description: "Why a move that named no mode is pure post-copy, though the default is hybrid"}
         state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost, ran_twice], description: "`ran_twice`: the guest has arrived whole, but something also resumed it on its source. A move that is `completed` changes to this if its source says so later"}
         presumed_lost: {type: boolean}
-        reason: {type: string}
+        reason: {type: string, description: "Why it ended or waits, or that `state` may be out of date because its source can't be heard"}
         started_at: {type: number}
         ended_at: {type: number}
         epoch: {type: integer}

@@ -37,6 +37,9 @@ class Judge {
     return observed(entity).in_store;
   }
   static bool is_void(const Migration& migration) { return migration.observed.value_.is_void; }
+  static bool was_refused(const Migration& migration) {
+    return migration.observed.value_.destination.result == wire::Outcome::ABORTED;
+  }
   static bool is_hearsay(const Vm& vm) { return !vm.observed.value_.is_vouched_for; }
   // Whether this leader or an earlier one ordered it. Any other move may be a host's invention.
   static bool was_ordered(const Migration& migration);

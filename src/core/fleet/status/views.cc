@@ -35,6 +35,20 @@ double unmeasured_stall_s(const Model& model, const Migration& migration) {
   return std::max(figures_age_s(model, migration), started ? 0 : progress.figures.paused_for_s());
 }
 
+// Only a source knows whether it has stopped its guest, or has taken it back after a refusal. While
+// it is silent, this says why the move's state may be out of date.
+std::string doubt_about(const Migration& migration) {
+  if (!migration.source->status->missed) return "";
+  const wire::MigrationReport* destination = migration.progress->destination;
+  if (!migration.status->committed) {
+    const bool is_held = migration.intent->ours() && !migration.intent->released;
+    return is_held ? "" : "its source can't be heard";
+  }
+  const bool is_refused =
+      Judge::was_refused(migration) || (destination && destination->state() == wire::REFUSING);
+  return is_refused ? "its destination has refused the guest, and its source can't be heard" : "";
+}
+
 void count_flights(const Model& model, const Job& job, api::Job& view) {
   api::Job::Vms& vms = *view.mutable_vms();
   for (const Migration* migration : model.totals->in_flight) {
@@ -280,6 +294,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
           std::min(model.silence(*migration.source), model.silence(*migration.destination));
       view.set_reason("neither host can be heard");
       if (status.committed) view.set_paused_for_s(view.paused_for_s() + to_seconds(unheard));
+    } else if (const std::string doubt = doubt_about(migration); !doubt.empty()) {
+      view.set_reason(doubt);
     } else if (const std::string why = why_unfinished(migration); !why.empty()) {
       view.set_reason(why);
     } else if (migration.intent->awaits_approval) {
