@@ -4,6 +4,7 @@
 #include "core/fleet/cell.h"
 #include "input.h"
 #include "programs/agent/outcome_files.h"
+#include "wire/receipt.h"
 
 namespace ferry::fuzz {
 namespace {
@@ -43,8 +44,8 @@ void report_to_a_leader(const std::filesystem::path& folder) {
       if (host.value != "h") continue;
       report.set_highest_term(orders.term());
       report.set_orders_sequence(orders.sequence());
-      for (const std::string& id : orders.acknowledged_outcomes())
-        std::filesystem::remove(folder / id);
+      for (const std::string& receipt : orders.acknowledged_outcomes())
+        std::filesystem::remove(folder / wire::id_in_receipt(receipt));
     }
   }
   cell.migrations();

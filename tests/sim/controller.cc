@@ -2,6 +2,7 @@
 
 #include "core/fleet/testing/invariants.h"
 #include "tests/sim/world.h"
+#include "wire/receipt.h"
 
 namespace ferry::sim {
 namespace {
@@ -245,8 +246,8 @@ void Controller::poll() {
     if (reply.has_error()) world_.trace("c{} answers: {}", node, reply.error().message());
   }
   for (auto& [host, orders] : effects.orders) {
-    for (const std::string& id : orders.acknowledged_outcomes()) {
-      const auto loss = losses_.find({host.value, id});
+    for (const std::string& receipt : orders.acknowledged_outcomes()) {
+      const auto loss = losses_.find({host.value, wire::id_in_receipt(receipt)});
       if (loss != losses_.end()) world_.checker.on_loss_acknowledged(loss->second, *cell_);
     }
     if (links_.contains(host)) links_[host].socket->send(std::move(orders));

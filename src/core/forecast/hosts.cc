@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "core/fleet/model/rules.h"
+#include "wire/receipt.h"
 
 namespace ferry::forecast {
 namespace {
@@ -171,8 +172,9 @@ void Hosts::obey(Host& host, const wire::Orders& orders) {
     if (!host.self.cordoned()) host.self.clear_safe_to_reboot();
   }
   auto& outcomes = *host.self.mutable_outcomes();
-  for (const std::string& id : orders.acknowledged_outcomes()) {
-    const auto outcome = std::ranges::find(outcomes, id, &wire::Outcome::id);
+  for (const std::string& receipt : orders.acknowledged_outcomes()) {
+    const auto outcome =
+        std::ranges::find(outcomes, wire::id_in_receipt(receipt), &wire::Outcome::id);
     if (outcome != outcomes.end()) outcomes.erase(outcome);
   }
   for (const wire::Orders::Migrate& order : orders.migrate()) migrate(host, order);

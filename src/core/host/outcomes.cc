@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "wire/receipt.h"
 #include "wire/texts.h"
 
 namespace ferry::host {
@@ -17,9 +18,12 @@ void Outcomes::add(const wire::Outcome& outcome) {
   machine_.save_outcome(kept);
 }
 
-void Outcomes::acknowledge(const std::string& id) {
+void Outcomes::acknowledge(const std::string& receipt) {
   constexpr size_t kRemembered = 256;
-  if (unacknowledged_.erase(id) == 0) return;
+  const std::string id = wire::id_in_receipt(receipt);
+  const auto found = unacknowledged_.find(id);
+  if (found == unacknowledged_.end() || !wire::is_receipt_for(receipt, found->second)) return;
+  unacknowledged_.erase(found);
   machine_.erase_outcome(id);
   acknowledged_.push_back(id);
   if (acknowledged_.size() > kRemembered) acknowledged_.pop_front();

@@ -14,7 +14,7 @@ class Outcomes {
   Outcomes(Machine& machine, const std::vector<wire::Outcome>& saved);
 
   void add(const wire::Outcome& outcome);
-  void acknowledge(const std::string& id);
+  void acknowledge(const std::string& receipt);
 
   // True if this id ended recently, acknowledged or not. An order with such an id is a late
   // duplicate.

@@ -219,7 +219,13 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   MigrationObserved& seen = observed(*migration);
   const bool at_source = outcome.role() == wire::SOURCE;
   auto& side = at_source ? seen.source : seen.destination;
-  if (std::exchange(side.result, result) == result) return;
+  // A move whose loss was taken back can be lost again, with fewer pages missing or another cause.
+  const bool is_another_loss =
+      result == Outcome::LOST &&
+      (at_source ? outcome.reason() != side.reason
+                 : !std::ranges::equal(outcome.missing_ranges(),
+                                       migration->progress->figures.missing_ranges()));
+  if (std::exchange(side.result, result) == result && !is_another_loss) return;
   side.reason = outcome.reason();
   if (seen.source.reason.starts_with(wire::kRanAfterCommit) && has_all_arrived(*migration)) {
     note_second_run(*migration->source, migration->spec);

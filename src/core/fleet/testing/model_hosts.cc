@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "wire/receipt.h"
 #include "wire/vm.h"
 
 namespace ferry::fleet::testing {
@@ -75,8 +76,8 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     if (self.cordoned()) self.set_closed_by_sequence(orders.sequence());
   }
   auto& outcomes = *self.mutable_outcomes();
-  for (const std::string& id : orders.acknowledged_outcomes()) {
-    const auto outcome = std::ranges::find(outcomes, id, &Outcome::id);
+  for (const std::string& receipt : orders.acknowledged_outcomes()) {
+    const auto outcome = std::ranges::find(outcomes, wire::id_in_receipt(receipt), &Outcome::id);
     if (outcome != outcomes.end()) outcomes.erase(outcome);
   }
   for (const wire::Orders::Create& create : orders.create()) {
