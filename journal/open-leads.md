@@ -4,12 +4,9 @@
 These were read in the code, or seen in passing. None has been followed up, and none has a test.
 
 **Guests and real VMs**
-- A late acknowledgement can erase a host's newer outcome that has the same id. A second reader found no loss that this hides.
 - A guest that powered off while libvirtd was down was once shown as running.
 - After a pending `virsh setmaxmem --config`, an enrolled domain's next start once failed, and it became `presumed_lost`.
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
-- `ferry migration abort` once said "had been handed over" of a move that was shown as lost, and later as aborted.
-- If a source's key is revoked between its commit and the start, the move is aborted and the guest runs on, but the API still shows `handover`.
 
 **Hosts, keys and the store**
 - An agent's gauge `safe_to_reboot` is 1 after a roll is cancelled in mid-patch.
