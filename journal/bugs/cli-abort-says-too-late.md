@@ -12,4 +12,4 @@
 
 **Test.** `abort_says_it_was_too_late`, with `refused` and with `lost`. A move that is no longer listed has no test.
 
-**Cost.** If the abort meets a handover and the move then pauses, the command waits for the path to heal, or for its `--timeout`.
+**Cost.** If the abort meets a handover and the move then pauses, the command waits for the path to heal, or for `--timeout`, which it lacked though cli.md says that this limits any wait.

@@ -22,13 +22,13 @@ def check():
         fleet.held.pop().release()
         until(lambda: fleet.held, "the handover", 60)
     cut = fleet.fault("cut", ("r0h0", "r1h0"))
-    abort = fleet.ferry(f"migration abort {move()['id']} --timeout 90", wait=False)
+    abort = fleet.ferry(f"migration abort {move()['id']}", wait=False)
     is_asked = lambda: any("abort" in e["message"] for e in events(fleet, "kind=audit"))
     until(is_asked, "the request", 60)
 
     if "lost" in sys.argv:
         fleet.fault("power_off", "r0h0")
-        said = abort.communicate()[0]
+        said = abort.communicate(timeout=90)[0]
         assert move()["state"] == "lost" and not fleet.feed.find("committed"), (said, move())
         if "handed over" in said or abort.returncode != 1:
             return f"the guest was never handed over, and the command said {said!r}"
@@ -44,7 +44,7 @@ def check():
     cut.end()
     fleet.release()
     until(lambda: move()["state"] == "aborted", "the move's end", 60)
-    said = abort.communicate()[0]
+    said = abort.communicate(timeout=90)[0]
     if abort.returncode != 0:
         return f"the move was aborted, and the command exited with {abort.returncode}: {said!r}"
 
