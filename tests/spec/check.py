@@ -84,7 +84,8 @@ def check_bug(bug):
         cycles=bug.caught_by == CYCLE,
         model=bug.model,
     )
-    output = search(model, size, ["-O0"], 20)
+    is_long = bug.model == VERDICTS and bug.faults > 2
+    output = search(model, size, ["-O1" if is_long else "-O0"], 23 if is_long else 20)
     if re.search(rf"^pan:1: .*{bug.caught_by}", output, re.MULTILINE):
         return True, f"{bug.name}: caught by {bug.caught_by}"
     return False, f"{bug.name}: not caught by {bug.caught_by}\n{output}"

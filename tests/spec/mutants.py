@@ -217,6 +217,26 @@ BUGS += [
             "deleted_stays_deleted",
         ),
         (
+            "a deletion ends without a search for the guest",
+            "was == DELETING && (tracked || !store.is_sought)",
+            "was == DELETING",
+            "no_false_deletion",
+        ),
+        (
+            "a guest that only a backup has as lost is not sought",
+            " || old_loss && !resynced",
+            "",
+            "no_false_deletion",
+            2,
+        ),
+        (
+            "any image confirms a loss that only a backup tells of",
+            " || old_loss && store.life == LOST",
+            "",
+            "no_false_deletion",
+            2,
+        ),
+        (
             "a loss is never retracted",
             "  moving = 0; expected = 0;",
             "  lives = lives && was != LOST; moving = 0; expected = 0;",

@@ -5,7 +5,7 @@
 #define check(name, condition) assert(name || (condition))
 hidden byte no_false_loss, no_false_completion, no_false_abort, lost_is_final,
             deletes_only_what_was_asked, no_false_conflict, deleted_stays_deleted,
-            tells_the_truth_in_the_end;
+            no_false_deletion, tells_the_truth_in_the_end;
 
 #define FIRST_ID 1
 #define SECOND_ID 2
@@ -28,6 +28,7 @@ bit offered[HOSTS]; /* the source has its move, and may commit */
 bit namesake;       /* another guest of the same name, which runs on C */
 bit namesake_made;
 bit misled;         /* somebody has called a live host dead */
+bit misled_lately;  /* and more than a backup rests on that */
 byte faults;
 
 #define can_run(h) (image[h] == RUNNING || image[h] == FROZEN && !started[h] && image[h + 1] == INCOMING || \
@@ -44,7 +45,15 @@ byte faults;
 #define COMPLETED 2
 #define ABORTED 3
 #define MOVE_LOST 4
-typedef Records { byte life; byte place; byte move[LAST]; bit declared[HOSTS] }
+#define IN_THIS_STORE 1
+#define IN_A_BACKUP 2
+typedef Records {
+  byte life; byte place; byte move[LAST];
+  byte declared[HOSTS]; /* where that host's death was recorded, if it was */
+  bit is_old;           /* only a backup tells of the guest */
+  bit vanished;         /* it is LOST, but may have been deleted since that backup */
+  bit is_sought         /* it is DELETING, but may be on a host that no leader has heard since */
+}
 Records store, backup; /* the leader's status is its records, so `store` is both */
 
 /* ---- What the leader has observed, in this term ---- */
@@ -62,15 +71,18 @@ bit committed[LAST];
 
 hidden byte i, m, was;
 hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted, beyond_hope;
+hidden byte written_off, nothing_left, old_loss;
 
 #define heard_lately(h) (liveness[h] == HEARD && fresh[h])
 #define runs(h) (seen[h] == RUNNING || seen[h] == SPLIT)
 #define is_live(h) (runs(h) && !listed[h])
 #define destination_gone(m) (liveness[m + 1] == DEAD || heard_lately(m + 1) && seen[m + 1] == NONE)
 
+/* Whatever is read from a backup is old, so the copy is marked as it is made. */
 inline copy(from, to) {
   to.life = from.life; to.place = from.place; to.move[0] = from.move[0]; to.move[1] = from.move[1];
-  each(i) { to.declared[i] = from.declared[i] };
+  to.is_old = from.life < DELETING; to.vanished = from.vanished; to.is_sought = from.is_sought;
+  each(i) { to.declared[i] = (from.declared[i] -> IN_A_BACKUP : 0) };
   skip /* a d_step may not end with a loop */
 }
 
@@ -115,15 +127,28 @@ inline judge() {
     resynced = resynced && (liveness[i] == HEARD || liveness[i] == DEAD)
   }
   answered = liveness[store.place] == DEAD || heard_lately(store.place);
-  accounted = tracked && vouched_for || deleting_here || was == DELETING || was == LOST || resynced;
+  accounted = tracked && vouched_for || was == DELETING && (tracked || !store.is_sought) ||
+              was == LOST || resynced;
+  written_off = deleting_here && liveness[store.place] == REMEMBERED_DEAD &&
+                store.declared[store.place] == IN_THIS_STORE;
+  nothing_left = (answered || written_off) && !has_image && !moving;
   beyond_hope = answered && !held && !expected && !frozen && accounted;
   for (m : 0 .. LAST - 1) {
     store.move[m] = (store.move[m] == IN_FLIGHT && beyond_hope -> MOVE_LOST : store.move[m])
   }
-  store.life = (gone || (was == DELETING || deleting_here) && answered && !has_image && !moving -> DELETED :
+  store.life = (gone || was == DELETING && nothing_left && accounted -> DELETED :
                (deleting_here -> DELETING :
                (lives -> ALIVE :
-               (was != DELETING && beyond_hope -> LOST : was))));
+               (beyond_hope -> LOST : was))));
+  old_loss = was == LOST && store.is_old && !store.vanished;
+  store.is_sought = store.life == DELETING && !tracked && (!accounted || old_loss && !resynced);
+  store.is_old = store.is_old && store.life < DELETING && !tracked &&
+                 (!has_image || old_loss && store.life == LOST);
+  store.vanished = store.life == LOST && (was == LOST -> store.vanished : store.is_old);
+  store.is_old = store.is_old && !(store.life == LOST && !store.vanished && resynced);
+  /* After a resync, a loss is this store's own. */
+  misled_lately = misled_lately || misled && resynced && store.life != ALIVE;
+  check(no_false_deletion, !gone || was == DELETED || misled_lately || !survives);
   check(no_false_loss, store.life != LOST || misled || !survives);
   check(lost_is_final, was != LOST || store.life != ALIVE || misled)
 }
@@ -165,14 +190,18 @@ inline report(h) {
   judge()
 }
 
-inline note_death(h) { liveness[h] = DEAD; seen[h] = NONE; listed[h] = 0; judge() }
+inline note_death(h) {
+  store.declared[h] = (store.declared[h] -> IN_THIS_STORE : 0);
+  liveness[h] = DEAD; seen[h] = NONE; listed[h] = 0; judge()
+}
 
 inline elect() {
   each(i) {
     liveness[i] = (store.declared[i] -> REMEMBERED_DEAD : UNHEARD); seen[i] = NONE; fresh[i] = 0;
     listed[i] = 0
   }
-  tracked = 0; vouched_for = 1; deleting_here = 0; whole = 0; committed[0] = 0; committed[1] = 0
+  deleting_here = store.life == DELETING; /* the request is stored */
+  tracked = 0; vouched_for = 1; whole = 0; committed[0] = 0; committed[1] = 0
 }
 
 #define at_rest(h) (store.life == ALIVE && store.place == h && seen[h] == RUNNING && !gone)
@@ -205,7 +234,8 @@ inline elect() {
        image[h] = NONE; offered[h] = 0 } \
   :: fault(!off[h]) off[h] = 1; image[h] = NONE; offered[h] = 0; \
        namesake = namesake && h != LAST } \
-  :: fault(liveness[h] != DEAD) misled = misled || !off[h]; store.declared[h] = 1; note_death(h) }
+  :: fault(liveness[h] != DEAD) misled = misled || !off[h]; misled_lately = misled_lately || !off[h]; \
+       store.declared[h] = IN_THIS_STORE; note_death(h) }
 
 #define knows(h) (!off[h] && heard_lately(h) && seen[h] == image[h])
 #define is_calm (knows(0) && knows(1) && knows(2) && !gone && store.life != DELETING)
@@ -220,10 +250,12 @@ active proctype world() {
   host(2)
   :: d_step { copy(store, backup) }
   :: fault(true) elect() }
-  :: fault(true) copy(backup, store); elect() }
+  /* The code does not seek a guest whose backup has it as deleted or vanished: see README.md. */
+  :: fault(true) copy(backup, store); elect();
+       misled_lately = misled && (store.life >= DELETING || store.vanished) }
   /* The operator deletes the guest, and then uses its name again. */
   :: d_step { !gone && !deleting_here && store.move[0] != IN_FLIGHT && store.move[1] != IN_FLIGHT ->
-       deleting_here = 1; judge() }
+       deleting_here = 1; judge(); judge() } /* a guest whose status changes is judged again */
   :: d_step { gone && !namesake_made && !off[LAST] -> namesake = 1; namesake_made = 1 }
   :: d_step { is_calm && (image[0] == RUNNING || image[1] == RUNNING || image[2] == RUNNING) ->
        check(tells_the_truth_in_the_end, store.life == ALIVE && image[store.place] == RUNNING) }
