@@ -13,7 +13,7 @@ class Workers {
  public:
   explicit Workers(const Services& services) : services_(services) {}
 
-  // Null if there are too many cells.
+  // Null if there are too many cells, or too few descriptors for another.
   CellWorker* find_or_open(const CellId& cell);
 
   void follow(const std::shared_ptr<const Leadership>& leadership);
@@ -22,6 +22,8 @@ class Workers {
   void answer(Question question, OnAnswer on_answer);
 
  private:
+  CellWorker* open(const CellId& cell) FERRY_REQUIRES(mutex_);
+
   const Services& services_;
   Mutex mutex_;
   std::map<CellId, CellWorker> workers_ FERRY_GUARDED_BY(mutex_);
