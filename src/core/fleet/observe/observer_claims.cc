@@ -340,6 +340,7 @@ void Observer::absorb(const Host& host, const Outcome& outcome) {
   }
   seen.death = host.name() + " says: " + outcome.reason();
   seen.shut_down = outcome.shut_down();
+  seen.never_started = !outcome.has_spec();
   if (seen.shut_down) {  // a host ends such a guest only once it has every page
     if (outcome.generation() > seen.place.generation) seen.place.arrived_by.clear();
     seen.place.generation = seen.whole_generation = outcome.generation();
