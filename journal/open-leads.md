@@ -4,7 +4,6 @@
 These were read in the code, or seen in passing. None has been followed up, and none has a test.
 
 **Guests and real VMs**
-- A guest that powered off while libvirtd was down was once shown as running.
 - After a pending `virsh setmaxmem --config`, an enrolled domain's next start once failed, and it became `presumed_lost`.
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
 - The model of the leader's verdicts shows a deletion that is called done while its guest runs on a silent host. It takes a restore, a false declaration of death, a backup
