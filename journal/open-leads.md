@@ -4,7 +4,6 @@
 These were read in the code, or seen in passing. None has been followed up, and none has a test.
 
 **Guests and real VMs**
-- After a pending `virsh setmaxmem --config`, an enrolled domain's next start once failed, and it became `presumed_lost`.
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
 - The model of the leader's verdicts shows a deletion that is called done while its guest runs on a silent host. It takes a restore, a false declaration of death, a backup
   that has the guest as presumed lost, and a restore of that. `no_false_deletion` excuses this case, and it has not been tried on real processes.
