@@ -9,6 +9,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
   that has the guest as presumed lost, and a restore of that. `no_false_deletion` excuses this case, and it has not been tried on real processes.
 
 **Hosts, keys and the store**
+- The dashboard's lists ignore `unavailable_cells`. So a list that missed a cell has no banner if the status, which is asked for separately, did not miss it.
 - An agent's gauge `safe_to_reboot` is 1 after a roll is cancelled in mid-patch.
 - The example `patch-host` may report a false failure if ssh breaks just after it has printed the boot's id.
 - A controller that is added during a rotation still gets a signing key, and a retired member's folder may block a rotation.

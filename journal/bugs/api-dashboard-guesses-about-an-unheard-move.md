@@ -13,3 +13,5 @@
 **Test.** None in the suite. The tester's script, which drives a browser, failed 2 runs of 2 without the fix, and passed its one run with it.
 
 **Cost.** None.
+
+**Review.** A second reader found that the page still guessed if only the source was silent, which is [now fixed](api-silent-source.md). With that fix, they watched a real move's page in a browser while its source was cut off, then both of its hosts, and then neither. It gave the warning in both cuts, and dropped it afterwards.

@@ -13,3 +13,5 @@
 **Test.** "says that a list leaves out a cell with no leader" in `web/test/night.test.ts`, which adds such a cell to the real status. It was not run without the fix.
 
 **Cost.** None.
+
+**Review.** A second reader added a cell with no leader to a real fleet's status, as the test does, and saw the banner on seven kinds of page in a browser. No real cell lost its leader. The banner goes by the status alone: a made-up list with `unavailable_cells` got none while the status had every cell. That is among [the open leads](../open-leads.md).

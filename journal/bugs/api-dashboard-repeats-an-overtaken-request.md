@@ -13,3 +13,5 @@
 **Test.** "an overtaken change is not sent again after a later one" in `web/test/client.test.ts`. It failed in its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A second reader held a Resume in a browser, on a real fleet, and pressed Resume and Pause meanwhile. The held request got 503 and was not repeated, and the job stayed paused. A double press showed [a bug that this fix had made](api-dashboard-double-press.md), which is fixed.

@@ -13,3 +13,5 @@
 **Test.** `web/test/night.test.ts` presses the button, and checks the request. The tester's own script, which lets the job start, failed 2 runs of 2 before the fix and passed after it.
 
 **Cost.** None.
+
+**Review.** A second reader pressed the button twice in quick succession, in a browser on a real fleet, for an evacuation, a move and a roll that did not fit. Each time exactly one job started.

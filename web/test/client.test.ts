@@ -1,5 +1,5 @@
 import { afterEach, expect, test, vi } from "vitest";
-import { post } from "../src/api/client";
+import { ApiError, post } from "../src/api/client";
 
 vi.mock("../src/api/token", () => ({ token: () => "token" }));
 vi.setConfig({ testTimeout: 90_000 });
@@ -53,4 +53,13 @@ test("an overtaken change is not sent again after a later one", async () => {
   release();
   await expect(resume).rejects.toThrow(/later request/);
   expect(sent).toEqual(["/v1/jobs/job/resume", "/v1/jobs/job/pause"]);
+});
+
+test("a double press makes its change, and is not said to have changed nothing", async () => {
+  const dates = controller(true);
+  const first = post("/jobs/job/resume").catch((error) => error);
+  await post("/jobs/job/resume");
+  expect(dates).toHaveLength(1);
+  expect(((await first) as ApiError).upshot("resume")).toBe("");
+  expect(new ApiError(409, "it has ended").upshot("resume")).toBe("Nothing changed.");
 });

@@ -3,6 +3,7 @@ import type { Page } from "./types";
 
 const PATIENCE_MS = 8000;
 const MOST_CONNECTIONS = 6; // that a browser keeps to one server
+const SUPERSEDED = "a later request has taken its place";
 
 export class ApiError extends Error {
   /** `status` is 0 if nothing answered. */
@@ -16,6 +17,12 @@ export class ApiError extends Error {
   /** Whether the request may have taken effect all the same. */
   get unsure() {
     return this.status === 0 || this.status >= 500;
+  }
+
+  /** What it means for a change. A later request, such as a second press, may have made that. */
+  upshot(verb: string) {
+    if (this.message === SUPERSEDED) return "";
+    return this.unsure ? `It is safe to ${verb} again.` : "Nothing changed.";
   }
 }
 
@@ -65,8 +72,7 @@ export async function post<Answer>(path: string, body = {}, headers = {}) {
   latestChanges.set(subject, turn);
   for (let tries = 1; ; tries++) {
     const date = await dated();
-    if (latestChanges.get(subject) !== turn)
-      throw new ApiError(409, "a later request has taken its place");
+    if (latestChanges.get(subject) !== turn) throw new ApiError(409, SUPERSEDED);
     try {
       return await request<Answer>(path, {
         method: "POST",

@@ -25,10 +25,8 @@ function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => v
     try {
       await post(`/jobs/${job.id}/${verb}`);
     } catch (caught) {
-      const { message, unsure } = caught as ApiError;
-      onProblem(
-        `${sentence(message)}. ${unsure ? `It is safe to ${verb} again.` : "Nothing changed."}`,
-      );
+      const error = caught as ApiError;
+      onProblem(`${sentence(error.message)}. ${error.upshot(verb)}`);
     }
   }
   const verb = job.state === "running" ? "pause" : "resume";
