@@ -176,6 +176,18 @@ destination: aborted
 )");
 }
 
+TEST_F(Handover, ALoadThatEndsAfterTheRefusalStartsNothing) {
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.deliver();
+  pair.destination->on_verdict(verdict(Verdict::ABORT));
+  pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kDone});
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kRefused);
+  pair.run();
+  EXPECT_TRUE(pair.runs_on_source);
+  EXPECT_FALSE(pair.runs_on_destination);
+}
+
 TEST_F(Handover, ALoadIsOverdueOnlyWhileItIsNotWaitingForPages) {
   const GuestAnswer overdue{GuestRequest::kLoad, GuestAnswer::Kind::kOverdue};
   skip_to(is(Message::kStart));
