@@ -73,10 +73,12 @@ void check_fleet(Client& client, const std::string& folder, RotationStep step) {
   const Words laggards = find_laggards(client.api(), folder, step);
   if (laggards.empty()) return;
   const auto named = std::span(laggards).first(std::min(laggards.size(), kMostNamed));
-  throw CommandError{Exit::kFailed,
-                     fmt::format("that could lock out {}, not yet seen to have taken the last "
-                                 "step: {}. --force goes on regardless",
-                                 counted(laggards.size(), "member"), fmt::join(named, ", "))};
+  throw CommandError{
+      Exit::kFailed,
+      fmt::format("that could lock out {}, not yet seen to have taken the last "
+                  "step: {}. --force goes on regardless. If a controller or store member is gone "
+                  "for good, delete its folder in {} instead",
+                  counted(laggards.size(), "member"), fmt::join(named, ", "), folder)};
 }
 
 Exit rotate_authority(Client& client, const Json& given) {

@@ -93,6 +93,17 @@ void note_store_members(const fs::path& store) {
   }
 }
 
+bool is_signing_key_taken_away(const fs::path& controller) {
+  return fs::exists(controller / "issuer-cert.pem") && !fs::exists(controller / "issuer-key.pem");
+}
+
+// Whether this is a new controller, in a fleet whose operator has taken a signing key away.
+bool joins_without_signing_key(const fs::path& controller) {
+  if (fs::exists(controller / "cert.pem")) return false;
+  return std::ranges::any_of(fs::directory_iterator(controller.parent_path()),
+                             [](auto& other) { return is_signing_key_taken_away(other.path()); });
+}
+
 // Gives a member's folder, such as hosts/h1, all that follows from the authorities. With a
 // `certificate` it replaces the member's own.
 void equip(const fs::path& member, const Authorities& authorities,
@@ -101,10 +112,13 @@ void equip(const fs::path& member, const Authorities& authorities,
   const auto& trusted = kind == "store" ? authorities.trusted_controls : authorities.trusted_roots;
   must(write_file(member / "ca.pem", trusted, Readers::kEveryone));
   // With a signing key that the operator has taken away, a controller would renew a thief.
-  const bool is_taken_away =
-      fs::exists(member / "issuer-cert.pem") && !fs::exists(member / "issuer-key.pem");
-  if (kind == "controllers" && authorities.signs_hosts && !is_taken_away) {
-    save_certificate(member, authorities.renewals, "issuer-");
+  if (kind == "controllers" && authorities.signs_hosts && !is_signing_key_taken_away(member)) {
+    if (joins_without_signing_key(member)) {
+      must(write_file(member / "issuer-cert.pem", authorities.renewals.certificate_pem(),
+                      Readers::kEveryone));
+    } else {
+      save_certificate(member, authorities.renewals, "issuer-");
+    }
   }
   if (!certificate) return;
   const std::string chain = kind == "hosts" ? "" : authorities.control.certificate_pem();
