@@ -79,7 +79,8 @@ std::string Counters::metrics(const wire::Report& report) const {
   gauge("memory_bytes", "Memory that may be given to guests.")
       .Add({})
       .Set(static_cast<double>(report.memory_pages() * kPageBytes));
-  gauge("safe_to_reboot", "1 once nothing here is needed, unless a roll may open the host.")
+  gauge("safe_to_reboot",
+        "1 once nothing here is needed, unless a roll may open the host, or has failed it.")
       .Add({})
       .Set(report.safe_to_reboot() && !report.roll_may_open() ? 1 : 0);
   gauge("unacknowledged_outcomes", "Outcomes that no controller has taken yet.")
