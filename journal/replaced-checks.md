@@ -232,3 +232,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `controller_that_reaches_one_member` waited for the controller to log "no second member" | only the first of a run of failures is logged, and that may have another reason | it waits for any `store_away`, and then demands the same | as strict about who leads the cell, by reading. It no longer checks the reason in the log |
 | `restored_move_leaves_a_ghost_host`, when [its bug](bugs/cells-restored-move-leaves-a-ghost.md) was fixed | it did not check that the job ends | it demands the same lists in the same 20 s, and then that the job ends and does not call its guest deleted | as strict, by reading: it demands the same lists in the same 20 s, and only adds demands |
 | `roll_goes_on_after_guests_hung_together`, when [its bug](bugs/jobs-guests-that-hang-together.md) was fixed | its second guest reached the canary only after the soak, so the other host was patched before the guests hung. It failed whatever the roll did about them | of three hosts, the second is kept in its patch while two guests hang on the canary and wake. It demands a halt, and no third patch. It fails without the fix | not yet reviewed |
+| `damage_outvotes_the_sound_member` waited for the returning member to vote | a member that [has copied damage](bugs/B13-damaged-disk-passes-for-sound.md) no longer votes | it waits until that member votes or says why it does not. It demands the same in the same time. With `cut_off` it is unchanged | not yet checked |
+| `controller_believes_a_damaged_member copied`, which was expected to fail | it waited for that vote too, and then for an answer, which a controller now refuses while two voters differ | it waits likewise. Any answer must still have the job. If there is none in 10 s, the status must show trouble, and the job must be there after `recover` on the sound member | not yet checked |

@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a second is sent a snapshot of it before that is found out. If the damaged record has left the store's history by then, nothing says which members are wrong, and the wrong answers go on while `ferry-store status` shows the difference. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
+**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a voter that had fallen far behind is sent a snapshot of it. The wrong answers go on until that voter has compared its records with a sound member's, which takes seconds if one is up. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -44,8 +44,15 @@ A member that nobody confirms is passed over, like one that has failed. A store 
 A controller that hears only one member sends no more writes until it hears a second, since its heartbeats would otherwise keep its cells from passing to another.
 `backup` also took one member's word, and saved a copy that lacked a confirmed write. It now saves nothing while any member reports a difference. Before that, it finds the damage only if the record is still in the copy's history.
 
+**A copy is no second word.** Two members with one damage confirmed each other for good, if the damaged record had left the history. There are two ways to get such a copy, and each now has a check.
+A member that joins is made a voter only once a majority of the voters hold the same records as it ([admission.h](../../src/programs/store_member/admission.h)). Until then etcd answers no controller from it, so this way is closed.
+If it differs from every voter, it copies the store once more, and then votes, since it confirms nobody. A voter whose database file etcd has replaced stops if it then differs from any member, unless a majority of the store have agreed with it since.
+It then joins like any other. It does not leave the voters first, so it gives up its disk only if a majority works without it.
+
 **What can't be fixed so.** Two members of three that share one damage confirm each other. A controller could ask all three, and stop at any dissent. But one damaged member would then stop the fleet, and it would not be enough:
 with the sound member silent, the two look exactly like a healthy store with one member down, which must work. Nor can the copy be prevented, since etcd sends a snapshot to any voter that has fallen far behind, and asks nobody.
+That voter answers from the copy at once, so the time until it has compared its records is left, and all the time for which no sound member is up. To close that, etcd itself would have to refuse or hold back a snapshot.
+A member could stop at every snapshot without comparing, but that too comes after the first answers, and it would stop a healthy store with one member down.
 
 **Test.** `damaged_log_passes_for_a_short_one`, `damaged_database_is_served` and `damaged_database_blocks_the_restart` each failed before, and passed 5 runs of 5 after. `test_store.py` and `restart_test.cc` have more.
 Before the review's fixes, in 105 power cuts of stores of three and five, each with one random bit flipped in a log or database, the store came back whole with every confirmed key.
@@ -54,7 +61,8 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 `early_damage_is_never_found` has the damage that comes before that pass. It failed in 7 runs of 7 before the check that needs no vote. `member_that_is_ahead_is_not_outvoted` failed its one run before that check, and so did
 `damage_outvotes_the_sound_member`, which now demands that every member ends with the write, alone and with `cut_off`. All four passed 5 runs of 5 with it. `early_damage_is_never_found erased` has the damage whose record is gone, and is expected to fail.
 Those two open cases ask one member's etcd directly, as no controller does any more. `controller_believes_a_damaged_member`, alone and with `erased`, asks a real controller, which answered 404 for a confirmed job in the one run of each before the second word.
-Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied` the former has two damaged members, and is expected to fail.
+Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied`, and with `copied cut_off`, the former has a second member copy the damage. Each failed before the checks of a copy, and passed 5 runs of 5 with them.
+With `held` as well the voter's check is held back, which shows what is left: that case is expected to fail.
 `early_damage_is_never_found erased backup` failed its one run before `backup` refused, and passed 5 runs of 5 after.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
@@ -65,6 +73,8 @@ A member that sees a difference holds a copy of its database in memory while it 
 Each call to the store is now two, one after the other, and three if a read meets a write. With 1,200 hollow hosts on an overloaded machine, in one run of each, a write took 71 ms instead of 35 ms,
 72 moves ended each second instead of 92, and a failover took 3.1 s instead of 4.4 s. No two members were said to differ. A frozen member delays a controller once if it is either of the two that it asks.
 A controller that reaches only one of several voters can do nothing, and nor can any while one of three members is down and another is damaged.
+A member that joins reads every current record, and enough voters do too, before it votes. So a store has one voter less for that much longer. If two voters of three differ and neither finds damage in itself,
+the third stays out whichever it has copied, and controllers refuse to answer until an operator recovers the store. Before, they answered rightly if it had copied the sound one.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

@@ -3,7 +3,8 @@
 Breaks: never lose what was confirmed as saved.
 Cause: each member judges a transaction by its own database, and a controller took one member's word.
 The member's own checks are held back throughout, so it never finds out. With `erased` the damaged record is also dropped from the history.
-With `copied` a second member then rejoins, and is sent a snapshot of the first. CONTROL=1 flips nothing.
+With `copied` a second member then rejoins, and is sent a snapshot of the first. With `cut_off` as well it is sent that as a voter, after a freeze.
+The controller may then refuse to answer until the store is recovered. With `held` too, the second member's checks are also held back. CONTROL=1 flips nothing.
 """
 
 from store_scenes import *
@@ -52,7 +53,7 @@ def drop_the_history(store):
     store.try_write("s1")
 
 
-def rejoin_from_s0(store, name, job):
+def copy_from_s0(store, name, job):
     """A snapshot comes from etcd's leader. Returns whether that was still s0."""
 
     def s0_leads():
@@ -65,13 +66,35 @@ def rejoin_from_s0(store, name, job):
                 with contextlib.suppress(OSError):
                     store.call(other, "maintenance/transfer-leadership", {"targetID": own})
 
-    votes = lambda: store.log(name).read_text().count('"event":"voting"')
+    logged = lambda words: store.log(name).read_text().count(words)
+    votes = lambda: logged('"event":"voting"')
+    stands_aside = lambda: logged("may have copied a damaged member")
     until(s0_leads, "s0 to lead", 60)
+    if "cut_off" in sys.argv:
+        store.signal(name, signal.SIGSTOP)
+        store.churn("s0", 15_400)  # more than the log keeps
+        until(s0_leads, "s0 to lead", 60)
+        pid = store.processes[name].pid
+        for etcd in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            os.kill(int(etcd), signal.SIGCONT)
+        has_copied = within(30, lambda: lacks(store, name, job))
+        if has_copied and "held" not in sys.argv:
+            store.signal(name, signal.SIGCONT)
+            within(60, stands_aside)
+        return os.environ.get("CONTROL") or has_copied
     store.stop(name)
     before = votes()
     store.start(name)
-    until(lambda: votes() > before, f"{name} to vote", 120)
-    return os.environ.get("CONTROL") or within(10, lambda: lacks(store, name, job))
+    until(lambda: votes() > before or stands_aside(), f"{name} to catch up", 120)
+    return (
+        os.environ.get("CONTROL") or stands_aside() or within(10, lambda: lacks(store, name, job))
+    )
+
+
+def recover_from_s2(store):
+    store.kill()
+    ferry_store("recover", "--others-are-gone", *store.flags("s2"))
+    store.start()
 
 
 def check():
@@ -100,12 +123,17 @@ def check():
         until(lambda: store.try_write("s1"), "a later write")
         until(lambda: drop_the_history(store), "the history to go")
     if "copied" in sys.argv:
-        store.churn("s0", 10_400)  # as in any store that has run for a while, the log has been cut
-        until(lambda: rejoin_from_s0(store, "s1", job), "s1 to copy the damage", 240)
+        if "cut_off" not in sys.argv:
+            store.churn("s0", 10_400)  # as in any store that has run for a while, the log is cut
+        until(lambda: copy_from_s0(store, "s1", job), "s1 to copy the damage", 240)
     plane.start_controllers(leader)  # it begins with s0
     api = plane.client(leader)
     answer = lambda: (said := api.try_call("GET", f"/v1/jobs/{job}"))[0] != 503 and said
-    status, _ = until(answer, "the next leader's answer", 60)
+    said = None
+    if "copied" in sys.argv and not (said := within(60 if "held" in sys.argv else 10, answer)):
+        assert store.status().returncode != 0
+        recover_from_s2(store)
+    status, _ = said or until(answer, "the next leader's answer", 60)
     if status != 200:
         return f"the job was confirmed, and the next leader answers {status} about it"
 

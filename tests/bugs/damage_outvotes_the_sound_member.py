@@ -59,7 +59,8 @@ def check():
     else:
         votes = logged(away, "voting")
         store.start(away)
-        until(lambda: logged(away, "voting") > votes, f"{away} to vote", 90)
+        is_held = lambda: "may have copied a damaged member" in store.log(away).read_text()
+        until(lambda: logged(away, "voting") > votes or is_held(), f"{away} to catch up", 90)
     store.processes[leader].send_signal(signal.SIGCONT)
 
     def keep_writing():  # as controllers do

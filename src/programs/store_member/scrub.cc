@@ -115,6 +115,11 @@ Result<> Scrub::check_database(const Etcd& own) {
   return sound;
 }
 
+void Scrub::note_new_database() {
+  *this = {};
+  may_be_a_copy_ = true;
+}
+
 std::set<std::string> Scrub::differs_from() const {
   std::set<std::string> names = differed_in_last_pass_;
   names.insert(differing_.begin(), differing_.end());
@@ -123,6 +128,11 @@ std::set<std::string> Scrub::differs_from() const {
 
 Result<> Scrub::step(const Etcd& own, const std::vector<Etcd>& others, size_t majority) {
   if (auto sound = check_database(own); !sound) return sound;
+  if (witnesses_.size() >= majority) may_be_a_copy_ = false;
+  // It stays a voter, so it gives up its disk only if a majority works without it.
+  if (may_be_a_copy_ && !is_in_doubt_ && !differs_from().empty()) {
+    return fail("it may have copied a damaged member, as another holds other records");
+  }
   const Time start = now();
   if (start < due_) return {};
   const auto page = read(own, Etcd::kLatest);

@@ -16,8 +16,12 @@ namespace ferry::store_member {
 class Scrub {
  public:
   // Reads a page if one is due. Fails only if the database is damaged, or if a majority of the
-  // store agree on another page.
+  // store agree on another page, or if a new database differs from any member's.
   Result<> step(const Etcd& own, const std::vector<Etcd>& others, size_t majority);
+
+  // The database may now be a copy of another member's, so it is no second opinion until a majority
+  // of the store have agreed with it.
+  void note_new_database();
 
   // In this pass or the last.
   std::set<std::string> differs_from() const;
@@ -45,6 +49,7 @@ class Scrub {
   std::set<std::string> differing_, differed_in_last_pass_;  // by name
   bool is_in_doubt_ = false;
   bool failed_own_check_ = false;
+  bool may_be_a_copy_ = false;
   Time own_check_due_;
   int page_size_ = kShortPage;
   Time due_;
