@@ -257,7 +257,9 @@ size_t revoke_host(const fs::path& folder, const std::string& host) {
   const Fd lock = lock_existing(folder);
   refuse_if_server(folder, host);
   const std::string held = must(key_of(folder / "hosts" / host));
-  const std::string listed = read_file(folder / kRevoked).value_or("");
+  std::istringstream file(read_file(folder / kRevoked).value_or(""));
+  std::string listed;  // without the comments, which the controllers skip
+  for (std::string line; std::getline(file, line);) listed += line.substr(0, line.find('#')) + "\n";
   std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") + held);
   std::string lines;
   for (std::string key; keys >> key;) {

@@ -1,0 +1,15 @@
+# cli-revoke-trusts-a-comment: `ferry keys revoke` took a comment for a revocation
+
+**Fixed.**
+
+**Found by.** A tester.
+
+**How it showed.** A revocation had been undone by hand, with a `#` before its line. A second `ferry keys revoke` of that host added no key and exited with 0, and the key worked on (P78, P40).
+
+**Cause.** The command looked for the key in the file's whole text, whereas the controllers skip comments.
+
+**Fix.** It skips them too.
+
+**Test.** `revoke_trusts_a_comment` failed its one run without the fix, and passed 5 runs of 5 with it.
+
+**Cost.** None.
