@@ -46,6 +46,7 @@ BEYOND_THE_STORE = {
     83,
     90,
     115,
+    125,
 }
 ENDED = ("completed", "failed", "cancelled")
 View = collections.namedtuple("View", "asked answered via item")
@@ -966,6 +967,17 @@ def a_loss_is_presumed_only_in_silence(h):
                 yield "a guest is presumed lost though every host is heard", f"{h.name_of[uid]} {h.told(view)}: {view.item.get('reason')}"
 
 
+def tells_of_another_process(h, life, view):
+    """A copy that hung before it ever ran may be given up. The next has the same generation."""
+    return not ran(life) and any(
+        other is not life
+        and (other["generation"], other["host"]) == (life["generation"], view.item.get("host"))
+        and ran(other)
+        and other["runs"][0][0] < view.answered
+        for other in h.lives[life["vm"]]
+    )
+
+
 @rule(32)
 def a_hung_guest_is_shown(h):
     for fault in (f for f in h.entries["fault"] if f["kind"] in ("hang_guest", "firmware_hangs")):
@@ -981,6 +993,7 @@ def a_hung_guest_is_shown(h):
             if (
                 h.name_of[uid] == fault["vm"]
                 and view.item.get("generation") == life["generation"]
+                and not tells_of_another_process(h, life, view)
                 and fault["landed"] + 6 < view.asked
                 and view.answered < fault["ended"]
             ):
@@ -1751,8 +1764,17 @@ def a_roll_halts_at_the_first_harm(h):
             ):
                 yield "a patch that had failed was run again unasked", f"{job} failed on {run['host']} at {h.at(failure['ended'])}, and patched it at {h.at(run['began'])}"
         harms = [(run["ended"], run["host"], "a patch had failed") for run in failures]
+        lost_before = {  # and so not by this roll, though an earlier one may have had its level
+            uid
+            for uid, view in every_view(h, "vm")
+            if view.item["state"] == "lost"
+            and view.answered < h.submitted(job)
+            and all(life["last_access"] < view.answered for life in h.lives[h.name_of[uid]])
+        }
         for uid, view in every_view(h, "vm"):
             state, host = view.item["state"], view.item.get("host")
+            if uid in lost_before:
+                continue
             if state in ("lost", "unresponsive") and any(
                 run["host"] == host and run["ended"] < view.asked for run in runs
             ):
@@ -2043,6 +2065,38 @@ def a_verification_is_kept(h):
             came_back = h.deletion_asked(name, view.answered) and h.called_dead(name, view.answered)
             if "verification" not in view.item and not came_back:
                 yield "a verification was forgotten", f"{name} had one {h.told(first)}, and none {h.told(view)}"
+
+
+def safe_answers(h):
+    """Only those to a request for that one host."""
+    return [c for c in h.calls["show host"] if done(c) and c["answer"].get("safe_to_reboot")]
+
+
+@rule(125)
+def safe_is_said_of_this_boot(h):
+    for call in each(h, 125, safe_answers(h)):
+        host = call["subject"]
+        first = min(
+            view.answered
+            for view in h.views["host"][host]
+            if view.item.get("incarnation") == call["answer"]["incarnation"]
+        )
+        if any(
+            first < f["began"] and f["landed"] < call["asked"] for f in h.faults["power_off", host]
+        ):
+            yield "a boot that had ended was called safe", f"{host} at {h.at(call['asked'])} by {call['via']}"
+
+
+@rule(126)
+def a_host_is_its_patch_commands_alone(h):
+    for call in each(h, 126, safe_answers(h)):
+        for run in h.patches:
+            if (
+                run["host"] == call["subject"]
+                and h.start < run["began"] < call["asked"]
+                and call["answered"] < run["ended"] - 0.5
+            ):
+                yield "a host was called safe while its patch command ran", f"{run['host']} at {h.at(call['asked'])} by {call['via']}"
 
 
 @rule(79)

@@ -361,6 +361,21 @@ lie(90)(lambda h: ((view.item, {"state": "conflict"}) for view in views(h, "vm")
 lie(95)(lambda h: ((call["value"], {"set": ["mark=0"]}) for call in h.calls["label"] if done(call)))
 lie(115)(lambda h: ((call, {"status": 404}) for call in h.calls["show vm"] if done(call)))
 lie(117)(lambda h: ((v.item, {"verification": {"result": "pending"}}) for v in views(h, "vm")))
+lie(125)(
+    lambda h: (
+        (call["answer"], {"safe_to_reboot": True, "incarnation": first.item["incarnation"]})
+        for call in reversed(h.calls["show host"])
+        if done(call) and "incarnation" in (first := h.views["host"][call["subject"]][0]).item
+    )
+)
+lie(126)(
+    lambda h: (
+        (call["answer"], {"safe_to_reboot": True})
+        for run in h.patches
+        for call in h.calls["show host", run["host"]]
+        if done(call) and run["began"] < call["asked"] < run["ended"]
+    )
+)
 lie(75)(
     lambda h: (
         (call, {"status": 200})
