@@ -73,7 +73,7 @@ A member that sees a difference holds a copy of its database in memory while it 
 Each call to the store is now two, one after the other, and three if a read meets a write. With 1,200 hollow hosts on an overloaded machine, in one run of each, a write took 71 ms instead of 35 ms,
 72 moves ended each second instead of 92, and a failover took 3.1 s instead of 4.4 s. No two members were said to differ. A frozen member delays a controller once if it is either of the two that it asks.
 A controller that reaches only one of several voters can do nothing, and nor can any while one of three members is down and another is damaged.
-A member that joins reads every current record, and enough voters do too, before it votes. So a store has one voter less for that much longer. If two voters of three differ and neither finds damage in itself,
+A member that joins reads every current record, and enough voters do too, before it votes. So a store has one voter less for that much longer. With 60,000 records of 400 bytes, under load, a rejoin took 6.4 s instead of 1.3 s, in one run of each. If two voters of three differ and neither finds damage in itself,
 the third stays out whichever it has copied, and controllers refuse to answer until an operator recovers the store. Before, they answered rightly if it had copied the sound one.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
