@@ -13,3 +13,5 @@
 **Test.** `silent_source_is_spoken_for`, with `stopped` and with `revoked`. The suite does not check the dashboard's two sentences.
 
 **Cost.** None.
+
+**Review.** A tester froze a source that had been allowed to hand over, once before its commit and once after it. In the first case the move's reason was that its source can't be heard, and `explain` said that the guest may have been handed over since. In the second the move was shown in its handover. The dashboard was not tried.

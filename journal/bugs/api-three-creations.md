@@ -13,3 +13,5 @@
 **Test.** `three_creations_share_a_name` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Requests for other cells get 503 for up to a minute after a creation whose outcome is unknown, unless a repeat reaches the leader. The reservation's key is now `ferry/new-vms/NAME/NONCE`.
+
+**Review.** A tester raced nine requests for each of 120 names, over two cells and three controllers, with and without a host and some too large to fit, while a controller was paused for up to 0.9 s. No name was created twice, and every confirmed guest existed where it was asked for. A name whose requests had all failed could be refused with 503 for some time. In the one run that waited, all seven such names were created within 33 s.

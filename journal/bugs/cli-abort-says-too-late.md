@@ -13,3 +13,5 @@
 **Test.** `abort_says_it_was_too_late`, with `refused` and with `lost`. A move that is no longer listed has no test.
 
 **Cost.** If the abort meets a handover and the move then pauses, the command waits for the path to heal, or for `--timeout`, which it lacked though cli.md says that this limits any wait.
+
+**Review.** A tester aborted a move whose source was frozen before the handover and cut off from its destination, in one run. With `--timeout 3` the command stopped after 3 s, with 5. Without it, it outlasted a restart of the controller, and exited with 0 and `aborted` once the source was back. In another run the handover had been recorded: the command exited with 4, and the move completed.

@@ -13,3 +13,5 @@
 **Test.** `plan_counts_on_a_closed_host`, with and without `silent`, failed without the fix, and passed 5 runs of 5 with it. `Forecast.CountsOnNoRoomInAClosedHost` covers the other states.
 
 **Cost.** To plan as if such a host were well, an operator must take its `state` out of the file. A host that a job is emptying or patching is still taken to reopen.
+
+**Review.** A tester compared `ferry plan` with a dry run on three hosts: all well, with four sets of cordons, with the spare host silent, and with a guest lost by a power cut. They agreed. They differed just after the silent spare had come back, in both of two runs: the host was `in_service` and the plan fitted, but the dry run found no room. Where that was timed, it fitted about 3 s after the return. An inventory in mid-roll was not tried.

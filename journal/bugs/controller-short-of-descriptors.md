@@ -13,3 +13,5 @@
 **Test.** `controller_short_of_descriptors_aborts` failed without the fix, and passed 5 runs of 5 with it. It also demands that the cell is led once the shortage is over.
 
 **Cost.** Up to 24 descriptors are opened earlier. A cell whose elected controller can't open it has no working leader for as long as that shortage lasts.
+
+**Review.** A tester left two restarted controllers 2, 5 and 9 spare descriptors, in a fleet of two cells, killed a leader, and called the API for 12 s. Each was run once, and only the first made a worker fail to open. No controller ended, and both cells created a guest within a second of the limit being lifted.

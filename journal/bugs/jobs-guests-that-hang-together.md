@@ -15,3 +15,5 @@ One hang of one guest is still forgiven, as [the guide](../../docs/guides/rolls.
 **Test.** `roll_goes_on_after_guests_hung_together` failed without the fix, and passed 5 runs of 5 in each mode with it. Its first form [was wrong](../replaced-checks.md). With `one` or `stall` it demands that the roll goes on. Two unit tests in `rolls_test.cc` cover a change of leader, and the spells that must not halt a roll.
 
 **Cost.** Two guests that hang together for a reason other than the patch, such as their shared storage, halt the roll. A host's record has a new field, `guests_hung_together`.
+
+**Review.** A tester ran four variations on real processes, once each. The roll halted when the two hangs overlapped only in part, when the controller was killed and the guests woke while it was down, and when the agent was. It went on when the whole host stalled for 4 s and its guests woke 0.7 s after the agent. A stall of libvirtd and split guests were not tried.

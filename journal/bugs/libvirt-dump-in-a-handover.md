@@ -20,3 +20,5 @@ The forms `save` and `suspended` are controls: a save that has waited still succ
 
 **Cost.** The dump has to be given again, and its error is QEMU's: `QMP input member 'try-again' is unexpected`. A live dump, a live snapshot of memory or a `virsh migrate` is refused likewise until `ferry-qemu` has looked,
 which it does at once after a handover, and within 10 s after a halt. Each side of a handover sends one more message to the library, which was not measured.
+
+**Review.** A tester ran four variations of the refused handover on real VMs, once each: `dump --live`, `dump --memory-only`, a snapshot of memory, and libvirtd killed until after the abort. The live dump and the snapshot were refused, and the other dump succeeded. Each time the VM ran on, a live dump worked within 1.2 s of first being tried, the next move completed, and the VM ran after a dump on its new host. `virsh migrate` was not tried.

@@ -13,3 +13,5 @@
 **Test.** `vm_that_is_off_is_shown_as_running` failed its one run without the fix. It and its form `restart`, in which libvirt starts the VM again, each passed 5 runs of 5 with it.
 
 **Cost.** A guest's status has a new field, `powered_off`. A roll counts such a guest as sick until libvirtd is back.
+
+**Review.** A tester ran two variations with `<on_poweroff>restart`, once each. The VM was still shown as stopped after its agent was killed and restarted. It was well once libvirtd was back, and then moved. A move that was ordered while it was off and libvirtd down was aborted, and the VM later ran on the source alone. A power-off in mid-move was not tried.

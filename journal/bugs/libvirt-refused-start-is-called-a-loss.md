@@ -14,3 +14,5 @@ The guest became `lost` or `presumed_lost`, though no VM had died (P30), and its
 **Test.** `start_that_fails_ends_an_enrolment` failed its one run without the fix. It then puts the old size back, and its form `again` enrols the domain anew with the larger one. Each passed 5 runs of 5 with the fix.
 
 **Cost.** The memory stays reserved until the domain starts or the guest is deleted.
+
+**Review.** A tester had the start refused four times, killed and restarted the agent and libvirtd, and had it refused again, in one run. The guest was still `stopped`. With its memory put back it started, and then moved to another host. A changed count of vCPUs was not tried.

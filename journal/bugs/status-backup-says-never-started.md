@@ -13,3 +13,5 @@
 **Test.** `backup_says_a_guest_never_started`, with and without `killed`, failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A creation that did fail after the backup, and whose host has forgotten that, is presumed lost until it is deleted.
+
+**Review.** A tester restarted the controller as soon as it answered after the restore, and once more later, in one run. The guest was `presumed_lost`, and never `failed` when it was looked at. It could be deleted, and its name created again. A guest whose start was refused, and an enrolment, were not tried.

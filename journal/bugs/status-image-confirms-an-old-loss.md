@@ -13,3 +13,5 @@
 **Test.** `image_confirms_a_retracted_loss`, and the model's mutant "any image confirms a loss that only a backup tells of". The deletion was shown only in the model.
 
 **Cost.** After a restore, a guest that is truly lost and has left an image is `presumed_lost` until the resync, and its deletion is not called done before then. That already held for one with no image.
+
+**Review.** A tester restarted the controller after the restore, while the destination was still silent, and then asked for a deletion, in one run. The guest stayed `presumed_lost`, and the deletion was refused because it was moving. Once the cut had healed it ran on the destination alone.
