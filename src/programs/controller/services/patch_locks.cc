@@ -247,6 +247,8 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   for (const Claim& claim : claims) {
     if (displaced_.contains(claim.host)) continue;
     if (const auto waiter = waiting_.extract(claim.host)) {
+      // The store may be replaced before the next turn has seen this key.
+      keys_[claim.host] = {.first_seen = now(), .is_ours = true, .value = waiter.mapped().value};
       waiter.mapped().on_locked(claim.lock);
     } else {
       const MutexLock lock(mutex_);
