@@ -85,3 +85,8 @@ its commit index. Now any entry that can be read counts, even beyond damage in t
 No answer was wrong, none of over 1,000 confirmed jobs was lost, and no sound members were said to differ. With one member damaged and another frozen, the controller answered only 503, whichever it asked first, and was right again after the thaw.
 It costs more time than before: a fault of a follower often stopped commands for 2 to 4 s, where it had mostly gone unnoticed. When etcd's leader and one more of five were cut off, 19 times with each version on an overloaded machine, commands stopped for up to 8 s, and before the change for up to 5 s. In one earlier cut of two, none was taken for all of its 8 s.
 And a slow store is given up sooner, since both calls must fit in the lease. With every answer 500 ms late, the cell refused 15 commands of 19, and before the change none of 6. At 300 ms it refused none, and at 600 ms both versions refused all.
+
+**Review.** A tester tried to make the checks of a copy shut out a sound member, under constant writes. In a store of three with 27 MB of large values, a killed member voted again within 4 s, even with the history compacted every 0.3 s. Two runs of `clear-alarm` stopped no member.
+In a store of five with one frozen, it voted after 17 to 25 s in four tries, against 20 s before the change. No member was taken for a damaged copy in those runs, and no confirmed write was missing.
+With one of five frozen and the whole history also compacted by hand every 2 s, it had not voted after 40 s in both of two runs, though it did before the change. The likely cause is that the wait for the frozen voter outlasts the revision, so that a sound voter is then asked last in its place.
+Ferry's own compaction keeps 30 s of history, and did not cause this. No new kind of damage was tried.

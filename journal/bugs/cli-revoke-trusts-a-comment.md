@@ -13,3 +13,5 @@
 **Test.** `revoke_trusts_a_comment` failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester left the key in an indented comment with no final newline, and revoked the host twice, in one run. The key was added once, on a line of its own, and the host was no longer heard. `--undo` brought it back.
