@@ -48,8 +48,8 @@ class HostCommand {
 
     const std::string& subject() const { return vm.empty() ? host.value : vm; }
   };
-  // The first line that it printed, if it exited with 0, and otherwise its last lines. Runs on this
-  // object's thread.
+  // What it printed first, less any line ends that close it, if it exited with 0. Otherwise its
+  // last lines. Runs on this object's thread.
   using Done = std::function<void(const Result<std::string>&)>;
 
   // A run is killed at the time limit, even if the controller has gone by then.
