@@ -13,3 +13,5 @@
 **Test.** `host_is_called_safe_in_mid_patch`, alone and with `restore`.
 
 **Cost.** Such a host is called safe only once the leader has seen the lock go. A new leader may answer 503 for a moment longer.
+
+**Review.** A tester repeated both scenes, and also read the list of hosts and the agent's metrics. The command and the list did not call the host safe. But the agent's gauge `safe_to_reboot` was 1 while the patch command ran, in two runs of two, both after the evacuation and after the restore. It stayed 0 if nobody evacuated the host. Only the API's answers heed the locks, so this fix does not cover the gauge.

@@ -13,3 +13,5 @@
 **Test.** `lifted_failure_closes_a_host_again` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester left a failed host without an uncordon, put it in an evacuation and then in a roll, cancelled each, and restarted the controller after each, in one run. The host stayed closed, and its reason still named the failed patch.

@@ -13,3 +13,5 @@
 **Test.** `move_removes_a_socket` failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** Such a VM can't move, even if that folder is not shared.
+
+**Review.** A tester moved a VM with a channel whose socket libvirt had chosen, once. The move was not refused, and completed.

@@ -15,3 +15,4 @@
 **Cost.** None. The orders' field `roll_may_open` now says more than its name does.
 
 **Review.** A tester followed both cases with a restart of the agent, a restart of the controller, a cordon, an uncordon and another cordon, once each. Three seconds after each step the gauge was 0, and the API said that the host was not safe. No step reached a host that the API called safe, so the gauge's return to 1 was not seen.
+An evacuation or a restore in mid-patch did raise the gauge: see [that review](hosts-safe-in-mid-patch.md).
