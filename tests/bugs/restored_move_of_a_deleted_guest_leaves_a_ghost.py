@@ -1,8 +1,8 @@
 """A backup is from mid-move. The move completes, its destination is given to another cell, the guest is deleted, and the backup is restored.
 
-The destination is listed twice, the guest stays `unknown` and can't be deleted, and the cancelled job never ends.
+The destination should be listed once, the cancelled job should end, and the guest should be `presumed_lost` until it is deleted again.
 With `control` the backup is from before the move.
-Cause: drop_guests_found_in (stored_records.cc) drops such a move only if another cell has its guest, and none has a deleted one.
+Cause: drop_guests_found_in (stored_records.cc) dropped such a move only if another cell had its guest, and none has a deleted one.
 """
 
 from admitted_rig import *
@@ -47,6 +47,10 @@ def check():
     if not within(20, lambda: len(shown()) == 1 and is_over()):
         said = fleet.ferry("vm delete db --yes --timeout 10").text.strip()
         return f"r0h1 is listed as {shown()}, the job is {view()['state']}, and a deletion says {said!r}"
+    state = lambda: fleet.get("vms/db")["state"]
+    if not within(60, lambda: state() == "presumed_lost"):
+        return f"the deleted guest is {state()}"
+    until(lambda: fleet.ferry("vm delete db --yes").returncode == 0, "the second deletion", 60)
 
 
 main(check)

@@ -311,6 +311,19 @@ Result<std::set<std::string>> found_in(store::Client& store, const std::set<Cell
   return found;
 }
 
+Result<bool> are_both_ends_heard(store::Client& store, const CellId& cell,
+                                 const std::set<CellId>& others, const BoundAway& move) {
+  const auto source = read_from(store, cell, "host/" + move.source);
+  if (!source) return fail(source.error());
+  if (source->host().store() != store.store_id() && !source->host().declared_dead()) return false;
+  for (const CellId& other : others) {
+    const auto destination = read_from(store, other, "host/" + move.destination);
+    if (!destination) return fail(destination.error());
+    if (destination->has_host() && destination->host().store() == store.store_id()) return true;
+  }
+  return false;
+}
+
 Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
                                     const std::set<std::string>& hosts) {
   const auto stays = stays_elsewhere(store, cell, hosts);

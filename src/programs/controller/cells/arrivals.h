@@ -43,6 +43,16 @@ bool is_only_in_backup(const records::Vm& guest, uint64_t store_id);
 Result<std::set<std::string>> found_in(store::Client& store, const std::set<CellId>& cells,
                                        const std::vector<records::Vm>& guests);
 
+// The ends of a move that a backup shows in flight, and whose destination has left the cell.
+struct BoundAway {
+  std::string source;
+  std::string destination;
+};
+// Whether, since the restore, another cell has heard the destination, and this one has heard the
+// source or has it as dead. If either has the guest, it is then on record.
+Result<bool> are_both_ends_heard(store::Client& store, const CellId& cell,
+                                 const std::set<CellId>& others, const BoundAway& move);
+
 Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
                                     const std::set<std::string>& hosts);
 // Those of the hosts that another cell has taken over, and has not released.

@@ -68,9 +68,9 @@ bool is_in_flight(const records::Record& record) {
 
 // The keys of the guests that only a backup names, and shows on their way to one of those hosts.
 // This cell will never hear from that host how the move ended.
-std::set<std::string> guests_bound_for(const std::set<std::string>& hosts, const Records& all,
-                                       uint64_t store_id) {
-  std::set<std::string> keys;
+std::map<std::string, BoundAway> guests_bound_for(const std::set<std::string>& hosts,
+                                                  const Records& all, uint64_t store_id) {
+  std::map<std::string, BoundAway> keys;
   for (const auto& [key, record] : all) {
     const wire::MigrationSpec& move = record.migration().spec();
     if (!is_in_flight(record) || !hosts.contains(move.destination())) continue;
@@ -79,14 +79,22 @@ std::set<std::string> guests_bound_for(const std::set<std::string>& hosts, const
     const records::Vm& guest = found->second.vm();
     if (guest.store() != 0 && guest.store() != store_id && guest.life() == records::Vm::ALIVE &&
         !guest.deletion_asked() && !hosts.contains(guest.host())) {
-      keys.insert(found->first);
+      keys[found->first] = {move.source(), move.destination()};
     }
   }
   return keys;
 }
 
+void drop_moves_of(const std::string& guest, Records& all, Changes& changes) {
+  for (auto& [key, record] : all) {
+    if (!is_in_flight(record) || record.migration().spec().vm().vm() != guest) continue;
+    changes.push_back({key});
+    record.Clear();
+  }
+}
+
 Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cells,
-                              const std::set<std::string>& bound_away, Records& all,
+                              const std::map<std::string, BoundAway>& bound_away, Records& all,
                               Changes& changes) {
   std::vector<records::Vm> missing;
   for (const auto& [key, record] : all) {
@@ -98,15 +106,34 @@ Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cell
   for (const std::string& guest : *found) {
     log_warning("guest_found_in_another_cell", {{"vm_uid", guest}});
     // Its moves go first, as each would bring it back.
-    if (bound_away.contains("vm/" + guest)) {
-      for (auto& [key, record] : all) {
-        if (!is_in_flight(record) || record.migration().spec().vm().vm() != guest) continue;
-        changes.push_back({key});
-        record.Clear();
-      }
-    }
+    if (bound_away.contains("vm/" + guest)) drop_moves_of(guest, all, changes);
     all.erase("vm/" + guest);
     changes.push_back({"vm/" + guest});
+  }
+  return {};
+}
+
+// A guest that neither end has is then judged as if the backup were from before its move.
+Result<> drop_moves_that_nobody_has(store::Client& store, const CellId& cell,
+                                    const std::set<CellId>& others,
+                                    std::map<std::string, BoundAway>& bound_away, Records& all,
+                                    Changes& changes) {
+  std::vector<std::string> keys;
+  for (const auto& [key, move] : bound_away) {
+    if (!all.contains(key)) continue;  // it has been found
+    const Result<bool> are_heard = are_both_ends_heard(store, cell, others, move);
+    if (!are_heard) return fail(are_heard.error());
+    if (*are_heard) keys.push_back(key);
+  }
+  for (const std::string& key : keys) {
+    records::Vm& guest = *all.at(key).mutable_vm();
+    log_warning("restored_move_dropped", {{"vm_uid", guest.spec().vm()}});
+    drop_moves_of(guest.spec().vm(), all, changes);
+    // It is still only a backup's guest, but `guests_bound_for` now passes it by. So if a report
+    // brings the move back, that costs no further election.
+    guest.clear_store();
+    changes.push_back({key, all.at(key).SerializeAsString()});
+    bound_away.erase(key);
   }
   return {};
 }
@@ -172,9 +199,12 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
   for (const auto& [host, home] : were_away) changes.push_back({kAway + host});
   std::set<CellId> other_cells = led;
   other_cells.erase(cell);
-  std::set<std::string> bound_away = guests_bound_for(away, all, store.store_id());
+  std::map<std::string, BoundAway> bound_away = guests_bound_for(away, all, store.store_id());
   const Result<> dropped = drop_guests_found_in(store, other_cells, bound_away, all, changes);
   if (!dropped) return fail(dropped.error());
+  const Result<> ended =
+      drop_moves_that_nobody_has(store, cell, other_cells, bound_away, all, changes);
+  if (!ended) return fail(ended.error());
 
   if (!changes.empty()) {
     keep_last_of_each(changes);

@@ -15,8 +15,8 @@ struct SoundRecords {
   std::set<std::string> hosts_away;                     // whose records were left out
   std::multimap<std::string, std::string> guests_away;  // their hosts, by uid and by name
   Arrivals arrivals;
-  // The keys of the guests that a backup shows on their way to a host that is away.
-  std::set<std::string> bound_away;
+  // The moves that a backup shows on their way to a host that is away, by their guests' keys.
+  std::map<std::string, BoundAway> bound_away;
 };
 
 // Loads a cell's records, after mending in the store those that a leader must not act on.
