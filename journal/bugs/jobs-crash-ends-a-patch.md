@@ -1,6 +1,6 @@
 # jobs-crash-ends-a-patch: an agent's crash ends a patch before its reboot, which then kills guests
 
-**Open.** It was found in the last minutes of the round, and no fix was tried.
+**Partly fixed.** A restart that somebody asks for, such as an upgrade, still ends the patch.
 
 **Found by.** A tester of rolls.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A restart of the agent is [how a patch says that it needs no reboot](hosts-level-file.md), and a crash looks the same to `advance_patching`.
 
-**What might mend it.** In the same boot, count the level only if it showed by the command's end. A later restart by hand would then no longer end a patch. Until then, a patch that needs a reboot should not change the level file before it, or its command should wait for it.
+**Fix.** An agent keeps a mark in its run folder, and removes it when it is asked to stop. One that finds the mark, on a host that is safe to reboot, goes on reporting the level from before the crash.
 
-**Test.** `restart_ends_a_patch_before_its_reboot`, which is expected to fail.
+**What is left.** A restart on purpose is the very signal that a patch needs no reboot, and may come after the command has ended, so Ferry can't tell it from an upgrade. Only a new signal would mend that. A patch that needs a reboot is safe if it does not change the level file before it, or if its command waits for it.
 
-**Cost.** None.
+**Test.** `restart_ends_a_patch_before_its_reboot` failed in 4 runs of 4 without the fix, and passed 5 runs of 5 in each mode with it. With `asked` it is expected to fail.
+
+**Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. It needs another restart, or `ferry host patched`.

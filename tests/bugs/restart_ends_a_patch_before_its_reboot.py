@@ -3,7 +3,7 @@
 Breaks P11 ("restarting an agent is always safe for guests") and P10. controller.md lets a patch command of a roll with a level only arrange the reboot.
 
 Scene: the command writes the level file, arranges a reboot for later and exits with 0. The roll rightly keeps the host closed. The agent then crashes, and
-is started again, as systemd does. With `control` it is left alone.
+is started again, as systemd does. With `control` it is left alone. With `asked` it is restarted on purpose, as for an upgrade.
 
 Cause: advance_patching (core/fleet/jobs/jobs.cc) takes the level for the patch's end whenever it shows, even in the boot in which the command ended without it.
 """
@@ -22,12 +22,14 @@ def check():
     name = until(lambda: next(sandbox.ROOT.glob("done.*"), None), "the patch", 60).suffix[1:]
     time.sleep(4)
     assert fleet.get(f"hosts/{name}")["state"] == "patching"
-    if "control" not in sys.argv:
+    if "asked" in sys.argv:
+        fleet.hosts[name].restart()
+    elif "control" not in sys.argv:
         fleet.hosts[name].crash()()
     runs_there = lambda vm: vm["host"] == name and vm["state"] == "running"
     within(10, lambda: any(map(runs_there, fleet.get("vms")["items"])))
     if killed := fleet.reboot(name):  # the one that the command arranged
-        return f"after its agent's crash the roll sent guests to {name}, and the patch's reboot killed {killed}"
+        return f"after its agent's restart the roll sent guests to {name}, and the patch's reboot killed {killed}"
 
 
 main(check)
