@@ -10,10 +10,9 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 **Hosts, keys and the store**
 - The dashboard's lists ignore `unavailable_cells`. So a list that missed a cell has no banner if the status, which is asked for separately, did not miss it.
-- A new leader is ready about 1 s before it calls its unheard hosts silent. `ferry status` was seen to say "Nothing needs attention" for that second, beside 2 unreachable hosts. By reading, a pager may then be told that the concern has cleared.
 
 ## Settled
 - [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) has no mirror image. `deletion_misses_a_guest_in_its_old_cell mirror` gives the guest's new host to another cell, and passes with no change to the code.
-- `ferry status` exits with 0 beside silent hosts, as documented: 5 is for a cell without a leader, or no store. With every disk of the store emptied and one cell's agents frozen, it counted them as unreachable, and named their rack but for the second above.
+- `ferry status` exits with 0 beside silent hosts, as documented: 5 is for a cell without a leader, or no store. With every disk of the store emptied and one cell's agents frozen, it counted them as unreachable, and named their rack but for [one second](bugs/status-election-clears-a-silence.md).
 - A retired member's folder does make `ferry keys rotate switch` refuse, and nothing is lost. On a running fleet the step passed once the folder was deleted, which the refusal and security.md now advise.
 - With the alarm for space raised by hand, three cordons in the next 6 s got 503, and none was in force after a power cut and `clear-alarm`. The one that a tester had confirmed was kept, so no answer was wrong in either run.
