@@ -8,7 +8,7 @@
 
 **Cause.** Only the host's roll held that answer back, and the command can outlive the roll. With that fixed, `restore` still failed 2 runs of 5: a controller forgot its own lock if the store was replaced within 0.5 s of its writing the key.
 
-**Fix.** While a patch's lock is held for a host, the API does not call it safe, and shows it as `patching`. A new leader answers for a safe host only once it has read the locks. A controller remembers a lock from the moment that it takes it. The status's counts, the filter by state and the agent's own gauge do not know of the lock.
+**Fix.** While a patch's lock is held for a host, the API does not call it safe, and shows it as `patching`. A new leader answers for a safe host only once it has read the locks. A controller remembers a lock from the moment that it takes it. The status's counts, the filter by state and the agent's own gauge did not know of the lock until [a later fix](fleet-gauge-safe-in-mid-patch.md).
 
 **Test.** `host_is_called_safe_in_mid_patch`, alone and with `restore`.
 

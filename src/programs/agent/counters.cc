@@ -80,7 +80,8 @@ std::string Counters::metrics(const wire::Report& report) const {
       .Add({})
       .Set(static_cast<double>(report.memory_pages() * kPageBytes));
   gauge("safe_to_reboot",
-        "1 once nothing here is needed, unless a roll may open the host, or has failed it.")
+        "1 once nothing here is needed, unless a roll may open the host, has failed it, or "
+        "still patches it.")
       .Add({})
       .Set(report.safe_to_reboot() && !report.roll_may_open() ? 1 : 0);
   gauge("unacknowledged_outcomes", "Outcomes that no controller has taken yet.")

@@ -60,6 +60,13 @@ bool PatchLocks::is_held(const HostId& host) const {
   return held_.contains(host);
 }
 
+std::set<std::string> PatchLocks::held() const {
+  const MutexLock lock(mutex_);
+  std::set<std::string> hosts;
+  for (const HostId& host : held_) hosts.insert(host.value);
+  return hosts;
+}
+
 bool PatchLocks::has_looked_since(Time time) const {
   const MutexLock lock(mutex_);
   return looked_at_ >= time;

@@ -39,6 +39,7 @@ class PatchLocks {
   void lock(HostId host, OnLocked on_locked, const std::string& heading = "");
   // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
   bool is_held(const HostId& host) const;
+  std::set<std::string> held() const;  // all such hosts
   // That is only as new as the last look at the store, which may be long ago, or never.
   bool has_looked_since(Time time) const;
   void look_soon();
