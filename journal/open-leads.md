@@ -9,6 +9,8 @@ These were read in the code, or seen in passing. None has been followed up, and 
   that has the guest as presumed lost, and a restore of that. `no_false_deletion` excuses this case, and it has not been tried on real processes.
 
 **Hosts, keys and the store**
+- By reading, `hosts_silent` is announced as cleared when a paused move's concern takes those hosts into its detail. And a controller that has just started gives each concern its grace afresh, so the status calls an old pause a notice for a minute.
+- By reading, a controller that crashes before a webhook has taken its `critical` for the store's outage posts only `cleared`, if the store is back by then.
 - The dashboard's lists ignore `unavailable_cells`. So a list that missed a cell has no banner if the status, which is asked for separately, did not miss it.
 
 ## Settled

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -23,6 +24,8 @@ class Webhooks {
   class Sender;
 
   const Services& services_;
+  // By name, so that it outlasts a reload. While a sender runs, only it uses its entry.
+  std::map<std::string, size_t> next_unstored_;
   std::vector<std::unique_ptr<Sender>> senders_;
 };
 

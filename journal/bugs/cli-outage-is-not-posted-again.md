@@ -1,0 +1,15 @@
+# cli-outage-is-not-posted-again: a webhook was told that an outage of the store had cleared, and never of the outage
+
+**Fixed.**
+
+**Found by.** A tester, against P39.
+
+**How it showed.** The store was away for over a minute while the receiver answered 503. The store returned first. The receiver got `cleared`, and never `critical`.
+
+**Cause.** Of the events that can't pass through the store, a controller kept only the latest.
+
+**Fix.** It keeps them all, and posts them in order. How far each webhook has got outlasts a reload. They are in memory only; see [the leads](../open-leads.md).
+
+**Test.** `outage_is_not_posted_again` failed before, and passed 5 runs of 5 after. It tries no reload.
+
+**Cost.** Two events in memory for each outage of over a minute.
