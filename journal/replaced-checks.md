@@ -234,5 +234,5 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `roll_goes_on_after_guests_hung_together`, when [its bug](bugs/jobs-guests-that-hang-together.md) was fixed | its second guest reached the canary only after the soak, so the other host was patched before the guests hung. It failed whatever the roll did about them | of three hosts, the second is kept in its patch while two guests hang on the canary and wake. It demands a halt, and no third patch. It fails without the fix | as strict: it too forbids any patch after two guests have hung. A tester saw it fail on the programs from before the fix |
 | `damage_outvotes_the_sound_member` waited for the returning member to vote | a member that [has copied damage](bugs/B13-damaged-disk-passes-for-sound.md) no longer votes | it waits until that member votes or says why it does not. It demands the same in the same time. With `cut_off` it is unchanged | as strict, by a tester's reading: only the wait that sets the scene has changed |
 | `controller_believes_a_damaged_member copied`, which was expected to fail | it waited for that vote too, and then for an answer, which a controller now refuses while two voters differ | it waits likewise. Any answer must still have the job. If there is none in 10 s, the status must show trouble, and the job must be there after `recover` on the sound member | as strict about a wrong answer: a tester saw it fail with the 404 on the programs from before the fix. It is looser in that it accepts no answer until a recovery, which is the fix's recorded cost. It waits only 10 s for an answer, so a wrong one that came later would be missed |
-| The rule of P32 in tests/promises | it knew a process only by its generation. A copy that hangs on a destination before it has run is given up, and the next has the same generation, so a guest that really ran was taken for the hung one (seed 41004, and again 42002, 42005 and 42011) | a view doesn't count if the hung process never ran, and another of that generation had begun to run, on the host that the view names, before the answer. Each of the three new records fails again if that other process is made never to run, or to be on another host, or if the hung one is made to have run | not yet reviewed |
-| The rule of P69 in tests/promises, on lost guests | it blamed a roll for guests that an earlier roll of the same level had cost, and that were still listed as lost when it patched their host again (seed 42002) | a guest doesn't count if it was shown as lost before the roll was first asked for, and never ran again | not yet reviewed |
+| The rule of P32 in tests/promises | it knew a process only by its generation. A copy that hangs on a destination before it has run is given up, and the next has the same generation, so a guest that really ran was taken for the hung one (seed 41004, and again 42002, 42005 and 42011) | a view doesn't count if the hung process never ran, and another of that generation had begun to run, on the host that the view names, before the answer. Each of the three new records fails again if that other process is made never to run, or to be on another host, or if the hung one is made to have run | as strict, by a tester's reading, and the old rule was wrong: such a view tells of a process that did run. A process that ran and then hung is judged as before, and so is one that never ran, until another runs on the host that the view names. The records were not run again |
+| The rule of P69 in tests/promises, on lost guests | it blamed a roll for guests that an earlier roll of the same level had cost, and that were still listed as lost when it patched their host again (seed 42002) | a guest doesn't count if it was shown as lost before the roll was first asked for, and never ran again | as strict, by a tester's reading, and the old rule was wrong: a guest that was dead before the roll was asked for is no harm of that roll's. One that was only unresponsive or presumed lost, or that ran again, still counts, and so does every failed patch. The record was not run again |

@@ -90,3 +90,12 @@ And a slow store is given up sooner, since both calls must fit in the lease. Wit
 In a store of five with one frozen, it voted after 17 to 25 s in four tries, against 20 s before the change. No member was taken for a damaged copy in those runs, and no confirmed write was missing.
 With one of five frozen and the whole history also compacted by hand every 2 s, it had not voted after 40 s in both of two runs, though it did before the change. The likely cause is that the wait for the frozen voter outlasts the revision, so that a sound voter is then asked last in its place.
 Ferry's own compaction keeps 30 s of history, and did not cause this. No new kind of damage was tried.
+
+A second tester ran stores of one, three and five for two minutes each, under writes, with the history compacted every 3 s. Members were killed, frozen, sent snapshots and given old or empty disks, all lost power together, and `clear-alarm` was run; the store of one had only kills and `clear-alarm`.
+The store was whole again within 21 s each time, no member was taken for a damaged copy, and none of 22,000 confirmed writes was missing.
+In stores of three and five, a member was restarted seven times each, and it or another was then cut off for 6 s. The store was whole within about 2 s of each cut's end.
+With one damaged member, that tester found four things:
+- In a store of five, a learner copied the damaged member, which then found its broken seal and stopped. Each waited for the other, and neither voted in 60 s, in 3 runs of 3. The learner copies again only if every listed voter answers and differs. One run each passed before the change, without damage, and with three members.
+- In a store of three, a voter was sent a snapshot of the damaged member while the sound one was down. That one came back, gave up its disk and copied them. All three then lacked a confirmed write, and the status showed no trouble, in 2 runs of 2, and in one before the change. So the wrong answers need not end when a sound member is up again.
+- In a store of three whose damaged member could not find its damage, a sound member that restarted, or that was sent a sound snapshot, did not vote again while it was watched, for about 40 s. That leaves one sound voter where there were two. Before the change the restarted member voted.
+- `clear-alarm` replaces every database file, so sound members that differ from the damaged one stop too. In 2 runs of 4 all three members stopped, and in one the store took no writes for some seconds. In those four, and three of five members, it came back by itself with the damage gone.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Review.** A tester left the key in an indented comment with no final newline, and revoked the host twice, in one run. The key was added once, on a line of its own, and the host was no longer heard. `--undo` brought it back.
+A second tester put the key straight after a `#`, in the comment on another host's line, and straight before a `#`. Each time the host was shut out, and `--undo` brought it back.
+But `--undo` still searched the comments: it dropped the other host's line too, and that host was heard again, in 3 runs of 3. With no key in that comment, it stayed revoked.

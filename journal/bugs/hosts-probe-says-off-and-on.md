@@ -13,3 +13,6 @@
 **Test.** `probe_says_off_and_on`.
 
 **Cost.** A probe that prints more lines after its `off` no longer proves a death, so its hosts' losses stay presumed.
+
+**Review.** A tester froze 13 hosts' agents, and gave each another probe, in one run. No guest was lost if `on` followed `off` after a line end, a zero byte, 400 empty lines or a second's pause, if the probe exited with 1, or if it printed nothing, empty lines or `on`.
+A lone `off` was still believed with no line end, with `\r\n` and an empty line, and with a warning on standard error. By reading, nothing else uses what a command prints when it succeeds.
