@@ -3,14 +3,13 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (3)
+## Open (2)
 | | |
 | --- | --- |
-| [jobs-guests-that-hang-together](jobs-guests-that-hang-together.md) | a roll goes on after several guests have hung together on a patched host, and woken |
-| [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover leaves the VM paused |
+| [libvirt-suspend-during-a-disk-error](libvirt-suspend-during-a-disk-error.md) | `virsh suspend` of a VM that a disk error has stopped succeeds, and the VM later runs |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
-## Partly fixed (13)
+## Partly fixed (14)
 | | |
 | --- | --- |
 | [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
@@ -19,6 +18,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
+| [jobs-crash-ends-a-patch](jobs-crash-ends-a-patch.md) | an agent's crash ends a patch before its reboot, which then kills guests |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
@@ -27,7 +27,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (241)
+## Fixed (271)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -116,6 +116,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
 | [alarm-outlives-its-member](alarm-outlives-its-member.md) | once a member of a full store had restarted, nothing could lift the alarm |
 | [api-create-denies-a-start](api-create-denies-a-start.md) | `ferry vm create` said that a guest did not start, though it had |
+| [api-dashboard-double-press](api-dashboard-double-press.md) | after a double press of Resume, the dashboard said that nothing had changed |
 | [api-dashboard-guesses-about-an-unheard-move](api-dashboard-guesses-about-an-unheard-move.md) | the dashboard said that a guest still ran on its source, while it ran on its destination |
 | [api-dashboard-leaves-out-a-cell](api-dashboard-leaves-out-a-cell.md) | the dashboard's lists left out a cell with no leader, and did not say so |
 | [api-dashboard-repeats-an-overtaken-request](api-dashboard-repeats-an-overtaken-request.md) | the dashboard sent a late request again, and so undid a later Pause |
@@ -124,6 +125,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
+| [api-silent-source](api-silent-source.md) | a move's story said where its guest ran, though only its silent source could know |
+| [api-three-creations](api-three-creations.md) | three racing requests gave one name to two guests |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
@@ -134,27 +137,40 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
 | [cells-restored-guest-is-listed-twice](cells-restored-guest-is-listed-twice.md) | after a restore, a running guest was also listed as presumed lost, in another cell |
 | [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
+| [cells-restored-move-of-a-deleted-guest](cells-restored-move-of-a-deleted-guest.md) | a backup from mid-move lists a host twice, if it has changed its cell and the guest has been deleted |
 | [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
 | [cells-retried-failure-stays-behind](cells-retried-failure-stays-behind.md) | a retried host's failure was forgotten when it changed its cell |
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
 | [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
+| [cli-abort-says-too-late](cli-abort-says-too-late.md) | `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost |
 | [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
 | [cli-leading-zero-is-octal](cli-leading-zero-is-octal.md) | a number with a leading zero was read as octal |
+| [cli-loss-at-a-restart-is-never-paged](cli-loss-at-a-restart-is-never-paged.md) | a guest that was lost while the announcing controller restarted got no concern event |
+| [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
+| [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
+| [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
+| [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
+| [controller-short-of-descriptors](controller-short-of-descriptors.md) | a controller aborted if it was out of descriptors as it first led a cell, or heard a host |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
 | [election-blocks-a-lost-guests-deletion](election-blocks-a-lost-guests-deletion.md) | after an election, a lost guest could not be deleted if its host had been declared dead |
 | [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
+| [fleet-gauge-safe-in-mid-patch](fleet-gauge-safe-in-mid-patch.md) | an agent's gauge called its host safe to reboot while its patch command ran |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
 | [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
 | [guest-hang-before-the-first-run](guest-hang-before-the-first-run.md) | a move whose guest hung between its Load and its Run stood at 99%, and did not say why |
 | [guest-old-process-outlives-an-evacuation](guest-old-process-outlives-an-evacuation.md) | an evacuation completed before its last guest's old process had ended |
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
+| [guest-second-end-is-lost](guest-second-end-is-lost.md) | the leader could miss a move's second end, and so a guest's run on two hosts |
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
+| [hosts-patch-host-reads-two-ids](hosts-patch-host-reads-two-ids.md) | the example `patch-host` skipped a reboot, and failed a healthy host |
+| [hosts-probe-says-off-and-on](hosts-probe-says-off-and-on.md) | a power probe that printed `off` and then `on` had its host called dead |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
+| [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
@@ -163,12 +179,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
 | [jobs-evacuated-host-fails](jobs-evacuated-host-fails.md) | an evacuated host failed a roll by being rebooted |
 | [jobs-failed-patch-forgotten](jobs-failed-patch-forgotten.md) | a patch command that failed while its leader changed did not halt the roll |
+| [jobs-fix-trusts-the-bad-patch](jobs-fix-trusts-the-bad-patch.md) | the roll of a fix makes hosts with the bad patch ordinary destinations |
 | [jobs-frozen-hosts](jobs-frozen-hosts.md) | firmware that froze each whole host once reached every host |
 | [jobs-full-folder](jobs-full-folder.md) | a full /dev/shm lost the word that a patch had failed |
+| [jobs-guests-that-hang-together](jobs-guests-that-hang-together.md) | a roll goes on after several guests have hung together on a patched host, and woken |
 | [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
 | [jobs-hold-from-another-cell](jobs-hold-from-another-cell.md) | a roll flashed a patch that had halted a roll in another cell |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
+| [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
+| [jobs-lost-guest-is-back](jobs-lost-guest-is-back.md) | a job said only "1 guest lost" after that guest had come back |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 | [jobs-old-health-check](jobs-old-health-check.md) | the health check of an earlier attempt opened a host after its second patch |
 | [jobs-old-level-passes](jobs-old-level-passes.md) | a roll completed with its canary back at the old level |
@@ -192,6 +212,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
+| [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
@@ -203,8 +224,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-checkpoints](libvirt-checkpoints.md) | a move dropped a VM's checkpoints without a word |
 | [libvirt-command-meets-the-stop](libvirt-command-meets-the-stop.md) | a command of libvirt's that met a VM's stop ended the VM, or lost its writes |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
+| [libvirt-definition-on-the-destination](libvirt-definition-on-the-destination.md) | a `virsh define` on a destination's waiting copy was thrown away |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
+| [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover left the VM paused |
 | [libvirt-ended-vm-is-called-enrolled](libvirt-ended-vm-is-called-enrolled.md) | `ferry vm enrol` said "enrolled" of a VM that had just shut down, and enrolled nothing |
 | [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
@@ -214,6 +237,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
+| [libvirt-move-removes-a-socket](libvirt-move-removes-a-socket.md) | a move removed the Unix socket of a VM's channel |
 | [libvirt-old-bridge-is-demanded](libvirt-old-bridge-is-demanded.md) | a VM that was rewired to another bridge can go only to hosts that have the old one |
 | [libvirt-panic-at-the-stop](libvirt-panic-at-the-stop.md) | a VM that panics just before its stop was moved, and shown as running |
 | [libvirt-panic-is-called-a-shutdown](libvirt-panic-is-called-a-shutdown.md) | a VM that panicked was said to have shut itself down |
@@ -221,8 +245,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-panicked-vm-leaves-its-variables](libvirt-panicked-vm-leaves-its-variables.md) | a VM that panicked at its stop moved without its UEFI variables |
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
+| [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [libvirt-refused-start-is-called-a-loss](libvirt-refused-start-is-called-a-loss.md) | an enrolled domain whose start was refused was shown as lost |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
@@ -244,8 +270,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
+| [status-backup-says-never-started](status-backup-says-never-started.md) | after a restore, a guest that had run and been lost was shown as never started |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
+| [status-election-clears-a-silence](status-election-clears-a-silence.md) | an election says for a second that a silent host is no longer a concern |
+| [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
+| [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
 | [status-job-metrics-go-back](status-job-metrics-go-back.md) | a running job's metrics fell when one cell's part of it ended |
 | [status-labels-after-a-restore](status-labels-after-a-restore.md) | a restore put old labels back on a guest that had moved since |
 | [status-loss-in-a-backup](status-loss-in-a-backup.md) | a restored backup showed a running guest as lost |
