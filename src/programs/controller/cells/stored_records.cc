@@ -66,6 +66,9 @@ bool is_in_flight(const records::Record& record) {
   return record.has_migration() && record.migration().view().state() < api::Migration::completed;
 }
 
+// Stands for the backup's store in a guest's record. It can't be 0, which means a record of 0.2.
+constexpr uint64_t kStoreOfDroppedMove = ~uint64_t{0};
+
 // The keys of the guests that only a backup names, and shows on their way to one of those hosts.
 // This cell will never hear from that host how the move ended.
 std::map<std::string, BoundAway> guests_bound_for(const std::set<std::string>& hosts,
@@ -77,6 +80,7 @@ std::map<std::string, BoundAway> guests_bound_for(const std::set<std::string>& h
     const auto found = all.find("vm/" + move.vm().vm());
     if (found == all.end()) continue;
     const records::Vm& guest = found->second.vm();
+    if (guest.store() == kStoreOfDroppedMove) continue;
     if (guest.store() != 0 && guest.store() != store_id && guest.life() == records::Vm::ALIVE &&
         !guest.deletion_asked() && !hosts.contains(guest.host())) {
       keys[found->first] = {move.source(), move.destination()};
@@ -131,7 +135,7 @@ Result<> drop_moves_that_nobody_has(store::Client& store, const CellId& cell,
     drop_moves_of(guest.spec().vm(), all, changes);
     // It is still only a backup's guest, but `guests_bound_for` now passes it by. So if a report
     // brings the move back, that costs no further election.
-    guest.clear_store();
+    guest.set_store(kStoreOfDroppedMove);
     changes.push_back({key, all.at(key).SerializeAsString()});
     bound_away.erase(key);
   }

@@ -1,0 +1,15 @@
+# cells-dropped-move-calls-a-running-guest-lost: after a restore, a guest that ran on a silent host was called lost
+
+**Fixed.**
+
+**Found by.** A tester of [the fix that caused it](cells-restored-move-of-a-deleted-guest.md).
+
+**How it showed.** A backup showed a guest in mid-move. The destination was then given to another cell, the guest moved on there, and the source rebooted. The backup was restored while the guest's host was cut off. The running guest was called `lost`, and `ferry vm delete` exited with 0 (P27, P30, P107, P116, P130).
+
+**Cause.** `drop_moves_that_nobody_has` marked the guest's record by clearing its store's id. That means a record of 0.2, whose guest is taken to have died if its host has rebooted.
+
+**Fix.** The mark is now an id that is neither 0 nor a store's, so the record is judged like any other of a backup.
+
+**Test.** `dropped_move_calls_a_running_guest_lost` failed its one run without the fix, and passed 3 runs of 3 in each mode with it.
+
+**Cost.** A guest's record can hold that reserved id, with all 64 bits set.
