@@ -275,7 +275,7 @@ void restore_host(const fs::path& folder, const std::string& host) {
   std::istringstream lines(must(read_file(folder / kRevoked)));
   std::string kept;
   for (std::string line; std::getline(lines, line);) {
-    if (line.find(held) == std::string::npos) kept += line + "\n";
+    if (line.substr(0, line.find('#')).find(held) == std::string::npos) kept += line + "\n";
   }
   must(write_file_durably(folder / kRevoked, kept, Readers::kEveryone));
 }
