@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a voter that had fallen far behind is sent a snapshot of it. The wrong answers go on until that voter has compared its records with a sound member's, which takes seconds if one is up. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
+**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a voter that had fallen far behind is sent a snapshot of it. The wrong answers go on until that voter has compared its records with a sound member's, which takes seconds if one is up. If the last sound member restarts before that, it copies the two, so the write is lost from every member and `ferry-store status` shows nothing. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -63,6 +63,7 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 Those two open cases ask one member's etcd directly, as no controller does any more. `controller_believes_a_damaged_member`, alone and with `erased`, asks a real controller, which answered 404 for a confirmed job in the one run of each before the second word.
 Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied`, and with `copied cut_off`, the former has a second member copy the damage. Each failed before the checks of a copy, and passed 5 runs of 5 with them.
 With `held` as well the voter's check is held back, which shows what is left: that case is expected to fail.
+So is `last_sound_member_copies_the_damage`, in which the sound member restarts meanwhile, and gives up its disk without comparing it. That disk is kept only until it next rejoins. No fix was tried, for lack of time.
 `early_damage_is_never_found erased backup` failed its one run before `backup` refused, and passed 5 runs of 5 after.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
@@ -74,7 +75,7 @@ Each call to the store is now two, one after the other, and three if a read meet
 72 moves ended each second instead of 92, and a failover took 3.1 s instead of 4.4 s. No two members were said to differ. A frozen member delays a controller once if it is either of the two that it asks.
 A controller that reaches only one of several voters can do nothing, and nor can any while one of three members is down and another is damaged.
 A member that joins reads every current record, and enough voters do too, before it votes. So a store has one voter less for that much longer. With 60,000 records of 400 bytes, under load, a rejoin took 6.4 s instead of 1.3 s, in one run of each. If two voters of three differ and neither finds damage in itself,
-the third stays out whichever it has copied, and controllers refuse to answer until an operator recovers the store. Before, they answered rightly if it had copied the sound one.
+the third stays out whichever it has copied, and controllers refuse to answer until an operator recovers the store. Before, they answered rightly if it had copied the sound one. With one of five frozen and the history compacted by hand every 2 s, a sound learner had not been promoted after 40 s (see the last review).
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

@@ -59,6 +59,7 @@ Result<Admission::Verdict> Admission::step(const Etcd& own, std::vector<Etcd> vo
     const bool is_alone = !voters.empty() && differing.size() == voters.size();
     if (!page || (agreeing < needed && !is_alone)) {
       if (!differing.empty()) {
+        if (agreeing == 0 && differing.size() >= needed) return Verdict::kOutvoted;
         return fail(fmt::format("it may have copied a damaged member, as {} holds other records",
                                 fmt::join(differing, " and ")));
       }

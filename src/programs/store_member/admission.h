@@ -15,10 +15,11 @@ class Admission {
     kUnfinished,
     kAgrees,          // on every page, with enough voters
     kDiffersFromAll,  // so it confirms nobody's damage. The next step goes on after that page
+    kOutvoted,        // enough voters hold another page, and the rest are silent
   };
 
   // Goes on from where it last stopped, for about a second. Fails while fewer than `needed` voters
-  // hold the same page, unless all hold another.
+  // hold the same page, unless none does and that many hold another.
   Result<Verdict> step(const Etcd& own, std::vector<Etcd> voters, size_t needed);
 
  private:
