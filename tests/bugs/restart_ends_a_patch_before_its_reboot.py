@@ -4,6 +4,7 @@ Breaks P11 ("restarting an agent is always safe for guests") and P10. controller
 
 Scene: the command writes the level file, arranges a reboot for later and exits with 0. The roll rightly keeps the host closed. The agent then crashes, and
 is started again, as systemd does. With `control` it is left alone. With `asked` it is restarted on purpose, as for an upgrade.
+With `during` either comes just before the command exits.
 
 Cause: advance_patching (core/fleet/jobs/jobs.cc) takes the level for the patch's end whenever it shows, even in the boot in which the command ended without it.
 """
@@ -13,7 +14,10 @@ from fleet import *
 
 def check():
     done = sandbox.ROOT / "done"
-    command = shell_script("patch", f"echo new >{sandbox.ROOT}/$1/patch-level; touch {done}.$1")
+    gate = sandbox.ROOT / "gate"
+    wait = f"; until test -e {gate}; do sleep 0.1; done" if "during" in sys.argv else ""
+    text = f"echo new >{sandbox.ROOT}/$1/patch-level; touch {done}.$1"
+    command = shell_script("patch", text + wait)
     fleet = Fleet(racks=1, flags={"patch-command": command})
     fleet.start()
     fleet.boot("a", "r0h0")
@@ -26,6 +30,7 @@ def check():
         fleet.hosts[name].restart()
     elif "control" not in sys.argv:
         fleet.hosts[name].crash()()
+    gate.touch()
     runs_there = lambda vm: vm["host"] == name and vm["state"] == "running"
     within(10, lambda: any(map(runs_there, fleet.get("vms")["items"])))
     if killed := fleet.reboot(name):  # the one that the command arranged
