@@ -10,9 +10,9 @@
 
 **Fix.** It now reads the file once a second. If that differs from the level at its start, it reports that too, and a roll then patches the host.
 
-It does not report the new level, which leaves the second scene as it was. A command may write the level and only arrange the reboot, and the agent can't tell that from a patch that needs none. Opening the host then would let the reboot kill guests. Restarting the agent, or `ferry host patched`, ends such a patch.
+It does not report the new level, which leaves the second scene as it was. A command may write the level and only arrange the reboot, and the agent can't tell that from a patch that needs none. Opening the host then would let the reboot kill guests. Restarting the agent [before the command exits](jobs-crash-ends-a-patch.md), or `ferry host patched`, ends such a patch.
 
-**Why the rest has no fix.** Take two patch commands. One writes the level and exits with 0. The other does the same, and has told the host's BMC to reboot it in two hours. Until that reboot, the agent and the controller see exactly the same of both. So any rule that opens the first host opens the second too, whose guests then die, and no wait is long enough. Only the patch can say which it is, and restarting the agent is how it says so. The roll gives no wrong answer meanwhile: it keeps the host closed, and at the deadline its reason now says that the level file has changed and the agent has not restarted.
+**Why the rest has no fix.** Take two patch commands. One writes the level and exits with 0. The other does the same, and has told the host's BMC to reboot it in two hours. Until that reboot, the agent and the controller see exactly the same of both. So any rule that opens the first host opens the second too, whose guests then die, and no wait is long enough. Only the patch can say which it is, and restarting the agent is how it says so. The roll gives no wrong answer meanwhile: it keeps the host closed, and at the deadline its reason now says that the command may have arranged a reboot, and none has come.
 
 **Test.** `level_file_is_read_only_at_start` fails without the fix and passes with it. With `forward` it is expected to fail. `staged_rollback_clears_a_suspect_host` covers what the review found.
 

@@ -1,6 +1,6 @@
 # jobs-crash-ends-a-patch: an agent's crash ends a patch before its reboot, which then kills guests
 
-**Partly fixed.** A restart that somebody asks for, such as an upgrade, still ends the patch.
+**Partly fixed.** A restart that somebody asks for while the command still runs, such as an upgrade, still ends the patch.
 
 **Found by.** A tester of rolls.
 
@@ -8,10 +8,14 @@
 
 **Cause.** A restart of the agent is [how a patch says that it needs no reboot](hosts-level-file.md), and a crash looks the same to `advance_patching`.
 
+Its twin: a failed host that already showed the level was opened as soon as a retry's command exited, though that had arranged a reboot.
+
 **Fix.** An agent keeps a mark in its run folder, and removes it when it is asked to stop. One that finds the mark, on a host that is safe to reboot, goes on reporting the level from before the crash.
 
-**What is left.** A restart on purpose is the very signal that a patch needs no reboot, and may come after the command has ended, so Ferry can't tell it from an upgrade. Only a new signal would mend that. A patch that needs a reboot is safe if it does not change the level file before it, or if its command waits for it.
+When the command has succeeded, the leader asks the host for a fresh report. If that lacks the level, the host's record notes the boot, as `doomed_boot`. It does the same when it runs the command on a failed host that already shows the level. No level counts in that boot, under any leader or retry. Only a reboot or `ferry host patched` ends the patch, and the job's reason says so.
 
-**Test.** `restart_ends_a_patch_before_its_reboot` failed in 4 runs of 4 without the fix, and passed 5 runs of 5 in each mode with it. With `asked` it is expected to fail.
+**What is left.** A restart on purpose while the command runs, or before the first report after it, looks the same as the restart by which a command says that it needs no reboot. To count no restart at all would close this, but would halt every roll of such patches, which the documents allow and the check of promises runs. That was not tried. Nor does the fix cover a host that has not failed and whose agent reported the level before the run, as when a new leader repeats a run. A command that waits for its own reboot, as the shipped one does, is safe from all of this.
 
-**Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. It needs another restart, or `ferry host patched`.
+**Test.** `restart_ends_a_patch_before_its_reboot` and `retry_ends_a_patch_before_its_reboot` fail without the fix and pass with it. So does the first with `asked`. With `asked during` it is expected to fail.
+
+**Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. A restart by hand after the command's end no longer ends a patch. A retry whose command finds nothing to do now needs `ferry host patched`. There is one more exchange with the host for each patch, and a new field in a host's record.
