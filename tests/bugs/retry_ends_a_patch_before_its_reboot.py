@@ -25,7 +25,7 @@ def check():
     fleet.reboot(name)
     until(lambda: host()["reachable"] and host()["patch_level"] == "new", "the new level", 60)
     gate.touch()
-    until(lambda: job()["state"] == "paused", "the halt", 60)
+    until(lambda: job().get("halted"), "the halt", 60)
     for line in (f"host retry {name}", f"job resume {job()['id']}"):
         done = fleet.ferry(line)
         assert done.returncode == 0, done.text
