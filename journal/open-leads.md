@@ -5,8 +5,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 **Guests and real VMs**
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
-- The model of the leader's verdicts shows a deletion that is called done while its guest runs on a silent host. It takes a restore, a false declaration of death, a backup
-  that has the guest as presumed lost, and a restore of that. `no_false_deletion` excuses this case, and it has not been tried on real processes.
 
 **Hosts, keys and the store**
 - By reading, `hosts_silent` is announced as cleared when a paused move's concern takes those hosts into its detail. And a controller that has just started gives each concern its grace afresh, so the status calls an old pause a notice for a minute.

@@ -248,7 +248,8 @@ bool is_last_resort(const Model& model, const Host& host) {
       std::ranges::any_of(*host.vms, is_lost)) {
     return true;
   }
-  if (model.jobs().contains(host.intent->record.uncleared_by())) return true;
+  const Job* earlier = find(model.jobs(), host.intent->record.uncleared_by());
+  if (earlier && !earlier->record->view().held().empty()) return true;
   if (host.trial() == Trial::UNPATCHED) return false;
   if (const Job* job = host.status->job) {
     // One that proves nothing, such as a canary that was replaced, waits for its kind's canary.

@@ -1,0 +1,15 @@
+# jobs-rescue-clears-the-bad-patch: an urgent evacuation made a host with the bad patch an ordinary destination
+
+**Fixed.**
+
+**Found by.** A tester who attacked [an earlier fix](jobs-fix-trusts-the-bad-patch.md).
+
+**How it showed.** A roll with no `--patch-level` halted. One of its patched hosts was evacuated with `--urgent`, the roll was cancelled, and the host was uncordoned. The next evacuation sent a guest there, though an unpatched host had room (P85).
+
+**Cause.** A host that joined another job kept the id of the roll that had patched it only if that roll had ended already.
+
+**Fix.** It also keeps the id of a roll that is still active. The host is a last resort while that roll is held, or if it ended so.
+
+**Test.** `urgent_evacuation_clears_the_bad_patch` failed without the fix, and passed 5 runs of 5 with it.
+
+**Cost.** None.

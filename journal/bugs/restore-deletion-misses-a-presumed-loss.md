@@ -1,0 +1,15 @@
+# restore-deletion-misses-a-presumed-loss: after a second restore, a deletion was called done while its guest ran
+
+**Fixed.**
+
+**Found by.** [The model of the leader's verdicts](../../tests/spec/verdicts.pml), which excused the case, and then a tester with real processes.
+
+**How it showed.** The store was restored while a host was cut off, and that host was declared dead. Its guest was presumed lost, and a backup was taken. The host returned, and the guest moved to another rack. That backup was restored while that rack was silent. `ferry vm delete` exited with 0, and the guest ran on and came back (P27, P40, P116).
+
+**Cause.** A deletion waited for the resync if a backup had the guest as lost, but not if it had it as presumed lost. Either verdict may have been taken back since.
+
+**Fix.** It waits in both cases.
+
+**Test.** `deletion_misses_a_presumed_loss` failed in each mode without the fix, and passed 5 runs of 5 in each with it.
+
+**Cost.** After a restore, the deletion of a guest that the backup has as presumed lost is not called done before the resync.
