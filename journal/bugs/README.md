@@ -27,7 +27,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (271)
+## Fixed (276)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -129,6 +129,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-three-creations](api-three-creations.md) | three racing requests gave one name to two guests |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
+| [cells-dropped-move-calls-a-running-guest-lost](cells-dropped-move-calls-a-running-guest-lost.md) | after a restore, a guest that ran on a silent host was called lost |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
@@ -151,6 +152,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
 | [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
+| [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
 | [controller-short-of-descriptors](controller-short-of-descriptors.md) | a controller aborted if it was out of descriptors as it first led a cell, or heard a host |
@@ -196,6 +198,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
 | [jobs-orphan-of-an-aborted-move](jobs-orphan-of-an-aborted-move.md) | an evacuation failed because its host kept an image that nobody needed |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
+| [jobs-rescue-clears-the-bad-patch](jobs-rescue-clears-the-bad-patch.md) | an urgent evacuation made a host with the bad patch an ordinary destination |
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
 | [jobs-restore-forgets-a-patch-lock](jobs-restore-forgets-a-patch-lock.md) | after a restore, a host could be uncordoned while its patch command ran |
@@ -267,6 +270,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
 | [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |
+| [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
 | [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
@@ -290,6 +294,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
+| [store-copy-and-its-source-wait-for-each-other](store-copy-and-its-source-wait-for-each-other.md) | a member that had copied damage, and the damaged one, waited for each other |
 | [store-half-stored-decision](store-half-stored-decision.md) | a leader that died in a large write left half of it |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
