@@ -13,3 +13,5 @@
 **Test.** `dropped_move_calls_a_running_guest_lost` failed its one run without the fix, and passed 3 runs of 3 in each mode with it.
 
 **Cost.** A guest's record can hold that reserved id, with all 64 bits set.
+
+**Review.** The tester who found the bug also proposed this change, so this is no independent review. On real processes, once each, the guest was presumed lost with and without a reboot of the source, and its deletion was not called done while it ran. A guest that had really been deleted was presumed lost. All three had failed before. A second restore of a marked record was not tried.

@@ -15,3 +15,5 @@ The same write marks the guest's record, so that this is done only once. A repor
 **Test.** `restored_move_of_a_deleted_guest_leaves_a_ghost` failed in each mode before the fix, and passed 5 runs of 5 in each with it. It now also checks that the guest is presumed lost, and can be deleted.
 
 **Cost.** One more election in that cell, each time that the ends of such moves have been heard. The move is no longer listed, and gets no after-move command.
+
+**Review.** A tester broke the first form of this fix on real processes: it [called a running guest lost](cells-dropped-move-calls-a-running-guest-lost.md), which is now fixed. A report that brings the move back was not tried.

@@ -14,3 +14,5 @@ So it was with two hung guests, of which one recovered, and hung again during th
 **Test.** `loss_at_a_restart_is_never_paged`, with and without `again`, failed before, and passed 5 runs of 5 after.
 
 **Cost.** Such a concern is announced again, with a new id, when the first controller changes, restarts or regains the store, even if nothing is new.
+
+**Review.** A tester only read the change, and found no fault.

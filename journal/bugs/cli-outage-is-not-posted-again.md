@@ -13,3 +13,5 @@
 **Test.** `outage_is_not_posted_again` failed before, and passed 5 runs of 5 after. It tries no reload.
 
 **Cost.** Two events in memory for each outage of over a minute.
+
+**Review.** A tester only read the change, and found no fault.

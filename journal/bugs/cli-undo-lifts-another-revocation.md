@@ -13,3 +13,5 @@
 **Test.** `undo_lifts_another_revocation` failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester only read the change, and found no fault.

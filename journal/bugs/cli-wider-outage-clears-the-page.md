@@ -15,3 +15,5 @@ a rack and its cell are taken to share one. The same rule serves when an outage 
 [The leads](../open-leads.md) have two related suspicions.
 
 **Cost.** A pager has a concern open for each place until the trouble ends. With over 20 subjects, a rack's may stay open until its cell's clears.
+
+**Review.** A tester only read the change, and found no fault.

@@ -13,3 +13,5 @@
 **Test.** `gauge_says_safe_in_mid_patch`, alone and with `restore`.
 
 **Cost.** The gauge goes to 1 only once the leader has seen the lock go. It may drop to 0 for a moment at a change of leader. No format has changed.
+
+**Review.** A tester only read the change, and found no fault. An agent uses `roll_may_open` for nothing but the gauge, so setting it on every host of a new leader opens none.

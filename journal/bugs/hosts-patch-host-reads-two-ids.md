@@ -13,3 +13,5 @@
 **Test.** `patch_host_reads_two_boot_ids` failed before the fix, and passed 5 runs of 5 after it. Its host is a few files, and no real ssh runs.
 
 **Cost.** A step's output appears when the step ends. An operator who has copied the script must copy it again.
+
+**Review.** A tester ran the script 480 times against a host made of files, with no real ssh. One of its first eight connections broke, or two of its first nine, before or after the command had run. The upgrade succeeded, failed, or left the old kernel. Each run had the right exit code and the right number of reboots.

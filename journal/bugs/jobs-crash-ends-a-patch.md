@@ -19,3 +19,5 @@ When the command has succeeded, the leader asks the host for a fresh report. If 
 **Test.** `restart_ends_a_patch_before_its_reboot` and `retry_ends_a_patch_before_its_reboot` fail without the fix and pass with it. So does the first with `asked`. With `asked during` it is expected to fail.
 
 **Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. A restart by hand after the command's end no longer ends a patch. A retry whose command finds nothing to do now needs `ferry host patched`. There is one more exchange with the host for each patch, and a new field in a host's record.
+
+**Review.** A tester crashed the agent four times in a row, on real processes, and the host stayed closed. The gap "before the first report" is as wide as a cut: with the host cut off from its controller, the command ended, the agent was restarted on purpose a second later, and the cut healed. The roll opened the host and the reboot killed a guest, in 2 runs of 2. With the cut healed before the restart, it did not.

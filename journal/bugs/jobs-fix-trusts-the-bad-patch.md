@@ -13,3 +13,5 @@
 **Test.** `roll_of_the_fix_trusts_the_bad_patch` failed in 4 runs of 4 without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A host's record has a new field, `uncleared_by`.
+
+**Review.** A tester cancelled the roll of the fix, booked a third roll and restarted the controller, on real processes. The host stayed a last resort. The fix missed a host that an urgent evacuation took before the bad roll was cancelled, which is [now fixed](jobs-rescue-clears-the-bad-patch.md). Whether the mark goes with the next patch was only read.

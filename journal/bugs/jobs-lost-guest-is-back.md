@@ -13,3 +13,6 @@
 **Test.** `job_mourns_a_guest_that_is_back` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** An ended job's `reason` can change, once.
+
+**Review.** A tester ran four scenes on real processes, once each, with a restart of the controller at the end. The sentence appeared when the guest came back while the controller was down. It rightly did not appear when the host had really lost power, even after the guest was deleted and its name used again.
+**One gap remains.** If the guest is deleted while it is lost, and then comes back with its host, it is shown as running and the job still says only "1 guest lost". The deletion removes the record that ties it to the job. Several cells were not tried.

@@ -13,3 +13,5 @@
 **Test.** `urgent_evacuation_clears_the_bad_patch` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** The tester who found the bug also proposed this change, so this is no independent review. On real processes the case failed 4 runs of 4 before it, and passed 3 of 3 with it. The earlier case passed too, as did one run with the cancel first, and one with a third roll and a restart of the controller. A roll that is resumed after the evacuation was not tried.

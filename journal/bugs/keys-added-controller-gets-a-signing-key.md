@@ -13,3 +13,6 @@
 **Test.** `added_controller_gets_a_signing_key` failed before the fix, and passed 5 runs of 5 after it. It runs the recipe's commands, and no fleet.
 
 **Cost.** In a fleet that keeps the signing key off some controllers for good, a new one also starts without it. Delete its `issuer-cert.pem`, and run `ferry init --renew` for it.
+
+**Review.** A tester ran the real commands, with no fleet, after the step `trust`. No key appeared for two controllers that were added with `--renew`, for one whose folder was deleted and made again, or for one that got a new address.
+**One gap remains.** Once every controller's folder has been deleted, as when a fleet's only controller is replaced, nothing shows that the key was taken away, and the next controller gets one. Add the new controller before deleting the last old folder.

@@ -14,3 +14,5 @@ One that is given before that look still can't be told from a leftover. It is sa
 **Test.** `define_on_the_destination_is_lost` failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** None.
+
+**Review.** A tester ran two scenes with libvirt and QEMU, once each. After two definitions on the waiting copy, 3 s apart, the VM had the second. After one on the destination and a newer one on the source, the move was aborted, because "the domain has changed since the move was offered", so the older one did not win. That run timed out afterwards, before it had read the source's definition. A restart of libvirtd or of the agent was not tried.

@@ -13,3 +13,6 @@
 **Test.** `deletion_misses_a_presumed_loss` failed in each mode without the fix, and passed 5 runs of 5 in each with it.
 
 **Cost.** After a restore, the deletion of a guest that the backup has as presumed lost is not called done before the resync.
+
+**Review.** The tester who showed the bug also proposed this change, so this is no independent review. On real processes the case failed 4 runs of 4 before it, and passed 5 of 5 with it. By reading, such a record keeps its backup's id, so its deletion also waits for the resync after any later election.
+The model does not have the new rule yet, so `no_false_deletion` still excuses this case. Its other exception, a backup that has the guest as being deleted, was not tried on real processes. P28 allows that one.

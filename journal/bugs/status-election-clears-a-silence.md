@@ -14,3 +14,5 @@ A controller that has itself just started has no old concerns to keep. It announ
 **Test.** `election_clears_a_silent_host` failed before the fix, and passed 5 runs of 5 with it. It also checks that the concern clears once the host is back.
 
 **Cost.** If the silent hosts come back during an election, and the cell has an unreachable host that is no concern, such as a retired one, the concern clears about 3 s late.
+
+**Review.** A tester only read the change, and found no fault.

@@ -13,3 +13,5 @@
 **Test.** `copy_and_its_source_wait_for_each_other` failed its one run without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** One more copy of the store in that case.
+
+**Review.** A tester only read the change, and found no fault. The new verdict never leads to a promotion.
