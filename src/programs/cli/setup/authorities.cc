@@ -55,6 +55,7 @@ Authorities open_authorities(const fs::path& folder) {
     authorities.trusted_roots += generation.root.certificate_pem();
     authorities.trusted_controls += generation.control.certificate_pem();
   }
+  authorities.is_rotating = fs::exists(folder / kOld) || fs::exists(folder / kNext);
   must(write_file(folder / "ca.pem", authorities.trusted_roots, Readers::kEveryone));
   return authorities;
 }

@@ -21,6 +21,7 @@ struct Authorities {
   std::string trusted_roots;
   std::string trusted_controls;
   bool signs_hosts = true;  // false if the fleet's own authority does
+  bool is_rotating = false;
 };
 
 // Loads the authorities, or creates them if the folder has never had any.

@@ -97,9 +97,15 @@ bool is_signing_key_taken_away(const fs::path& controller) {
   return fs::exists(controller / "issuer-cert.pem") && !fs::exists(controller / "issuer-key.pem");
 }
 
-// Whether this is a new controller, in a fleet whose operator has taken a signing key away.
-bool joins_without_signing_key(const fs::path& controller) {
+// Whether this is a new controller, in a fleet whose operator has taken a signing key away, or
+// may have: during a rotation, only another controller's key shows that they have not.
+bool joins_without_signing_key(const fs::path& controller, const Authorities& authorities) {
   if (fs::exists(controller / "cert.pem")) return false;
+  const auto has_key = [](auto& other) { return fs::exists(other.path() / "issuer-key.pem"); };
+  if (authorities.is_rotating &&
+      std::ranges::none_of(fs::directory_iterator(controller.parent_path()), has_key)) {
+    return true;
+  }
   return std::ranges::any_of(fs::directory_iterator(controller.parent_path()),
                              [](auto& other) { return is_signing_key_taken_away(other.path()); });
 }
@@ -113,7 +119,7 @@ void equip(const fs::path& member, const Authorities& authorities,
   must(write_file(member / "ca.pem", trusted, Readers::kEveryone));
   // With a signing key that the operator has taken away, a controller would renew a thief.
   if (kind == "controllers" && authorities.signs_hosts && !is_signing_key_taken_away(member)) {
-    if (joins_without_signing_key(member)) {
+    if (joins_without_signing_key(member, authorities)) {
       must(write_file(member / "issuer-cert.pem", authorities.renewals.certificate_pem(),
                       Readers::kEveryone));
     } else {
