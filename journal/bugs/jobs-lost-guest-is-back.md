@@ -15,4 +15,4 @@
 **Cost.** An ended job's `reason` can change, once.
 
 **Review.** A tester ran four scenes on real processes, once each, with a restart of the controller at the end. The sentence appeared when the guest came back while the controller was down. It rightly did not appear when the host had really lost power, even after the guest was deleted and its name used again.
-**One gap remains.** If the guest is deleted while it is lost, and then comes back with its host, it is shown as running and the job still says only "1 guest lost". The deletion removes the record that ties it to the job. Several cells were not tried.
+**[One gap remains](jobs-deleted-guest-is-back.md).** If the guest is deleted while it is lost, and then comes back with its host, it is shown as running and the job still says only "1 guest lost". The deletion removes the record that ties it to the job. Several cells were not tried.

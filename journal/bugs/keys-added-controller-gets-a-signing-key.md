@@ -15,4 +15,4 @@
 **Cost.** In a fleet that keeps the signing key off some controllers for good, a new one also starts without it. Delete its `issuer-cert.pem`, and run `ferry init --renew` for it.
 
 **Review.** A tester ran the real commands, with no fleet, after the step `trust`. No key appeared for two controllers that were added with `--renew`, for one whose folder was deleted and made again, or for one that got a new address.
-**One gap remains.** Once every controller's folder has been deleted, as when a fleet's only controller is replaced, nothing shows that the key was taken away, and the next controller gets one. Add the new controller before deleting the last old folder.
+One gap was found: once every controller's folder had been deleted, the next controller got a key. It is [a bug of its own](keys-only-controller-is-replaced.md).
