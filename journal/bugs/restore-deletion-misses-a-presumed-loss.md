@@ -8,9 +8,9 @@
 
 **Cause.** A deletion waited for the resync if a backup had the guest as lost, but not if it had it as presumed lost. Either verdict may have been taken back since.
 
-**Fix.** It waits in both cases.
+**Fix.** It waits in both cases. Without its excuse, the model then showed a twin: an image that a move had left behind made the leader take the backup's record for its own. Before the resync it no longer does.
 
-**Test.** `deletion_misses_a_presumed_loss` failed in each mode without the fix, and passed 5 runs of 5 in each with it.
+**Test.** `deletion_misses_a_presumed_loss` failed in each mode without the fix, and passed 5 runs of 5 in each with it. The twin was not tried on real processes. The unit test `AnImageDoesNotConfirmALossThatTheBackupOnlyPresumes` shows it, and `./dev spec --deep` checks the rule.
 
 **Cost.** After a restore, the deletion of a guest that the backup has as presumed lost is not called done before the resync.
 

@@ -71,7 +71,7 @@ bit committed[LAST];
 
 hidden byte i, m, was;
 hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted, beyond_hope;
-hidden byte written_off, nothing_left, old_loss;
+hidden byte written_off, nothing_left, old_loss, old_absence;
 
 #define heard_lately(h) (liveness[h] == HEARD && fresh[h])
 #define runs(h) (seen[h] == RUNNING || seen[h] == SPLIT)
@@ -141,9 +141,12 @@ inline judge() {
                (lives -> ALIVE :
                (beyond_hope -> LOST : was))));
   old_loss = was == LOST && store.is_old && !store.vanished;
-  store.is_sought = store.life == DELETING && !tracked && (!accounted || old_loss && !resynced);
+  old_absence = was == LOST && store.is_old && store.vanished;
+  store.is_sought = store.life == DELETING && !tracked &&
+                    (!accounted || old_loss && !resynced || old_absence && !resynced);
   store.is_old = store.is_old && store.life < DELETING && !tracked &&
-                 (!has_image || old_loss && store.life == LOST);
+                 (!has_image || old_loss && store.life == LOST ||
+                  old_absence && store.life == LOST && !resynced);
   store.vanished = store.life == LOST && (was == LOST -> store.vanished : store.is_old);
   store.is_old = store.is_old && !(store.life == LOST && !store.vanished && resynced);
   /* After a resync, a loss is this store's own. */
@@ -250,9 +253,9 @@ active proctype world() {
   host(2)
   :: d_step { copy(store, backup) }
   :: fault(true) elect() }
-  /* The code does not seek a guest whose backup has it as deleted or vanished: see README.md. */
+  /* The code does not seek a guest whose backup has it as deleted: see README.md. */
   :: fault(true) copy(backup, store); elect();
-       misled_lately = misled && (store.life >= DELETING || store.vanished) }
+       misled_lately = misled && store.life >= DELETING }
   /* The operator deletes the guest, and then uses its name again. */
   :: d_step { !gone && !deleting_here && store.move[0] != IN_FLIGHT && store.move[1] != IN_FLIGHT ->
        deleting_here = 1; judge(); judge() } /* a guest whose status changes is judged again */

@@ -511,6 +511,24 @@ TEST_F(Restored, ALossInTheBackupIsInDoubtOnlyUntilEveryHostIsHeard) {
   EXPECT_EQ(rig.vm("vm").state(), api::Vm::lost);
 }
 
+TEST_F(Restored, AnImageDoesNotConfirmALossThatTheBackupOnlyPresumes) {
+  move_until(Guest::FROZEN);
+  rig.hosts.power_off(destination);
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  rig.await("vm", Guest::KEPT);
+  rig.run(2s);
+  Store backup = rig.store;
+  record_of(backup, "vm")->set_vanished(true);
+  rig.hosts["r0h2"].cut = true;
+  restore(backup);
+  rig.run(10s);
+  rig.command("delete_vm: 'vm'");
+  rig.run(10s);
+  EXPECT_EQ(rig.cell->vms().size(), 1u);
+  rig.hosts["r0h2"].cut = false;
+  EXPECT_TRUE(rig.run_until([&] { return rig.cell->vms().empty(); }, 30s));
+}
+
 TEST_F(Restored, AHostThatRemembersADeletionPreventsAFalseLoss) {
   wire::Past::End& end = *destination.past.add_ends();
   end.set_vm(rig.vm("vm").uid());
