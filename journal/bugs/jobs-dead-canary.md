@@ -8,7 +8,7 @@
 
 **Cause.** A roll goes on without a dead host, and only one that had passed its health command was failed for being dead.
 
-**Fix.** A host that is given up for dead while it is being patched or checked fails. One that is taken out of the hosts file does not, since nobody could then skip it.
+**Fix.** A host that is given up for dead while it is being patched or checked fails. One that is taken out of the hosts file did not, [until later](jobs-unlisted-canary.md).
 
 **Test.** `dead_canary_does_not_halt_its_roll declared` failed without the fix, and passed 5 runs of 5 with it.
 
