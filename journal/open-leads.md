@@ -1,15 +1,23 @@
 # Suspicions that nobody has settled
 
-*2027-01-06* The last testers were still finding bugs when they stopped, so there are surely more than [the README](../README.md#known-issues) lists.
+*2027-01-07* The last testers were still finding bugs when they stopped, so there are surely more than [the README](../README.md#known-issues) lists.
 These were read in the code, or seen in passing. None has been followed up, and none has a test.
 
 **Guests and real VMs**
 - A SIGTERM to QEMU looks like `virsh destroy`, and so counts as a shutdown.
+- Seen once: a source's guest was killed before the handover, while the two hosts were cut off from each other. The destination kept its unused image, and its evacuation failed until the cut healed.
+- Seen once: a source that had committed returned after a false `declare-dead`. Its guest was shown as `lost` until the cut between the two hosts healed, and then ran.
+- By reading, a domain loses its autostart when it is undefined on its source.
 
 **Hosts, keys and the store**
 - By reading, `hosts_silent` is announced as cleared when a paused move's concern takes those hosts into its detail. And a controller that has just started gives each concern its grace afresh, so the status calls an old pause a notice for a minute.
 - By reading, a controller that crashes before a webhook has taken its `critical` for the store's outage posts only `cleared`, if the store is back by then.
 - The dashboard's lists ignore `unavailable_cells`. So a list that missed a cell has no banner if the status, which is asked for separately, did not miss it.
+- By reading, the dashboard keeps a dimmed "Safe to reboot: yes" while it gets only 503s, and an abort's audit event lacks its `migration` field.
+- By reading, events are dropped a batch at a time, so slightly fewer than `--events-kept` may remain.
+- By reading, a new leader's counts and lists use the patch locks that its controller saw last, until it has read them.
+- By reading, a store voter's mark that it may be a copy is kept only in memory, so a power cut of all members just after a snapshot clears it.
+- `ferry plan` and a dry run disagreed for about 3 s after a silent host had returned.
 
 ## Settled
 - [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) has no mirror image. `deletion_misses_a_guest_in_its_old_cell mirror` gives the guest's new host to another cell, and passes with no change to the code.

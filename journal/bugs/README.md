@@ -3,9 +3,10 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (2)
+## Open (3)
 | | |
 | --- | --- |
+| [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [libvirt-suspend-during-a-disk-error](libvirt-suspend-during-a-disk-error.md) | `virsh suspend` of a VM that a disk error has stopped succeeds, and the VM later runs |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
