@@ -8,9 +8,9 @@
 
 **Cause.** A host that joined another job kept the id of the roll that had patched it only if that roll had ended already.
 
-**Fix.** It also keeps the id of a roll that is still active. The host is a last resort while that roll is held, or if it ended so.
+**Fix.** It also keeps the id of a roll that is still active. The host is a last resort while that roll is held, or if it ended so. A second tester found that a hold by another cell was missed, so that now counts too.
 
-**Test.** `urgent_evacuation_clears_the_bad_patch` failed without the fix, and passed 5 runs of 5 with it.
+**Test.** `urgent_evacuation_clears_the_bad_patch` failed without the fix, and passed 5 runs of 5 with it. So did `rescue_clears_the_bad_patch_of_another_cell`, for the second change.
 
 **Cost.** None.
 

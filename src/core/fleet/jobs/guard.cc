@@ -250,6 +250,7 @@ bool is_last_resort(const Model& model, const Host& host) {
   }
   const Job* earlier = find(model.jobs(), host.intent->record.uncleared_by());
   if (earlier && !earlier->record->view().held().empty()) return true;
+  if (earlier && earlier->active() && !earlier->watch.hold.empty()) return true;  // by another cell
   if (host.trial() == Trial::UNPATCHED) return false;
   if (const Job* job = host.status->job) {
     // One that proves nothing, such as a canary that was replaced, waits for its kind's canary.
