@@ -186,3 +186,12 @@ Outside the suite, at a load average of 370, `ferry-store backup` once failed in
 
 At `cc586da` every stage before the scenarios passed. We stopped that run after `main-job`, in both modes, and `in-flight-2000`, to make room for the last fixes.
 Those three passed with no excuse, in jobs of 93, 90 and 102 s. So did 38 small runs of the same programs, most with faults of controllers or the store, on a machine that was busy with other work.
+
+## After the last testers
+*2027-01-07*
+
+At `b2607ac` every stage before the scenarios passed, in 21 minutes, and so did the eight runs that each need the whole machine. We stopped there to test the last fixes.
+
+Then 32 runs of scenarios with rolls, deaths or faults of the store ran beside those tests, at a load average of up to 385, and 31 passed. `ghost-streams-roll` in hybrid mode failed, with two resumes of 10.4 and 10.5 s.
+The lab dates a heal from when it begins to lift a fault, and under that load it took 13 and 23 s to lift two on that path. Both moves resumed before it had finished lifting either.
+So the path had probably not healed yet, which is [the lab's starvation](bugs/suite-lab-starves.md), but the records can't prove it. No check was changed.
