@@ -3,14 +3,15 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (3)
+## Open (4)
 | | |
 | --- | --- |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
+| [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
 | [libvirt-suspend-during-a-disk-error](libvirt-suspend-during-a-disk-error.md) | `virsh suspend` of a VM that a disk error has stopped succeeds, and the VM later runs |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
-## Partly fixed (14)
+## Partly fixed (15)
 | | |
 | --- | --- |
 | [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
@@ -23,12 +24,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
+| [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (276)
+## Fixed (281)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -152,6 +154,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-loss-at-a-restart-is-never-paged](cli-loss-at-a-restart-is-never-paged.md) | a guest that was lost while the announcing controller restarted got no concern event |
 | [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
 | [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
+| [cli-presumed-loss-is-enrolled](cli-presumed-loss-is-enrolled.md) | a guest that was presumed lost was said to be enrolled |
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
 | [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
@@ -214,13 +217,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
 | [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
+| [jobs-uncordon-in-a-planned-reboot](jobs-uncordon-in-a-planned-reboot.md) | a patched host failed if it was uncordoned during a planned reboot |
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
+| [jobs-unlisted-canary](jobs-unlisted-canary.md) | a roll went on if its dead canary was taken out of the hosts file |
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
+| [keys-only-controller-is-replaced](keys-only-controller-is-replaced.md) | a controller that replaced the only one during a rotation got a signing key |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
 | [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
 | [libvirt-blockpull-crash](libvirt-blockpull-crash.md) | Ferry's questions could crash a QEMU whose `virsh blockpull` was ending |
@@ -258,6 +264,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
 | [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
+| [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
 | [libvirt-slow-looks-abort-a-move](libvirt-slow-looks-abort-a-move.md) | a slow libvirtd aborted a move that it had answered in time |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |

@@ -16,7 +16,7 @@ When the command has succeeded, the leader asks the host for a fresh report. If 
 
 **What is left.** A restart on purpose while the command runs, or before the first report after it, looks the same as the restart by which a command says that it needs no reboot. To count no restart at all would close this, but would halt every roll of such patches, which the documents allow and the check of promises runs. That was not tried. Nor does the fix cover a host that has not failed and whose agent reported the level before the run, as when a new leader repeats a run. A command that waits for its own reboot, as the shipped one does, is safe from all of this.
 
-**Test.** `restart_ends_a_patch_before_its_reboot` and `retry_ends_a_patch_before_its_reboot` fail without the fix and pass with it. So does the first with `asked`. With `asked during` it is expected to fail, as is `restart_in_a_cut_ends_a_patch`.
+**Test.** `restart_ends_a_patch_before_its_reboot` and `retry_ends_a_patch_before_its_reboot` fail without the fix and pass with it. So does the first with `asked`. With `asked during` it is expected to fail, as are `restart_in_a_cut_ends_a_patch` and `repeated_run_ends_a_patch`.
 
 **Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. A restart by hand after the command's end no longer ends a patch. A retry whose command finds nothing to do now needs `ferry host patched`. There is one more exchange with the host for each patch, and a new field in a host's record.
 
