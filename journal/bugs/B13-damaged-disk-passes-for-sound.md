@@ -1,6 +1,6 @@
 # B13: a damaged disk passed for a sound one
 
-**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a voter that had fallen far behind is sent a snapshot of it. The wrong answers go on until that voter has compared its records with a sound member's, which takes seconds if one is up. If the last sound member restarts before that, it copies the two, so the write is lost from every member and `ferry-store status` shows nothing. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
+**Partly fixed.** A controller believes only what two members of the store say, so one member with a flipped bit no longer misleads it. Two can: if a member has skipped a write because of such damage, and a voter that had fallen far behind is sent a snapshot of it. The wrong answers go on until that voter has compared its records with a sound member's, which takes seconds if one is up. If the last sound member restarts before that, they go on until an operator acts. That member keeps its disk, and stays out and says so in `ferry-store status`. It joins them, and the status shows nothing, if it can't find the difference, as when every record that differed has been overwritten, or if all three restart. Its old disk is then usually, but not always, kept in `set-aside/`. Whoever asks a single damaged member with `etcdctl` can also get a wrong answer.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -49,6 +49,14 @@ A member that joins is made a voter only once a majority of the voters hold the 
 If it differs from every voter, it copies the store once more, and then votes, since it confirms nobody. A voter whose database file etcd has replaced stops if it then differs from any member, unless a majority of the store have agreed with it since.
 It then joins like any other. It does not leave the voters first, so it gives up its disk only if a majority works without it.
 
+**The last sound disk.** A member that returned to a working majority gave up its disk without comparing it, and that disk was kept only until its next rejoin. If the two voters were a damaged member and its copy, the write was then gone from all three.
+Now each voter says where its database came from. Unless a majority of the store are known to be no fresh copies, a returning member first compares its disk with a copy of each voter's database.
+They must agree on every record that both hold, and the disk must hold each of the voter's current records that is old enough. If every voter that answers contradicts it, the member keeps its disk and stays out, `status` says why and exits with 5, and `backup` refuses.
+Nothing else keeps it out, and no voter stops, so a sound store is not kept down. If no voter could be compared, or one's database is a fresh copy, the member joins, and its disk goes to `set-aside/` for good.
+This saves the write and shows the trouble, but does not mend the store: the two voters go on answering, and what they confirm meanwhile is on their disks only. Nothing can tell which side is damaged, so an operator must choose.
+Three gaps are left, all found by reading, and none has a case of its own. The comparison finds nothing once every record that differed has been overwritten. If all three restart, the two may outvote the sound disk, which is then set aside.
+And if the comparison finds nothing while no voter says that it is a copy, the disk is kept only until the next rejoin: a voter forgets that at a restart, may be silent, or may get its snapshot just after it was asked.
+
 **What can't be fixed so.** Two members of three that share one damage confirm each other. A controller could ask all three, and stop at any dissent. But one damaged member would then stop the fleet, and it would not be enough:
 with the sound member silent, the two look exactly like a healthy store with one member down, which must work. Nor can the copy be prevented, since etcd sends a snapshot to any voter that has fallen far behind, and asks nobody.
 That voter answers from the copy at once, so the time until it has compared its records is left, and all the time for which no sound member is up. To close that, etcd itself would have to refuse or hold back a snapshot.
@@ -63,7 +71,8 @@ Before the review's fixes, in 105 power cuts of stores of three and five, each w
 Those two open cases ask one member's etcd directly, as no controller does any more. `controller_believes_a_damaged_member`, alone and with `erased`, asks a real controller, which answered 404 for a confirmed job in the one run of each before the second word.
 Both passed 5 runs of 5 with it, and so did `controller_that_reaches_one_member`, alone and with `alone`. With `copied`, and with `copied cut_off`, the former has a second member copy the damage. Each failed before the checks of a copy, and passed 5 runs of 5 with them.
 With `held` as well the voter's check is held back, which shows what is left: that case is expected to fail.
-So is `last_sound_member_copies_the_damage`, in which the sound member restarts meanwhile, and gives up its disk without comparing it. That disk is kept only until it next rejoins. No fix was tried, for lack of time.
+In `last_sound_member_copies_the_damage` the sound member restarts meanwhile. It failed before that member compared its disk. With the comparison the member stayed out and said why in 5 runs of 5, and with `CONTROL=1` the store became whole in its one run.
+Those five runs then went on to a recovery from the kept disk, which the case does not include. Two ended with the write on every member, one of them after 124 s. Three were ended during that step by a limit of 135 s on the whole run, on an overloaded machine. Whether they were only slow is not known.
 `early_damage_is_never_found erased backup` failed its one run before `backup` refused, and passed 5 runs of 5 after.
 
 **Cost.** Every start of a member now reads its log and database once, and a wait without a majority does so at each look. The members wait for an operator if two databases differ and nothing says which is right, or if the damaged disk has the longest log.
@@ -76,6 +85,8 @@ Each call to the store is now two, one after the other, and three if a read meet
 A controller that reaches only one of several voters can do nothing, and nor can any while one of three members is down and another is damaged.
 A member that joins reads every current record, and enough voters do too, before it votes. So a store has one voter less for that much longer. With 60,000 records of 400 bytes, under load, a rejoin took 6.4 s instead of 1.3 s, in one run of each. If two voters of three differ and neither finds damage in itself,
 the third stays out whichever it has copied, and controllers refuse to answer until an operator recovers the store. Before, they answered rightly if it had copied the sound one. With one of five frozen and the history compacted by hand every 2 s, a sound learner had not been promoted after 40 s (see the last review).
+A member that returns while too few voters are known to be no copies, as after a power cut, first fetches a voter's whole database and holds it in memory. The time was not measured. If its own disk is the damaged one and passes its own checks, it may then wait for an operator, where it used to catch up.
+One that returns just after a voter's snapshot or `clear-alarm` leaves a disk in `set-aside/`, even in a sound store. A member's status has a new field, `origin`. No second reader has attacked this comparison.
 
 **Review.** A second reader ran two attacks, and both lost confirmed writes when another disk was old too. A disk whose label was damaged was not compared with the others, and a disk whose database was damaged was compared only up to
 its commit index. Now any entry that can be read counts, even beyond damage in the log. Three tests in `test_store.py` set those scenes. They failed before, and passed 5 runs of 5 after. `recover` can't yet take entries from beyond such damage.

@@ -23,6 +23,8 @@ class Scrub {
   // of the store have agreed with it.
   void note_new_database();
 
+  // How many others have agreed with this database for a whole pass.
+  size_t witnesses() const { return witnesses_.size(); }
   // In this pass or the last.
   std::set<std::string> differs_from() const;
   // Whether step() failed for damage that other members may have too.
