@@ -16,3 +16,4 @@ So it was with two hung guests, of which one recovered, and hung again during th
 **Cost.** Such a concern is announced again, with a new id, when the first controller changes, restarts or regains the store, even if nothing is new.
 
 **Review.** A tester only read the change, and found no fault.
+A second tester, in one run with three controllers, let a concern shrink from three lost guests to one, froze the first controller, and lost another guest. That loss was announced, and once more when the controller woke. Nothing was cleared.

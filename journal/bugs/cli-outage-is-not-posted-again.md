@@ -15,3 +15,4 @@
 **Cost.** Two events in memory for each outage of over a minute.
 
 **Review.** A tester only read the change, and found no fault.
+A second tester reloaded the controller while its posts failed, and after they had succeeded. In that one run the receiver got `critical` and `cleared`, once each. With a restart of the controller while the store and the receiver were both away, the receiver got only `cleared`, in 3 runs of 3.

@@ -17,3 +17,4 @@ a rack and its cell are taken to share one. The same rule serves when an outage 
 **Cost.** A pager has a concern open for each place until the trouble ends. With over 20 subjects, a rack's may stay open until its cell's clears.
 
 **Review.** A tester only read the change, and found no fault.
+A second tester, in one run, let hosts fall silent in one rack and then in four, restarted the controller, and brought back three and then the last. The first rack was cleared only when its host was back, and every place was cleared in the end. Over 20 subjects were not tried.

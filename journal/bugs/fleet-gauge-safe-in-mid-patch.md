@@ -15,3 +15,4 @@
 **Cost.** The gauge goes to 1 only once the leader has seen the lock go. It may drop to 0 for a moment at a change of leader. No format has changed.
 
 **Review.** A tester only read the change, and found no fault. An agent uses `roll_may_open` for nothing but the gauge, so setting it on every host of a new leader opens none.
+A second tester, in one run, read the gauge, the counts and the filter 877 times in all while a cancelled roll's command ran on an evacuated host. Meanwhile the leader was crashed, the next was restarted, all three controllers were crashed, and so was the agent. None called the host safe, and all three did once the command had ended.

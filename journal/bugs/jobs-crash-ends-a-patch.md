@@ -21,3 +21,4 @@ When the command has succeeded, the leader asks the host for a fresh report. If 
 **Cost.** A patch that restarts the agent with SIGKILL no longer ends by that. A restart by hand after the command's end no longer ends a patch. A retry whose command finds nothing to do now needs `ferry host patched`. There is one more exchange with the host for each patch, and a new field in a host's record.
 
 **Review.** A tester crashed the agent four times in a row, on real processes, and the host stayed closed. The gap "before the first report" is as wide as a cut: with the host cut off from its controller, the command ended, the agent was restarted on purpose a second later, and the cut healed. The roll opened the host and the reboot killed a guest, in 2 runs of 2. With the cut healed before the restart, it did not.
+A second tester ran four scenes once each, with a command that writes the level file. The host stayed closed until its reboot, and then took guests, when its agent was down as the command ended, when the leader crashed after the command, and when the roll was cancelled and asked for again; in each the agent was then restarted on purpose. A patch that needs no reboot still ended by its restart, after a crash. But when the controller was down while the host rebooted into the level, and the repeated run arranged another reboot, the roll opened the host and that reboot killed guests, in 3 runs of 3. With the controller left up it did not.

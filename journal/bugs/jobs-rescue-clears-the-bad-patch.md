@@ -15,3 +15,4 @@
 **Cost.** None.
 
 **Review.** The tester who found the bug also proposed this change, so this is no independent review. On real processes the case failed 4 runs of 4 before it, and passed 3 of 3 with it. The earlier case passed too, as did one run with the cancel first, and one with a third roll and a restart of the controller. A roll that is resumed after the evacuation was not tried.
+A second tester, at `b2607acc`, had the roll halted by a host of another cell, and did not cancel it. The rescued host was then given a guest, though an unpatched host had room, in 3 runs of 3. It was not with one cell, with the roll cancelled, or without the urgent evacuation, in one run each. With the change that counts another cell's hold, one run passed.

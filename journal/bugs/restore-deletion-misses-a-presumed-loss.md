@@ -16,3 +16,4 @@
 
 **Review.** The tester who showed the bug also proposed this change, so this is no independent review. On real processes the case failed 4 runs of 4 before it, and passed 5 of 5 with it. By reading, such a record keeps its backup's id, so its deletion also waits for the resync after any later election.
 The model does not have the new rule yet, so `no_false_deletion` still excuses this case. Its other exception, a backup that has the guest as being deleted, was not tried on real processes. P28 allows that one.
+A second tester, at `b2607acc`, added one fault after the second restore, in one run each: a restart of the controller, a reboot of the guest's old host, a third restore from a new backup, and a crash of the controller during the deletion. No deletion was called done while the guest ran, and each was carried out when its host returned.

@@ -16,3 +16,4 @@ A controller that has itself just started has no old concerns to keep. It announ
 **Cost.** If the silent hosts come back during an election, and the cell has an unreachable host that is no concern, such as a retired one, the concern clears about 3 s late.
 
 **Review.** A tester only read the change, and found no fault.
+A second tester, in one run with two silent hosts, restarted the leader twice, crashed it once, and crashed all three controllers. No event cleared either concern until the hosts were back, and then both cleared. But after each of the three faults in which a controller started again at once, the status named no silent host for under a second, while it counted two as unreachable.

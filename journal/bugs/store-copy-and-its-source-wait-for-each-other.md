@@ -15,3 +15,4 @@
 **Cost.** One more copy of the store in that case.
 
 **Review.** A tester only read the change, and found no fault. The new verdict never leads to a promotion.
+A second tester restarted a member of a sound store of five under load, and froze another for 8 s a second later, three times in one run. No copy was doubted, all voted again, and none of 1,835 confirmed writes was lost. That run had no damage.
