@@ -15,4 +15,4 @@
 **Cost.** A guest's record can hold that reserved id, with all 64 bits set.
 
 **Review.** The tester who found the bug also proposed this change, so this is no independent review. On real processes, once each, the guest was presumed lost with and without a reboot of the source, and its deletion was not called done while it ran. A guest that had really been deleted was presumed lost. All three had failed before. A second restore of a marked record was not tried.
-A second tester took a backup after the guest was presumed lost, restored that too, and rebooted the source again. In 3 runs of 3 the guest stayed `presumed_lost`, and `ferry vm delete` exited with 3 while its host was silent.
+A second tester took a backup after the guest was presumed lost, restored that too, and rebooted the source again. In 4 runs of 4 the guest stayed `presumed_lost`, and `ferry vm delete` exited with 3 while its host was silent. But in 3 of them a request for it by name got 409 once the cut had healed, and in two still did after 40 s. The one that was looked into listed the same uid twice: as `presumed_lost` in the old cell, and as `running` in the new. One run without the second restore and reboot listed it once. The cause was not found.
