@@ -11,7 +11,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 **Hosts, keys and the store**
 - By reading, `hosts_silent` is announced as cleared when a paused move's concern takes those hosts into its detail. And a controller that has just started gives each concern its grace afresh, so the status calls an old pause a notice for a minute.
-- By reading, a controller that crashes before a webhook has taken its `critical` for the store's outage posts only `cleared`, if the store is back by then.
+- A controller that has just restarted names no silent host in its status for under a second, though it counts them as unreachable.
 - The dashboard's lists ignore `unavailable_cells`. So a list that missed a cell has no banner if the status, which is asked for separately, did not miss it.
 - By reading, the dashboard keeps a dimmed "Safe to reboot: yes" while it gets only 503s, and an abort's audit event lacks its `migration` field.
 - By reading, events are dropped a batch at a time, so slightly fewer than `--events-kept` may remain.

@@ -3,15 +3,16 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (4)
+## Open (5)
 | | |
 | --- | --- |
+| [cells-second-restore-lists-a-guest-twice](cells-second-restore-lists-a-guest-twice.md) | after two restores and a change of cell, one guest is listed twice |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
 | [libvirt-suspend-during-a-disk-error](libvirt-suspend-during-a-disk-error.md) | `virsh suspend` of a VM that a disk error has stopped succeeds, and the VM later runs |
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 
-## Partly fixed (15)
+## Partly fixed (16)
 | | |
 | --- | --- |
 | [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
@@ -19,6 +20,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B13](B13-damaged-disk-passes-for-sound.md) | a damaged disk passed for a sound one |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
+| [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
 | [jobs-crash-ends-a-patch](jobs-crash-ends-a-patch.md) | an agent's crash ends a patch before its reboot, which then kills guests |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
@@ -30,7 +32,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (281)
+## Fixed (280)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -152,7 +154,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
 | [cli-leading-zero-is-octal](cli-leading-zero-is-octal.md) | a number with a leading zero was read as octal |
 | [cli-loss-at-a-restart-is-never-paged](cli-loss-at-a-restart-is-never-paged.md) | a guest that was lost while the announcing controller restarted got no concern event |
-| [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
 | [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
 | [cli-presumed-loss-is-enrolled](cli-presumed-loss-is-enrolled.md) | a guest that was presumed lost was said to be enrolled |
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
