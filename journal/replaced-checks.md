@@ -236,3 +236,4 @@ tightened. Where a run's records had been kept, they were judged again, and the 
 | `controller_believes_a_damaged_member copied`, which was expected to fail | it waited for that vote too, and then for an answer, which a controller now refuses while two voters differ | it waits likewise. Any answer must still have the job. If there is none in 10 s, the status must show trouble, and the job must be there after `recover` on the sound member | as strict about a wrong answer: a tester saw it fail with the 404 on the programs from before the fix. It is looser in that it accepts no answer until a recovery, which is the fix's recorded cost. It waits only 10 s for an answer, so a wrong one that came later would be missed |
 | The rule of P32 in tests/promises | it knew a process only by its generation. A copy that hangs on a destination before it has run is given up, and the next has the same generation, so a guest that really ran was taken for the hung one (seed 41004, and again 42002, 42005 and 42011) | a view doesn't count if the hung process never ran, and another of that generation had begun to run, on the host that the view names, before the answer. Each of the three new records fails again if that other process is made never to run, or to be on another host, or if the hung one is made to have run | as strict, by a tester's reading, and the old rule was wrong: such a view tells of a process that did run. A process that ran and then hung is judged as before, and so is one that never ran, until another runs on the host that the view names. The records were not run again |
 | The rule of P69 in tests/promises, on lost guests | it blamed a roll for guests that an earlier roll of the same level had cost, and that were still listed as lost when it patched their host again (seed 42002) | a guest doesn't count if it was shown as lost before the roll was first asked for, and never ran again | as strict, by a tester's reading, and the old rule was wrong: a guest that was dead before the roll was asked for is no harm of that roll's. One that was only unresponsive or presumed lost, or that ran again, still counts, and so does every failed patch. The record was not run again |
+| The simulator's "no hidden loss" | it matched an acknowledgement to a loss by the move's id alone. In seed 4500624750 a source reported a move as lost, the move was taken up again and completed, and the leader acknowledged only that completion | it matches the loss's own receipt, or its bare id | as strict, by a second reader of the code and both traces: those are the only two forms that make a host forget a loss |

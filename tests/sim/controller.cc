@@ -174,7 +174,9 @@ void Controller::hear(wire::Report report, Time now) {
   for (const wire::Outcome& outcome : report.outcomes()) {
     const bool had_process = outcome.has_migration() || outcome.has_spec();
     if (outcome.result() == outcome.LOST || (outcome.result() == outcome.DIED && had_process)) {
+      // Either of these would make the host forget it.
       losses_[{host.name, outcome.id()}] = outcome.vm();
+      losses_[{host.name, wire::receipt_for(outcome)}] = outcome.vm();
     }
   }
   if (host.liars > 0) {
@@ -247,7 +249,7 @@ void Controller::poll() {
   }
   for (auto& [host, orders] : effects.orders) {
     for (const std::string& receipt : orders.acknowledged_outcomes()) {
-      const auto loss = losses_.find({host.value, wire::id_in_receipt(receipt)});
+      const auto loss = losses_.find({host.value, receipt});
       if (loss != losses_.end()) world_.checker.on_loss_acknowledged(loss->second, *cell_);
     }
     if (links_.contains(host)) links_[host].socket->send(std::move(orders));
