@@ -111,3 +111,7 @@ With one damaged member, that tester found four things:
 - In a store of three, a voter was sent a snapshot of the damaged member while the sound one was down. That one came back, gave up its disk and copied them. All three then lacked a confirmed write, and the status showed no trouble, in 2 runs of 2, and in one before the change. So the wrong answers need not end when a sound member is up again.
 - In a store of three whose damaged member could not find its damage, a sound member that restarted, or that was sent a sound snapshot, did not vote again while it was watched, for about 40 s. That leaves one sound voter where there were two. Before the change the restarted member voted.
 - `clear-alarm` replaces every database file, so sound members that differ from the damaged one stop too. In 2 runs of 4 all three members stopped, and in one the store took no writes for some seconds. In those four, and three of five members, it came back by itself with the damage gone.
+
+**Review of the last change.** A tester only read the comparison that a returning member makes, and found no new way to lose data. It has one more cost: after a restart of all three, a third member that returns late with silent damage
+no longer heals by itself, but stays out until an operator acts or those records are overwritten. Meanwhile `backup` refuses, and one more failure stops the store.
+And if a later comparison finds no difference and the rejoin then has to be retried, the old disk may be kept only until the next rejoin. Neither was tried on real processes.

@@ -13,3 +13,5 @@
 **Test.** The first two seeds mean nothing since the leader was rewritten, so their scenes are unit tests: `Lies.AHostThatWasOnceContradicted…` and `Verdicts.ACreationHasNotFailed…`. The second fails if its rule is taken out; the code behind the first no longer exists. The last two seeds, with `--intruders 30`, failed without the fixes and passed with them. So do `AGuestThatWasDeletedAsLostInMidMove…` and `AHostThatClaimsAGuestInMidPatchIsNotOpenedByACancellation`.
 
 **Cost.** After a restore to a moment at which a host was being patched, cancelling that roll leaves the host out of service until it is uncordoned.
+
+**Review.** A tester only read these fixes, and found no false verdict. It suspects one more cost: after a restore to mid-patch, a host that already shows the level needs a reboot or `ferry host patched`, and is failed at its deadline without one.

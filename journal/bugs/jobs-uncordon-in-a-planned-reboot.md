@@ -13,3 +13,5 @@
 **Test.** `uncordon_in_a_planned_reboot_fails_the_host` failed without the fix, and passed 5 runs of 5 with it. It also checks that a later crash in service fails the host.
 
 **Cost.** A crash is excused if the host had been called safe, and an uncordon had not yet reached it. A cordoned host that was rebooted without being called safe still fails if it is uncordoned before it is heard.
+
+**Review.** A tester only read the change. It excuses a real crash only if the host booted closed and was being uncordoned.

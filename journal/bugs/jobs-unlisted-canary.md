@@ -13,3 +13,5 @@
 **Test.** `unlisted_canary_does_not_halt_its_roll` failed without the fix, and passed 5 runs of 5 with it. It also lists the host again, skips it, and sees the roll go on.
 
 **Cost.** Skip a dead host before you take it out of the file, or you must list it again. A slip in the leader's file now fails a host that is silent in mid-patch.
+
+**Review.** A tester only read the change, and found nothing beyond its cost.

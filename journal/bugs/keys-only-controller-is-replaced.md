@@ -13,3 +13,5 @@
 **Test.** `only_controller_is_replaced_in_a_rotation` failed without the fix, and passed 5 runs of 5 with it.
 
 **Cost.** A fleet that replaces every controller during an ordinary rotation has no signing key afterwards. Delete each `issuer-cert.pem` after `retire`, and run `ferry init --renew`.
+
+**Review.** A tester only read the change, and found nothing beyond its cost.

@@ -13,3 +13,5 @@
 **Test.** `saved_definition_is_not_durable` failed without the fix, and passed 5 runs of 5 with it. It reads the system calls, and cuts no power.
 
 **Cost.** Three syncs and one more question to libvirt in a real VM's handover, before it stops. Their time was not measured. A data disk that hangs now holds up the handover.
+
+**Review.** A tester only read the change, and found nothing beyond its cost.
