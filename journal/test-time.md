@@ -195,3 +195,5 @@ At `b2607ac` every stage before the scenarios passed, in 21 minutes, and so did 
 Then 32 runs of scenarios with rolls, deaths or faults of the store ran beside those tests, at a load average of up to 385, and 31 passed. `ghost-streams-roll` in hybrid mode failed, with two resumes of 10.4 and 10.5 s.
 The lab dates a heal from when it begins to lift a fault, and under that load it took 13 and 23 s to lift two on that path. Both moves resumed before it had finished lifting either.
 So the path had probably not healed yet, which is [the lab's starvation](bugs/suite-lab-starves.md), but the records can't prove it. No check was changed.
+
+At `3bf0e26` one test failed before the scenarios: the minute of chaos found [a bug in placement](bugs/jobs-arrival-is-not-counted.md). We stopped that run to test its fix.

@@ -32,7 +32,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (280)
+## Fixed (281)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -178,6 +178,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-probe-says-off-and-on](hosts-probe-says-off-and-on.md) | a power probe that printed `off` and then `on` had its host called dead |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
 | [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
+| [jobs-arrival-is-not-counted](jobs-arrival-is-not-counted.md) | a guest that had just arrived took no room, and kept no twin away |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |

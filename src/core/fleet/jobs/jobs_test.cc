@@ -58,6 +58,21 @@ TEST(Jobs, TheSameIdIsTheSameJob) {
   EXPECT_EQ(rig.submit("hosts: 'r9'", "other").error().code(), Error::not_found);
 }
 
+TEST(Jobs, AGuestCountsOnItsNewHostBeforeThatHostHasToldOfIt) {
+  for (const std::string label : {"anti_affinity: 'db'", ""}) {
+    const uint32_t mib = label.empty() ? 48 : 16;
+    Rig rig(1, 3, 64);
+    rig.create("first", "r0h0", mib, label);
+    rig.create("second", "r0h1", mib, label);
+    rig.run(1s);
+    rig.hosts["r0h2"].lags = true;
+    rig.submit("hosts: 'r0h0'");
+    ASSERT_TRUE(rig.run_until([&] { return rig.job().vms().moved() == 1; }, 2s));
+    EXPECT_EQ(rig.host("r0h2").used_mib(), mib);
+    EXPECT_EQ(rig.submit("hosts: 'r0h1' dry_run: true", "other").plan().moves_size(), 0);
+  }
+}
+
 TEST(Jobs, ADryRunShowsWhatWillNotFitAndChangesNothing) {
   Rig rig(1, 2, 2048);
   rig.create("fits", "r0h0", 512);

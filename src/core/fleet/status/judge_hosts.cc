@@ -101,7 +101,10 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
   const bool is_to_be_emptied = status.job && host.phase() <= Phase::LATCHING;
   for (const Vm* vm : *host.vms) {
     status.has_guest_orders |= vm->status->awaits_creation || vm->status->verification.pending();
-    if (vm->status->recorded.life == Life::CREATING && !contains(images, vm)) add(*vm->spec);
+    // A source may tell that a move has completed before its destination has told of the guest.
+    const Life::Life life = vm->status->recorded.life;
+    const bool may_have_come = life == Life::ALIVE && status.reachable && !vm->status->moving;
+    if ((life == Life::CREATING || may_have_come) && !contains(images, vm)) add(*vm->spec);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
     ++status.waiting_guests;
     status.waiting_pages += vm->spec->pages();

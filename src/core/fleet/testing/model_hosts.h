@@ -25,7 +25,8 @@ class ModelHosts {
     wire::Past past;                      // for a test to fill in
     bool tells_past = false;
     bool powered = true;
-    bool cut = false;  // from the controller and from other hosts
+    bool cut = false;   // from the controller and from other hosts
+    bool lags = false;  // its reports are held up, though orders reach it
     bool draining = false;
     bool refuses = false;
     int boots = 0;

@@ -63,7 +63,7 @@ void Rig::exchange(const std::string& name, ModelHosts::Host& host) {
     hosts.obey(host, link.orders.front());
   }
   link.reports.push_back(hosts.report(host));
-  for (; !link.reports.empty() && random() % 4 > 0; link.reports.pop_front()) {
+  for (; !host.lags && !link.reports.empty() && random() % 4 > 0; link.reports.pop_front()) {
     cell->handle_report(link.reports.front(), now);
   }
 }
