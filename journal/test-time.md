@@ -197,3 +197,5 @@ The lab dates a heal from when it begins to lift a fault, and under that load it
 So the path had probably not healed yet, which is [the lab's starvation](bugs/suite-lab-starves.md), but the records can't prove it. No check was changed.
 
 At `3bf0e26` one test failed before the scenarios: the minute of chaos found [a bug in placement](bugs/jobs-arrival-is-not-counted.md). We stopped that run to test its fix.
+
+The run at `3d0bd43` had no failure. We stopped it after three minutes, to add a review to the journal.
