@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench import document, ferry, plots, results
-from bench.cases import CASES, PREVIOUS, SYSTEMS, Trial
+from bench.cases import CASES, OLDER, SYSTEMS, Trial
 from tests.lab import system
 from tests.lab.plan import placement
 
@@ -25,6 +25,7 @@ def _parse():
     add("--rounds", type=int, metavar="N", help="instead of each case's own number")
     add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
     add("--previous", default=ferry.PREVIOUS_COMMIT, help="the older commit, or its built tree")
+    add("--first", default=ferry.FIRST_COMMIT, help="the same, of the first version")
     add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
     add("--touch-memory", action="store_true", help="first use most free memory once, in a new VM")
     add("--commit", help="this tree's, if it is no git checkout")
@@ -39,21 +40,20 @@ def _parse():
 
 
 def _trials(options):
+    """The order is reversed in every other round, since whichever runs first tends to be slower."""
+    first = options.from_round
     chosen = [
-        (case, name, options.from_round + number)
+        (case, name, number)
         for case in map(CASES.get, options.cases or CASES)
-        for number in range(options.rounds or case.rounds)
-        for name in case.systems.split()
+        for number in range(first, first + (options.rounds or case.rounds))
+        for name in case.systems.split()[:: -1 if number % 2 else 1]
         if name in (options.systems or SYSTEMS)
     ]
-    tree = None
-    if any(name in PREVIOUS for _, name, _ in chosen):
-        given = Path(options.previous)
-        tree = given.resolve() if given.is_dir() else ferry.build(options.previous)
-    return [
-        Trial(case, name, number, tree if name in PREVIOUS else None)
-        for case, name, number in chosen
-    ]
+    trees = {}
+    for name in OLDER.keys() & {name for _, name, _ in chosen}:
+        given = getattr(options, OLDER[name])
+        trees[name] = Path(given).resolve() if Path(given).is_dir() else ferry.build(given)
+    return [Trial(case, name, number, trees.get(name)) for case, name, number in chosen]
 
 
 def _circumstances(options):

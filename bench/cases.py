@@ -15,6 +15,7 @@ SYSTEMS = {
     "ferry": ("Ferry, post-copy", ferry.in_mode("postcopy")),
     "0.3-hybrid": ("version 0.3, hybrid", ferry.in_mode("hybrid")),
     "0.3": ("version 0.3, post-copy", ferry.in_mode("postcopy")),
+    "first": ("the first version, post-copy", ferry.in_mode("postcopy")),
     "qemu-tls": ("QEMU, TLS", peer.qemu("--preempt", "--tls")),
     "qemu": ("QEMU, no TLS", peer.qemu("--preempt")),
     "qemu-hybrid": ("QEMU, pre-copy first, no TLS", peer.qemu("--preempt", "--hybrid")),
@@ -31,7 +32,8 @@ SYSTEMS = {
     "bare-sleep": ("bare fault, sleeping", bare.fault_round_trip("sleep")),
     "bare-poll": ("bare fault, polling", bare.fault_round_trip("poll")),
 }
-PREVIOUS = ("0.3", "0.3-hybrid")
+# For each older Ferry, the option that names its commit.
+OLDER = {"0.3-hybrid": "previous", "0.3": "previous", "first": "first"}
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,7 @@ class Case:
     fleet: dict | None = None  # keys that differ from the scenario's
     guest: dict | None = None  # the same, of its first group of guests
     whole_handover: bool = True  # Ferry's default, though not the lab's
+    tracks_holes: bool = False  # see as_dense.c
 
     @cached_property
     def plan(self):
@@ -62,7 +65,7 @@ class Trial:
     case: Case
     system: str
     round: int
-    previous_tree: Path | None  # if the system is the previous release
+    older_tree: Path | None  # if the system is an older Ferry
 
     @property
     def plan(self):
@@ -74,8 +77,8 @@ class Trial:
 
     @property
     def has_known_faults(self):
-        """The previous release does, and QEMU 7.2's pre-copy can lose writes under TCG."""
-        return self.system in PREVIOUS or self.system == "qemu-hybrid"
+        """An older Ferry does, and QEMU 7.2's pre-copy can lose writes under TCG."""
+        return self.system in OLDER or self.system == "qemu-hybrid"
 
     def run(self):
         return SYSTEMS[self.system][1](self)
@@ -101,7 +104,10 @@ _HYBRID = (
 )
 _BITS = "stall_s.mean lost_work_s.mean job_s"
 _PAGE_PATH = "data_gbit job_s time_over_bound moving_cpu_s_per_gib"
-_LARGE = f"data_gbit time_over_bound moving_cpu_s_per_gib fault_wait_us.p99 {_HYBRID}"
+_LARGE = (
+    "data_gbit time_over_bound moving_cpu_s_per_gib wire_over_data page_faults fault_wait_us.p99"
+    f" {_HYBRID}"
+)
 _BOTH_RELEASES = "0.3 0.3-hybrid ferry hybrid"
 _FAST_RIVALS = "qemu10-tls qemu10 iperf3-8"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
@@ -120,6 +126,33 @@ _AT_SPLITS = [
 ]
 # A series always has one fault, and with so long a gap it has no second.
 _AT_RANDOM = [outage | {"when": {"mean_gap_s": 1e4, "until_s": 50}} for outage in _OUTAGES]
+
+# It writes 29 Gbit/s of pages, on a link of 25.
+_OUTRUNNER = {
+    "memory_mib": 24_576,
+    "vcpus": 10,
+    "accessed_bits": "huge",
+    "workload": {
+        "pattern": "hotset",
+        "hot_percent": 20,
+        "hot_access_percent": 92,
+        "write_percent": 75,
+        "accesses_per_s": 120_000,
+    },
+}
+# It has 1 GiB of data. Its eight vCPUs make 2,000 writes a second in all, to 1,300 scattered pages.
+_GIANT = {
+    "memory_mib": 524_288,
+    "huge_pages": False,
+    "workload": {
+        "pattern": "hotset",
+        "hot_percent": 0.001,
+        "hot_access_percent": 100,
+        "write_percent": 50,
+        "accesses_per_s": 500,
+        "zero_percent": 99.8,
+    },
+}
 
 
 def _beside(name, flows, on_s, off_s, **fleet):
@@ -147,7 +180,7 @@ CASES = {
     for case in (
         Case(
             "main-job",
-            _BOTH_RELEASES,
+            f"{_BOTH_RELEASES} first",
             f"{_HYBRID} stall_s.p99 any_vcpu_stall_s.mean calm_stall_s.mean moves_per_guest"
             " fault_wait_us.p50 resume_s.max agent_mib_per_migration moving_cpu_s_per_gib",
             rounds=10,
@@ -199,6 +232,23 @@ CASES = {
             _LARGE,
             scenario="big-guest",
             fleet={"host_link_mbit": 100_000},
+        ),
+        Case(
+            "outrunner",
+            "0.3-hybrid hybrid",
+            _LARGE,
+            scenario="big-guest",
+            fleet={"host_memory_mib": 30_000, "round_trip_us": 200},
+            guest=_OUTRUNNER,
+        ),
+        Case(
+            "sparse-512gib",
+            "0.3-hybrid hybrid",
+            "blackout_ms.p50 lost_time_s.mean page_faults job_s",
+            scenario="big-guest",
+            fleet={"host_memory_mib": 524_288},
+            guest=_GIANT,
+            tracks_holes=True,
         ),
         _idle(16, 100, _FAST_RIVALS),
         _idle(2, 4, "qemu10-tls qemu10 iperf3"),  # the main job's link

@@ -5,7 +5,7 @@ import re
 import statistics
 
 from bench import targets
-from bench.cases import CASES, PREVIOUS, SYSTEMS
+from bench.cases import CASES, SYSTEMS
 from bench.results import HIGHER_IS_BETTER, worst
 from tests.lab import system
 
@@ -23,22 +23,31 @@ _HEADS = {
     "blackout_ms.p50": "blackout, ms",
     "client_wait_ms.p50": "client's wait, ms",
     "resume_s.max": "slowest resume, s",
+    "lost_time_s.mean": "lost time, s",
+    "moving_cpu_s_per_gib": "CPU less reserving, s/GiB",
+    "data_gbit": "rate, Gbit/s",
+    "time_over_bound": "time over the link's bound",
+    "wire_over_data": "sent, over the data",
+    "page_faults": "waits for a page",
 }
 # The page's tables: for each, its figures and the (case, system) of each row.
 _PAGE = {
     "main-job": (
-        "stall_s.mean stall_s.p99 lost_work_s.mean split_s.mean job_s wire_gib agent_cpu_s_per_gib",
-        [("main-job", name) for name in ("hybrid", "ferry", *PREVIOUS)],
+        "stall_s.mean stall_s.p99 lost_work_s.mean blackout_ms.p50 job_s wire_gib"
+        " agent_cpu_s_per_gib",
+        [("main-job", name) for name in ("hybrid", "0.3-hybrid", "ferry", "0.3", "first")],
     ),
-    "harder": (
-        "stall_s.mean lost_work_s.mean job_s",
+    "large": (
+        "lost_time_s.mean blackout_ms.p50 page_faults job_s wire_over_data moving_cpu_s_per_gib",
         [
-            ("main-job-at-splits", "hybrid"),
-            ("main-job-fallback", "ferry"),
-            ("crowded-uplink", "hybrid"),
-            ("busy-destination", "ferry"),
-            ("big-guest", "hybrid"),
+            (case, name)
+            for case in ("big-guest", "big-guest-100g", "outrunner", "sparse-512gib")
+            for name in ("hybrid", "0.3-hybrid", "ferry", "0.3")
         ],
+    ),
+    "fast-link": (
+        "data_gbit moving_cpu_s_per_gib",
+        [("idle-16gib-100g", name) for name in CASES["idle-16gib-100g"].systems.split()],
     ),
     "one-guest": (
         "split_s.mean fault_wait_us.p99 blackout_ms.p50 agent_cpu_s_per_gib",
@@ -48,21 +57,12 @@ _PAGE = {
         "client_wait_ms.p50 blackout_ms.p50",
         [("linux-one-guest", name) for name in CASES["linux-one-guest"].systems.split()],
     ),
-    "recovery": (
-        "resume_s.max",
-        [
-            ("long-cut", "qemu"),
-            *((case, "ferry") for case in ("long-cut", "one-hang", "storm-300")),
-        ],
-    ),
+    "recovery": ("resume_s.max", [("long-cut", "ferry"), ("long-cut", "qemu")]),
 }
 
 
 def write(results):
-    sections = {name: _rows(results, *content) for name, content in _PAGE.items()}
-    shown = [run for _, rows in _PAGE.values() for row in rows for run in results.newest(*row)]
-    commits = ", ".join(sorted({f"`{run['commit']}`" for run in shown}))
-    fill(PATH, sections | {"commits": f"The runs below were made at {commits}."})
+    fill(PATH, {name: _rows(results, *content) for name, content in _PAGE.items()})
 
 
 def in_full(results, cases):
@@ -93,7 +93,7 @@ def _targets(results, chosen):
         runs = results.newest(target.case, target.system)
         return [
             f"{target.case}, {SYSTEMS[target.system][0]}",
-            f"`{target.figure}`, {target.over_runs}",
+            f"{_HEADS.get(target.figure, f'`{target.figure}`')}: {target.over_runs}",
             number(target.reached(results)),
             number(worst(target.figure, target.values(results))),
             "at least " * (target.figure in HIGHER_IS_BETTER)
@@ -115,18 +115,23 @@ def _targets(results, chosen):
     return table(heads, map(row, chosen))
 
 
-def _case(results, case):
-    def cell(name, figure):
-        values = results.values(case.name, name, figure)
-        if not values:
-            return ""
-        return f"{number(statistics.median(values))} ({number(worst(figure, values))})"
+def _cell(results, case, name, figure):
+    """The median run, and in brackets the worst."""
+    values = [round(value, 5) for value in results.values(case, name, figure)]
+    if len(values) < 2:
+        return "".join(map(number, values))
+    return f"{number(statistics.median(values))} ({number(worst(figure, values))})"
 
+
+def _case(results, case):
     runs = {name: results.newest(case.name, name) for name in case.systems.split()}
     names = [name for name in runs if runs[name]]
     if not names:
         return "Not measured yet."
-    rows = [[f"`{f}`", *(cell(name, f) for name in names)] for f in case.figures.split()]
+    rows = [
+        [f"`{figure}`", *(_cell(results, case.name, name, figure) for name in names)]
+        for figure in case.figures.split()
+    ]
     held = (f"{sum(not r['violations'] for r in runs[n])} of {len(runs[n])}" for n in names)
     rows.append(["runs that held", *held])
     alone = ("yes" if all(r["alone"] == "1" for r in runs[n]) else "no" for n in names)
@@ -136,17 +141,16 @@ def _case(results, case):
 
 
 def _rows(results, figures, rows):
-    """Means, since a few guests that an outage catches make most of a run's stall."""
     is_one_case = len({case for case, _ in rows}) == 1
 
     def row(case, name):
         runs = results.newest(case, name)
-        values = [results.values(case, name, figure) for figure in figures.split()]
         return [
             ("" if is_one_case else f"{case}: ") + SYSTEMS[name][0],
-            *(number(statistics.mean(each)) if each else "" for each in values),
+            *(_cell(results, case, name, figure) for figure in figures.split()),
             f"{sum(not run['violations'] for run in runs)}/{len(runs)}",
+            f"`{runs[0]['commit']}`",
         ]
 
-    heads = ["", *(_HEADS[figure] for figure in figures.split()), "runs held"]
+    heads = ["", *(_HEADS[figure] for figure in figures.split()), "runs held", "measured at"]
     return table(heads, [row(*each) for each in rows if results.newest(*each)])

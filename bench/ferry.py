@@ -24,6 +24,7 @@ PREVIOUS_COMMIT = subprocess.run(
     capture_output=True,
     text=True,
 ).stdout[:7]
+FIRST_COMMIT = "9ddc473"  # the first that ran the main job
 
 
 def build(commit):
@@ -37,6 +38,13 @@ def build(commit):
     return tree
 
 
+def _build_as_dense():
+    _WORK.mkdir(parents=True, exist_ok=True)
+    source, library = Path(__file__).with_name("as_dense.c"), _WORK / "as_dense.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+    return library
+
+
 def in_mode(mode):
     return lambda trial: _run(trial, mode)
 
@@ -47,13 +55,17 @@ def _run(trial, mode):
         report_path, kept = Path(folder, "report.json"), Path(folder, "records")
         scenario = Path(folder, "scenario.json")
         scenario.write_text(json.dumps(trial.plan.document))
-        command = [sys.executable, "-m", "tests.lab", "run", scenario, f"--seed={trial.seed}"]
+        is_first = trial.system == "first"
+        lab = "lab" if is_first else "tests.lab"
+        command = [sys.executable, "-m", lab, "run", scenario, f"--seed={trial.seed}"]
         command += [f"--mode={mode}", f"--report={report_path}", f"--keep={kept}"]
-        tree, environment = trial.previous_tree, dict(os.environ)
+        tree, environment = trial.older_tree, dict(os.environ)
         if tree:
             environment |= {"PYTHONPATH": str(tree), "FERRY_BIN": str(tree / "build/release/bin")}
         elif trial.case.whole_handover:
             command.append("--whole-handover")
+        if trial.case.tracks_holes:
+            environment["LD_PRELOAD"] = str(_build_as_dense())
         done = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True)
         if done.returncode != 0 and kept.exists():
             name = f"failed-{trial.case.name}-{trial.system}-{trial.seed}"
@@ -62,15 +74,19 @@ def _run(trial, mode):
         if not report_path.exists() or not report_path.stat().st_size:
             return {"violations": done.stderr.strip().rpartition("\n")[2] or "the lab broke off"}
         report = json.loads(report_path.read_text())
+        report["violations"] = "; ".join(report["violations"])
+        report["wire_gib"] = report["wire_bytes"] / 2**30
+        if is_first:  # its records have another format
+            return _flat(report)
         # The previous release's report lacks some figures, but its guests' records have them.
         report |= figures.of_lost_time(History(Records(kept)))
         if report["page_bytes"] and report["job_s"]:
             report["data_gbit"] = report["page_bytes"] * 8e-9 / report["job_s"]
             reserving = report["reserve_cpu_s_per_gib"]
             report["moving_cpu_s_per_gib"] = report["agent_cpu_s_per_gib"] - reserving
+            report["wire_over_data"] = report["wire_bytes"] / report["page_bytes"]
         return _flat(report) | {
-            "violations": "; ".join(report["violations"]),
-            "wire_gib": report["wire_bytes"] / 2**30,
+            "page_faults": report["fault_wait_us"]["count"],
             "agent_mib_per_migration": footprint.mib_per_migration(Records(kept)),
         }
 

@@ -49,6 +49,8 @@ class _Qemu:
         system.wait_until(lambda: link.connect_ex(str(monitor)) == 0, "QEMU's monitor")
         self._link = link.makefile("rw")
         self.ask("qmp_capabilities")
+        if (major := self.ask("query-version")["qemu"]["major"]) < 10:
+            raise LabError(f"this is QEMU {major}, and not 10")
 
     def ask(self, command: str, arguments: dict[str, Any] | None = None) -> Any:
         request = {"execute": command, "arguments": arguments or {}}
@@ -80,6 +82,7 @@ class _Qemu:
 
 
 def _move(scenario: Scenario, channels: int, tls: bool) -> dict[str, Any]:
+    newer_qemu.mount()
     first, second = bare.wire(scenario.fleet)
     size = scenario.guests[0].memory_mib * 2**20
     with tempfile.TemporaryDirectory() as name:

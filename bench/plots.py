@@ -22,12 +22,6 @@ _PLOTS = {
     "one-guest": [
         ("one-guest-10g", "split_s.mean", "10 Gbit/s: split for 1 GiB, s"),
         ("one-guest-10g", "fault_wait_us.p99", "10 Gbit/s: fault wait p99, µs"),
-        ("one-guest-uncapped", "split_s.mean", "No cap: split for 1 GiB, s"),
-        ("one-guest-uncapped", "agent_cpu_s_per_gib", "No cap: CPU for 1 GiB, s"),
-    ],
-    "recovery": [
-        ("long-cut", "resume_s.max", "Resume after a 60 s cut, s"),
-        ("storm-300", "resume_s.max", "The last of 300 to resume, s"),
     ],
 }
 

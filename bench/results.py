@@ -23,6 +23,7 @@ HIGHER_IS_BETTER = (
 _LATER_FIGURES = ("client_wait_ms.p50", "client_wait_ms.max", "longest_block_s")
 _LATER_FIGURES += ("agent_mib_per_migration", "lost_time_s.mean", "any_vcpu_stall_s.mean")
 _LATER_FIGURES += ("peak_split", "reserve_cpu_s_per_gib", "data_gbit", "moving_cpu_s_per_gib")
+_LATER_FIGURES += ("page_faults", "wire_over_data")
 COLUMNS = ("date", "cpu", "commit", "case", "system", "seed", "alone", *FIGURES, "violations")
 COLUMNS += _LATER_FIGURES
 

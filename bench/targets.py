@@ -60,26 +60,36 @@ class Target:
         return "met" if met and reached <= self.ceiling else "**missed**"
 
 
+_LARGE_GUESTS = ("big-guest", "big-guest-100g")
+
 TARGETS = [
-    Target("main-job", "lost_time_s.mean", "mean", 0.03, "hybrid"),
-    Target("main-job", "agent_cpu_s_per_gib", "mean", 3, "hybrid"),
-    Target("main-job", "job_s", "mean", Times(1.05, "ferry"), "hybrid"),
+    Target("main-job", "lost_time_s.mean", "median", Times(0.25, "0.3-hybrid"), "hybrid"),
+    Target("main-job", "moving_cpu_s_per_gib", "median", Times(0.5, "0.3-hybrid"), "hybrid"),
+    Target("main-job", "stall_s.mean", "mean", Times(1, "0.3")),
     *(
-        Target(case, figure, "mean", Times(1, "0.3"))
-        for case in ("main-job", "main-job-fallback")
-        for figure in ("stall_s.mean", "any_vcpu_stall_s.mean")
+        Target(case, figure, "median", bound, "hybrid")
+        for case in _LARGE_GUESTS
+        for figure, bound in (
+            ("lost_time_s.mean", Times(0.1, "0.3-hybrid")),
+            ("blackout_ms.p50", 20),
+            ("page_faults", 0),
+        )
     ),
-    Target("main-job-fallback", "resume_s.max", "worst", 0.5),
-    Target("crowded-uplink", "lost_time_s.mean", "mean", 0.1, "hybrid"),
-    Target("big-guest", "lost_time_s.mean", "median", 0.5, "hybrid"),
-    Target("big-guest", "time_over_bound", "median", Times(1, "0.3-hybrid"), "hybrid"),
-    Target("idle-16gib-100g", "data_gbit", "median", Times(0.85, "iperf3-8"), "hybrid"),
-    Target("idle-16gib-100g", "moving_cpu_s_per_gib", "median", Times(1, "qemu10"), "hybrid"),
+    Target("big-guest", "time_over_bound", "median", 1.3, "hybrid"),
     Target("big-guest-100g", "job_s", "median", Times(0.4, "0.3-hybrid"), "hybrid"),
     Target("big-guest-100g", "stall_s.mean", "median", Times(0.4, "0.3")),
     Target("big-guest-100g", "fault_wait_us.p99", "median", 1000),
-    Target("big-guest", "time_over_bound", "median", 1.3, "hybrid"),
-    Target("main-job", "moving_cpu_s_per_gib", "median", Times(0.5, "0.3-hybrid"), "hybrid"),
+    Target("outrunner", "lost_time_s.mean", "median", Times(0.5, "0.3-hybrid"), "hybrid"),
+    Target("outrunner", "wire_over_data", "worst", 2, "hybrid"),
+    Target("sparse-512gib", "blackout_ms.p50", "median", 50, "hybrid"),
+    Target("idle-16gib-100g", "data_gbit", "median", Times(0.85, "iperf3-8"), "hybrid"),
+    Target("idle-16gib-100g", "moving_cpu_s_per_gib", "median", Times(1, "qemu10"), "hybrid"),
+    Target("main-job", "job_s", "mean", Times(1.05, "ferry"), "hybrid"),
+    Target("main-job", "any_vcpu_stall_s.mean", "mean", Times(1, "0.3")),
+    Target("main-job-fallback", "stall_s.mean", "mean", Times(1, "0.3")),
+    Target("main-job-fallback", "any_vcpu_stall_s.mean", "mean", Times(1, "0.3")),
+    Target("main-job-fallback", "resume_s.max", "worst", 0.5),
+    Target("crowded-uplink", "lost_time_s.mean", "mean", 0.1, "hybrid"),
     *(
         Target(case, "cross_traffic_share", "median", 0.6, ceiling=2)
         for case in CASES

@@ -2,6 +2,7 @@
 
 One file for each key decision, with its date: the problem, the options with their numbers, and the wrong guesses. An entry tells how things were on that day,
 so its names and figures may be out of date; [performance.md](../docs/performance.md) and [scale.md](../docs/scale.md) have today's.
+Models did the checks and reviews that these entries tell of. One is called independent if the model that made it had not written the code.
 
 ## Read these ten first
 1. [where-state-lives](where-state-lives.md): why a move survives any crash of an agent, with no disk and no controller.
@@ -36,7 +37,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [proving-the-path](proving-the-path.md) | a ping between the stop and the commit costs one round trip, and keeps a guest out of a cut | in the entry |
 | [real-memory](real-memory.md) | a ledger of promises against real memory, and spare pages for sparse images | in the entry |
 | [failure-codes](failure-codes.md) | a failure has a code, and only 0.3's sentences are read | in the entry |
-| [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](../bench/qemu/README.md) |
+| [recovery-elsewhere](recovery-elsewhere.md) | how others fence and resume, and what we took from them | [QEMU, measured](qemu-baseline.md) |
 | [reconciliation](reconciliation.md) | after a cut, a ledger of unanswered fetches beats the whole bitmap | `c9689be` |
 | [push-or-pull](push-or-pull.md) | the destination says what to send, and the source how fast | QEMU, and [a patch] |
 | [pacing](pacing.md) | keeping the network's queues empty, so that faults don't wait behind bulk | `9ddc473`, and [a patch] |
@@ -45,6 +46,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [rate-controller](rate-controller.md) | the fifth pacer: four rules, and a tolerance that grows while yielding is in vain | `a26f6ca`, and [patches](experiments/congestion) |
 | [lifting-the-pace](lifting-the-pace.md) | why a fast flow was for a while unpaced until it met a queue | [a patch](experiments/lifting-the-pace.patch) |
 | [tcp-or-pacer](tcp-or-pacer.md) | pre-copy under plain TCP, beside a tenant and a split neighbour; what replaced the lift | [a patch](experiments/tcp-or-pacer.patch) |
+| [crowds-on-one-link](crowds-on-one-link.md) | a crowd's own queue, first pages on a starved link, and what helps hosts that are short of CPU | [a patch](experiments/crowds-switches.patch) |
 | [hang-after-resume](hang-after-resume.md) | an outage is no sign of a slow path, so it delays no probe | tried as switches, and not kept |
 | [storms-short-of-cpu](storms-short-of-cpu.md) | a flow with a packet or two in a queue does not yield to it; only time on small segments shows a black hole | tried, and not kept |
 | [thin-links](thin-links.md) | a rationed source queues its answers, and has one on its way at a time | `834f038` |
@@ -60,6 +62,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [hybrid-passes](hybrid-passes.md) | further passes of pre-copy, the kernel's dirty pages, and reserving meanwhile | argued; `20581f4` |
 | [digests](digests.md) | comparing digests in place of tracking writes for most of a pre-copy, and a last scan that protects nothing | `3884011c`; argued |
 | [last-passes](last-passes.md) | nothing is protected during a hold; an outrunner's link stays busy until its handover; the floors of a guest's lost time | [a patch](experiments/last-passes-first-trial.patch) |
+| [cost-of-a-fetch](cost-of-a-fetch.md) | why larger fetches delay a neighbour; less work under the lock in a blackout; the limit that each missed target has reached | [a patch](experiments/cost-of-a-fetch.patch) |
 | [hybrid-by-default](hybrid-by-default.md) | hybrid as the default, protecting pages just before their copy, and taking turns | `b866a07`, `33fa711`; [patches](experiments/cpu-probe); argued |
 | [reported-stall](reported-stall.md) | the hypervisor measures the stall that Ferry reports, blackout included | argued |
 | [cpu](cpu.md) | polling only where it pays, fewer wake-ups, a budget, and huge mappings back | [three patches](experiments/page-path/README.md) |
@@ -75,6 +78,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [planner](planner.md) | how many moves to start, and where to send them | [edits](experiments/planner-policies/compare.py) to `a5f45b0` |
 | [placement](placement.md) | making room for large guests, and keeping groups spread over racks | argued |
 | [weekend](weekend.md) | what a roll of 6,000 hosts must get past by itself: slow sources, chance deaths and silent racks | in the entry |
+| [end-of-a-roll](end-of-a-roll.md) | how to keep heavy and slow hosts from ending a roll alone | in the entry |
 | [grey-hosts](grey-hosts.md) | how to plan round slow, flapping, unreachable and refusing hosts | in the entry |
 | [libvirt](libvirt.md) | a real VM is libvirt's domain, and Ferry moves only its RAM; three rules that keep `virsh` from running a second copy | our own launcher: `1594943`; libvirt's post-copy, measured |
 | [libvirt-pause-within-a-job](libvirt-pause-within-a-job.md) | how a VM with leases or a macvtap is started and resumed without losing a `suspend` | in the entry |
@@ -111,6 +115,8 @@ The tables below list every entry. Their last column says where to find the opti
 | [size-and-speed-against-0.3](size-and-speed-against-0.3.md) | what digests, whole handovers and the new page path gain and cost together, and which targets they miss | `3884011` |
 | [open-leads](open-leads.md) | suspicions, and how they were settled | |
 | [many-machines](many-machines.md) | a lab with no conductor, what real links did to the pacer, and the run of 2,000 real-size guests | `9ddc473`, `73dbea6`, `66ba7de` |
+| [many-machines-figures](many-machines-figures.md) | the first version's figures on up to 160 machines | |
+| [whole-load](whole-load.md) | the second run of 2,000 real-size guests, its rehearsals, and the queue that they found | [a patch](experiments/crowd-on-its-own-link.patch) |
 | [dashboard](dashboard.md) | where its curves are sampled, and how often it asks | `9be130d` |
 
 ## Knowing that it works
@@ -130,13 +136,17 @@ The tables below list every entry. Their last column says where to find the opti
 | --- | --- |
 | [first-working-version](first-working-version.md) | the commit that later ones are measured against |
 | [measurements-of-0.2](measurements-of-0.2.md) | that release's targets, every table, and the cause of each miss |
-| [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, and what the last measurement changed |
-| [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, and two last trials |
+| [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, what the last measurement changed, and the tables that 0.3 published |
+| [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, two last trials, and the final measurement |
 | [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
 | [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
+| [promise-checks](promise-checks.md), [promise-checks-of-0.2](promise-checks-of-0.2.md) | every run of the check of clients' records, and what each broke |
+| [simulator-campaigns](simulator-campaigns.md), [chaos-runs](chaos-runs.md) | the long runs of the simulator, of chaos and of the fuzzers, and what each found |
+| [qemu-baseline](qemu-baseline.md) | QEMU 7.2's post-copy, by link speed, access pattern, TLS and length of cut |
 | [stock-hosts](stock-hosts.md) | what Debian 12 and 13 needed, as they ship, to run and move a KVM guest |
 | [fresh-debian](fresh-debian.md) | 0.2 on a bare Debian 12 with two cores, and its package under systemd |
-| [drafts-of-0.3](drafts-of-0.3.md) | the commits that documents name, but that are not in this history |
+| [changes-of-0.3](changes-of-0.3.md) | every change of that release, with each new field |
+| [drafts-of-0.3](drafts-of-0.3.md) | the commits that the journal names, but that are not in this history |
 | [bugs](bugs/README.md) | one file for each bug that was found in 0.2 or since: fixed or open |
 | [bugs-found](bugs-found.md) | earlier bugs, by cause: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |

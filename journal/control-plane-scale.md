@@ -138,6 +138,129 @@ read of one guest took 11 to 34 ms at the median. We think that the rest is wait
 among 48 processes of hollow hosts and three controllers. The next step is to measure with the hosts elsewhere. If lists are still
 slow then, the second round need ask only the cells that have names on the page.
 
+## The fourth round: 8,000 in flight, and a miss
+We wanted 0.2's reads back at 6,000 hosts (30 to 38 ms at p99), and every target at 24,000 hosts with 8,000 moves in flight. **We got neither.** `cee7bf4b` has three changes:
+
+- **Samples.** The cells first send every eighth name, without waiting for the store, and then only their items up to where the page will end. Unlike "names first" above, the
+  first round is a hint, so it need not wait for a write or for the slowest cells. For a page of 500, 48 cells build about 600 to 1,000 items, and not 24,000.
+- **Locks.** Every poll of every cell copied the fleet's whole set of patch locks, under one mutex. It now compares a pointer.
+- **Erasures.** A cell erased its notes in a write of their own each second, and its next write waited for that. They now go with the next write.
+
+[A patch](experiments/control-plane-switches.patch) switches each in a running fleet. Each row is one window of 6 s, in the order given, so **no gain is shown**: windows that are alike differ as much as the others.
+
+| 6,000 hosts, before `cee7bf4b` | controllers' cores | reads: p50, p99, ms | p50 of 500 hosts, moves, guests |
+| --- | --- | --- | --- |
+| none of the three, while the roll was still widening | 6.5 | 17, 41 | 21, 22, 20 |
+| only samples | 6.8 | 17, 60 | 22, 25, 23 |
+| only locks | 7.1 | 21, 55 | 29, 32, 26 |
+
+| 24,000 hosts at `62266f03`, with no checkpoints of the store | past handover | moves a second | a group's write: p50, p90, ms | reads: p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| all three, while the roll was still widening | 5,066 | 532 | 7, 17 | 451, 1,062 |
+| without samples | 7,705 | 434 | 10, 21 | 698, 1,198 |
+| without locks | 7,740 | 677 | 5, 13 | 369, 856 |
+| without erasures | 7,636 | 636 | 7, 16 | 645, 1,085 |
+| a group waits 2 ms for the cells of the last one (not kept) | 7,772 | 636 | 5, 12 | 322, 775 |
+| two groups at once (not kept) | 7,687 | 658 | 6, 14 | 449, 1,005 |
+| all three, under the profiler | 7,699 | 635 | 6, 16 | 535, 963 |
+| checkpoints without a rest | 7,644 | 636 | 16, 36 | 481, 1,151 |
+| the same, sleeping 3 ms after each piece of the copy (not kept) | 7,651 | 633 | 10, 21 | 525, 991 |
+
+**Our guess was wrong.** We took the wait for the store for the limit. The floor of a read is the write under way, the next one, and 6 ms to print and fetch a page: about 20 ms here, and that is the median at 6,000 hosts.
+At 24,000 a group's write still takes only 5 to 10 ms, but a read of one host takes 100 to 400. The machine is full: the hollow hosts take 13 cores, the controllers 11.5 and the store 2.3.
+No controller's thread is over 26% busy, yet some polls last 100 to 200 ms, so we think that they wait for a core. The next run should have `--host-cores 15`, or the hosts on another machine.
+
+**Where a controller's time goes at that size,** as shares of its samples:
+
+| | |
+| --- | --- |
+| system calls, of which writes to sockets are half | 20% |
+| planning, of which laying out the cell is over half | 16% |
+| judging reports | 11% |
+| `make_texts_plain`, which walks each report by reflection | 9% |
+| freeing reports | 7% |
+| parsing them | 3.5% |
+
+Checking and freeing a report cost over four times as much as parsing it, so those are the first things to cure. Both hosts of a move send a whole report five times a second.
+
+**A checkpoint slows the store.** While members copy their databases, a write takes over twice as long, and the store uses 1.6 more cores. The copy goes through etcd's JSON gateway.
+0.2 had no checkpoints, so this may be part of the slower tail at 6,000 hosts, but we have not shown that.
+
+**The benchmark's own faults.** `--finish` halted, since its patch command raised a host's level at every run, and a new leader repeats a run whose end it has not seen. The documents demand a command that is safe to repeat,
+so that was no bug of Ferry's. With such a command, 600 hosts were each patched once, with 46 repeated runs. Making 24,000 certificates took over three minutes, because one folder signs one at a time.
+
+## The fifth round: machines of their own
+**The question, written before any machine was borrowed.** Does the control plane meet its targets at 24,000 hosts with 8,000 moves in flight, and with a leader killed at the peak, when the hollow hosts
+don't take its cores? And do reads then take 30 to 38 ms at p99 with 6,000 hosts? One machine of 32 cores was full, so it can't say. The least that can is eight machines of 8 cores: three for the controllers
+and the store, four for the hollow hosts' 15 cores and their traffic, and one for the clients. Each size gets three runs, and all of them count.
+
+**The method.** In [machines.py](../bench/control_plane/machines.py), each machine starts only its own processes, and publishes its counters for the others to read. The faults come from outside, and the clients time them by the machine that they hit.
+It replaces `--host-cores`, which this round did not need. The moves in flight are listed about once a second until the leader dies, which adds a little load. The dead controller stays down.
+
+**The answer to both is no.** [scale.md](../docs/scale.md#the-control-plane) has all six runs of `218cdb11`. With the runs between two machines they cost 37 core-hours, of which about 13 were idle after the last run.
+
+| 24,000 hosts | moves a second | in flight at the kill | reads: p50, p99, ms | a write to the store, ms | failover, s | empty store, s | the controllers' machines: most busy, most stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine, `62266f03`; 6 of 59 reads failed | 293 | 2,378 | 878, 2,880 | | 7.5 | 13.8 | a load of 85 |
+| eight machines, run 1 | 486 | 7,952 | 311, 1,086 | 36 | 11.4 | 24 | 77%, 24% |
+| run 2 | 380 | 6,292 | 250, 2,042 | 91 | 10.4 | 36 | 67%, 24% |
+| run 3 | 539 | 7,966 | 267, 1,020 | 42 | 8.1 | 33 | 79%, 5% |
+
+- **We were wrong to blame the hollow hosts alone.** In run 3 no machine was full on average, and reads still took ten times their target. The controllers need ten cores, so the cost of reports, above, is still the first thing to cure.
+- **Sound hosts are called unreachable.** We kept only the last 6 MB of each log. Those show it 2,111, 9,373 and 315 times before the store was emptied, with 42, 8 and 44 aborted moves. In run 3 all came just after the election.
+  In run 2, one machine of hollow hosts also lost 43% of its cores.
+- **Relearning is slower than on one machine.** Cells went on changing leaders until the end, and hosts were called unreachable over 14,000 times in each run. We suspect that the first controller to start wins most cells,
+  and that each cell which it hands on makes 500 hosts call again. That has not been shown.
+- **At 6,000 hosts, reads follow the store.** Its writes took 19, 11 and 12 ms through the tunnels, and the median read took nearly three times that in each run.
+
+## Figures of 0.2 and 0.3
+These stood in scale.md, and came from `bench/control_plane/sweep.sh`, with 6,000 hosts under a ceiling of 2,000.
+Four clients read the API meanwhile, in pages of 500. Then it kills a controller, and then every
+controller with the store's disks. The [reports](../bench/control_plane/results) are from commit 1b0a7b9, on
+32 cores with nothing else running. **Every target was met in all three runs:**
+
+| | target | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- |
+| migrations finished a second | 500 | 598 | 595 | 597 |
+| past handover at once: mean, most | | 1,828, 1,991 | 1,830, 1,992 | 1,831, 1,993 |
+| dry run of 43,984 moves, slowest of three | 2 s | 0.15 s | 0.13 s | 0.15 s |
+| API reads: p50, p99 | p99 100 ms | 7, 19 ms | 9, 23 ms | 11, 27 ms |
+| a killed leader's four cells led again, and every host heard | 5 s | 2.0 s | 2.9 s | 2.3 s |
+| its migrations that the new leaders lacked | 0 | 0 of 656 | 0 of 650 | 0 of 656 |
+| the fleet relearned, from starting an empty store | 30 s | 2.8 s | 2.9 s | 3.4 s |
+| largest controller | 1 GiB | 253 MiB | 248 MiB | 237 MiB |
+| hosts patched exactly once, after the job was submitted again | all | all | all | all |
+| cores for all three controllers: idle, busy | | 1.1, 5.9 | 1.1, 6.7 | 1.1, 7.1 |
+| and for the store, busy | | 5.8 | 6.0 | 6.5 |
+
+Version 0.3 (`0d501b2`) then took turns with 0.2, for three runs each, without finishing the roll. It still meets the timed targets, but is a little slower: 584 to 594 migrations a second against 595 to 597,
+reads of 35 to 38 ms at p99 against 30 to 33, and 5.6 to 5.9 busy cores against 5.2 to 5.4. Failover (2.0 to 2.6 s), relearning (2.7 to 3.4 s) and memory (266 to 296 MiB) are about the same.
+
+The ceiling allows at most 667 a second. With moves of 0.5 s, 2,710 finished a second, and reads took
+126 ms at p99. **Controllers need their cores.** In slightly earlier builds, with other work holding the
+machine at a load of 50, reads took 142 ms; at 90, when the controllers got four cores, they took 1.2 s,
+a failover took 7 s, and 463 moves finished a second.
+
+![Cost against hosts](../bench/control_plane/results/cost.svg)
+
+**More cells, and larger ones.** Memory and idle cost grow in step with hosts. One cell has one thread, which nearly copes with all 6,000.
+[These reports](../docs/reports/control-plane) are from commit cac2e55, one run each, on 32 cores with nothing else running.
+
+| | target | 6,000 hosts, 12 cells | 6,000 hosts, one cell | 24,000 hosts, 48 cells |
+| --- | --- | --- | --- | --- |
+| migrations finished a second | 500 | 598 | **489** | 649 |
+| API reads at p99, ms | 100 | 32 | **149** | **115** |
+| dry run, s | 2 | 0.12 | 0.68 | 0.50 |
+| failover, s | 5 | 2.0 | 3.9 | 3.5 |
+| the fleet relearned from an empty store, s | 30 | 3.1 | 4.2 | 9.0 |
+| largest controller, MiB | 1,024 | 296 | 401 | 719 |
+| busiest controller thread | | 20% | 84% | 18% |
+
+**One cell misses two targets,** with its leader's thread 84% busy and the hollow hosts' busiest thread 88%. An earlier run, at 60f0b1a, met both (515 and 93 ms),
+but its report was not kept. Use cells of 500 hosts.
+
+**24,000 hosts miss the target for reads.** In three runs on another machine they took 244 ms, and a failover missed too, at 5.2 s. Every read asks every cell, and waits for that cell's pending write; and the hollow hosts take 10 of the machine's cores.
+
 ## The bottlenecks, in the order in which they appeared
 1. Handshakes could silence the open connections on the same thread, and so cause more handshakes.
 2. Every read of a job listed all 40,000 waiting guests. It now takes a `limit`.
@@ -154,3 +277,14 @@ slow then, the second round need ask only the cells that have names on the page.
 10. Still there: every read asks every cell, and waits for that cell's pending write; each plan lays out the whole cell;
    and every host's silence is looked at every 100 ms. A controller that is short of processor recovers slowly: on a
    machine at a load of 120, a failover of 24,000 hosts had not ended after a minute.
+
+## The first try at an hour
+This was `bench.control_plane.hour` with its defaults, at `202b616e`, on a very busy machine. [scale.md](../docs/scale.md#memory-under-elections-and-jobs) has a smaller fleet that lasted the hour.
+
+| about so many minutes in | 2 | 6 | 10 | 19 | 28 | 36 |
+| --- | --- | --- | --- | --- | --- | --- |
+| jobs ended | 159 | 519 | 814 | 1,264 | 1,747 | 2,170 |
+| moves ended, thousands | 16 | 55 | 89 | 142 | 199 | 250 |
+| resident MiB | 188 | 380 | 412 | 424 | 430 | 434 |
+
+**The hour was not finished.** After 37 minutes, other work starved the store, and no job could be submitted for a minute. Memory was then still rising by about 0.5 MiB a minute.

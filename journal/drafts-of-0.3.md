@@ -3,7 +3,7 @@
 *2027-01-05*
 
 Most of version 0.3 was written on a branch whose test suite failed, and the commits of that branch were not kept. Its last state came in as `08eeefa`
-(the code) and `70a0d07` (the documents). The documents still name those commits, to tell apart figures that were measured at different times.
+(the code) and `70a0d07` (the documents). The journal still names those commits, to tell apart figures that were measured at different times.
 None of them can be checked out. All are later than `1594943` and earlier than `08eeefa`:
 
 `026f1c1` `057882d` `0654d73` `0d501b2` `104e8e3` `119a3d0` `123d257` `125c60a` `15c526d` `1add984` `1aef6d8` `1ebd4fa` `2a6caec` `2bc4a15` `32257b4`

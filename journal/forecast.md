@@ -93,3 +93,33 @@ The last roll is longer mostly because the new leader widens a roll only as its 
 
 **The defaults.** An inventory used to have no canary and no ceiling unless it said so, so the example answered 5.7 hours for a roll that nobody would
 get. It now shares the controller's defaults, and passes its window to the leader, which answers 37 hours.
+
+## Stall by size
+The model has stall grow in step with a guest's size. [One zipf guest](experiments/stall-by-size.py) on 4 Gbit/s, once each
+([report](../docs/reports/scale/stall-by-size.csv)); the machine was busy, and a post-copy fault took 570 to 890 µs:
+
+| GiB | post-copy: faults | split, s | stall, s | hybrid: faults | split, s | stall, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 2,281 | 3.5 | 1.02 | 58 | 0.015 | 0.008 |
+| 4 | 10,598 | 13.1 | 3.31 | 165 | 0.037 | 0.015 |
+| 16 | 42,937 | 49.5 | 12.3 | 672 | 0.166 | 0.050 |
+
+## Cells that share a budget
+A listed fleet of 6,000 hosts with labels and a budget took 5.5 minutes, and the aim was one. **It is still missed** ([figures](../docs/scale.md#the-weekend-simulated)).
+Such cells keep in step, so mostly only one works at a time, and each move costs two plans: one to find that it needs a place, and one to use the place. Planning was 91% of the profile.
+
+| change | what we saw, on a very busy machine |
+| --- | --- |
+| Most plans only start moves, and lay out no guest of a waiting host. A full one follows a change to a host, or a tenth of a patch's time | such a plan takes 1.9 ms, where a full one takes 6 |
+| Calls that can wait come at the same moments in all large cells, so they run side by side. While no claim is refused, a step lasts 4% of a move | threads other than the first did 47% of the work, up from 8%. We did not time the two apart |
+| Small cells keep to those moments too (not kept) | a roll of six hosts was forecast 2% longer, as each soak's end was seen late |
+| Full plans are made only at those moments ([not kept](experiments/forecast-waves-in-slots.patch)) | in one quiet run of each budget, 50% and 72% of the guests had moved after 65 s, against 36% and 68% after 75 s. That is no minute either, and it has run to the end only with two cells |
+
+Our first form of that last change held a canary for four hours. Only a full plan sends guests to a canary, and the plan that got the places was a short one, which dropped them.
+
+The weekend's forecasts are up to 2% longer than at `dcd9738`, though the planner has changed too. What is left is about 7,000 short plans for each cell, each of which still examines all 500 hosts.
+A leader that looked only at the hosts that have changed would cure that, and would help real controllers too.
+
+## Whole handovers
+A hybrid move goes whole if what its passes leave can be sent within `whole_handover_ms` at its present speed. The model leaves out the two round trips and a real VM's device state, which a source also counts.
+The weekend's guests were split for 2.84 guest-hours, and now for none. Their stall hardly changed, from 0.245 to 0.241 s, since nearly all of it is the blackout of 1 ms for each GiB.

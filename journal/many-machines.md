@@ -68,7 +68,7 @@ least round trip only from TCP, which obeys Karn's rule. With 25 guests of 256 M
 The same traces showed a second cost. Whenever a source freed an image, these machines stalled for about 110 ms. TCP sent packets again, the
 host took that for heavy loss, and its ration held it to a tenth of the link or less for 1 to 3 s. `3293059` stopped counting those.
 
-**The second rehearsal passed, and the real run did not** ([figures](../docs/scale.md#2000-guests-of-1-gib-in-flight-on-160-machines)). Our mistakes:
+**The second rehearsal passed, and the real run did not** ([figures](many-machines-figures.md#2000-guests-of-1-gib-in-flight-on-160-machines)). Our mistakes:
 
 - The slowest of the rehearsal's 8 pairs took 624 s of the 720 allowed, and its destination had lost the most processor time. We should have expected the slowest of 80 to take
   much longer, and either allowed for that or set the worst machines aside first. We did not change the limit afterwards.

@@ -1,7 +1,9 @@
 # Measurements of 0.4
 *2027-01-08*
 
-In hybrid mode a guest loses 0.18 of what it did under 0.3 in the main job, about an eighth at 32 GiB, and 0.42 if it outruns its link.
+[The final measurement](#the-final-measurement), at the end of this entry, has the verdicts that count. The sections before it measured earlier commits.
+
+At those commits, a guest in hybrid mode loses 0.18 of what it did under 0.3 in the main job, about an eighth at 32 GiB, and 0.42 if it outruns its link.
 But hybrid moves on 4 and 25 Gbit/s cost 17 to 29% more CPU, the main job's blackout is longer, and no target for a move's rate or CPU is met.
 These runs repeat [the earlier comparison](size-and-speed-against-0.3.md), after [the last passes](last-passes.md), [the pacer's new ceiling](tcp-or-pacer.md) and [the weekend's fixes](weekend.md). They measure all changes since 0.3 together.
 
@@ -52,7 +54,7 @@ A ratio is of the medians.
 | a blackout of 50 ms at 512 GiB | **missed** in [two runs of three](last-passes.md#where-each-target-stands) |
 | a guest stands for under 1 s in a cut between just its two hosts | [met](forwarding.md#what-it-gains) |
 | an idle 16 GiB on 100 Gbit/s: 0.85 of iperf3's rate, for the CPU of QEMU without TLS | [both **missed**](page-path.md#the-roofline-and-what-is-left) |
-| between real machines, 0.9 of plain TCP's rate | **not measured** |
+| between real machines, 0.9 of plain TCP's rate | not measured then; [**missed** since](../docs/scale.md#between-two-real-machines-with-no-cap) |
 | 0.5 to 2 of a tenant's share | [met](tcp-or-pacer.md) beside a steady flow and short bursts; **missed** in one run of three of busy-destination |
 | another host's split guest stalls no longer | **not shown**: [the ranges overlap](tcp-or-pacer.md), and 0.3 was not among them |
 | 0.9 of iperf3's rate with half of each core stolen | **missed**: about that in [one series](tcp-or-pacer.md), and less in the other |
@@ -170,3 +172,172 @@ The ranges overlap, it always ran second, and guests lost more on two seeds of t
 | 95102, with | 0.0055 | 0.0039 | 0.0016 | 3.43 | 11.8 | 76.2 | 4.11 | 4.24 | 4.06 | 1.08 | 45 |
 | 95103, without | 0.0047 | 0.0037 | 0.0010 | 3.19 | 12.8 | 75.8 | 1.52 | 4.47 | 4.30 | 1.10 | 50 |
 | 95103, with | 0.0045 | 0.0035 | 0.0009 | 3.08 | 9.65 | 73.1 | 0.18 | 4.35 | 4.17 | 1.09 | 50 |
+
+## The final measurement
+These are the runs behind [performance.md](../docs/performance.md), which has their commands. The main job ran at `489452c` on one fresh machine, and all other cases at `9978738` on another.
+Neither the page path nor the transport changed between those commits. Each machine had 32 AMD EPYC cores without AVX-512.
+Version 0.3 is `3884011`, and the first version is `9ddc473`. The systems took turns, in reverse order in the second round. Whole handovers were on, and forwarding was off.
+
+No run is left out, and all 83 held. Time allowed only one run of the Linux VM in hybrid mode and one under pre-copy, and none of 0.3 at 512 GiB. [Larger fetches](cost-of-a-fetch.md) were not measured.
+Most memory was touched once before the first run. The host stole 17, 10 and 28 s in the main job's rounds, and 62, 1 and 17 s in those of big-guest, the outrunner and 512 GiB; each first figure includes that touching. In any other round it stole at most 9 s.
+
+### The final verdicts
+A ratio is of the medians. Two targets of post-copy that series B had met are now missed, so three seeds can't settle them.
+
+| target | 0.3: median (range) | 0.4 | verdict |
+| --- | --- | --- | --- |
+| main-job, hybrid: a quarter of the lost time | 0.0287 s (0.0203 to 0.0309) | 0.0052 (0.0051 to 0.0053) | met: 0.18, but 0.26 on one seed |
+| big-guest: a tenth of the lost time | 1.01 s (0.86 to 1.74) | 0.135 (0.104 to 0.185) | **missed**: a gain, to 0.13 |
+| big-guest-100g: a tenth of the lost time | 0.92 s (0.86 to 0.93) | 0.119 (0.118 to 0.120) | **missed**: a gain, to 0.13 |
+| big-guest: a blackout of 20 ms | 22 ms (16 to 32) | 30 (27 to 42) | **missed**, and worse on every seed |
+| big-guest-100g: a blackout of 20 ms | 22 ms (19 to 23) | 26 (23 to 26) | **missed**, and worse on every seed |
+| both: no page fetched after it | 1,339 to 4,727 faults | none | met |
+| outrunner: half the lost time | 5.2 s (4.2 to 5.6) | 1.64 (1.56 to 2.00) | met: 0.32 |
+| outrunner: under twice its data sent | 1.58 (1.58 to 1.61) | 1.78 (1.77 to 1.80) | met, but worse |
+| 512 GiB: a blackout of 50 ms | not run | 42 ms (41 to 44) | met |
+| main-job, post-copy: no more stall | 0.83 s (0.75 to 0.98) | 0.90 (0.76 to 1.34) | **missed**: the mean is 1.00 against 0.85, though it is lower on two seeds. Outside outages it is 0.18 against 0.19 |
+| an idle 16 GiB: 0.85 of iperf3's 85.9 Gbit/s | 29.9 (29.9 to 32.1) | 30.3 (29.6 to 32.4) | **missed**: 0.35, and no gain |
+| the same: the CPU of QEMU without TLS, 1.47 s a GiB | 3.12 (2.95 to 3.21) | 2.83 (2.77 to 2.86) | **missed**: 1.9 times QEMU's |
+| big-guest-100g, hybrid: 0.4 of the job's time | 11.3 s (10.9 to 11.5) | 9.4 (9.3 to 9.7) | **missed**: a gain, to 0.83 |
+| big-guest-100g, post-copy: 0.4 of the stall | 4.88 s (4.81 to 5.24) | 2.89 (2.81 to 3.38) | **missed**: a gain, to 0.59 |
+| the same: a fault's p99 under 1 ms | 2.01 ms (1.97 to 2.27) | 0.97 (0.85 to 1.06) | met by the median, and **missed** in one run |
+| big-guest: 1.3 times the link's bound | 1.45 (1.41 to 1.58) | 1.39 (1.38 to 1.43) | **missed** |
+| main-job, hybrid: half the CPU, less reserving | 3.94 (3.79 to 3.95) | 4.66 (4.52 to 4.71) | **missed**, and worse: 1.18 |
+| an agent keeps under 64 MiB for a move, apart from what grows with the guest | 41 MiB in all, at 32 GiB | 172 in all; 52 in post-copy | met by subtraction: digests take 132 MiB |
+| the roll, hybrid: 0.85 of the time, with no more stall | 85.5 s (85.0 to 90.3) | 76.2 (70.9 to 79.2) | **missed**: a gain, to 0.89. The stall is lower |
+| the roll, post-copy: 0.85 of the time | 81.7 s (80.6 to 86.0) | 75.4 (72.9 to 75.9) | **missed**: a gain, to 0.92. The first version took 74.2 (64.3 to 76.5) |
+
+These runs say nothing of forwarding, a tenant's share, a neighbour's stall, stolen cores or `in-flight-2000`, so [their verdicts above](#the-targets) stand.
+[scale.md](../docs/scale.md) has the rate between real machines, and the weekend.
+
+Two figures are worse than [those that 0.3 published](measurements-of-0.3.md#the-tables-that-03-published), from another machine. One guest's wait for a page in post-copy has a p99 of 1.0 ms, where it had 0.73.
+A Redis client waits 254 ms, where it waited 221, though its wait under `virsh migrate` rose too. Version 0.3 did not take turns in those cases, so we can't tell the code from the machine.
+
+### Every final run
+**main-job.**
+
+|  | seed | lost time, s | stall, s | its p99 | stall outside outages, s | lost work, s | blackout, ms | waits for a page | job, s | slowest resume, s | CPU, s/GiB | CPU less reserving, s/GiB | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98101 | 0.00532 | 0.00372 | 0.0109 | 0.00372 | 0.0016 | 2.73 | 0 | 79.2 | 0.0988 | 4.82 | 4.66 | 50.3 |
+| Ferry, hybrid | 98102 | 0.00522 | 0.00403 | 0.0148 | 0.00398 | 0.0012 | 2.86 | 0 | 70.9 | 0.0836 | 4.88 | 4.71 | 46.6 |
+| Ferry, hybrid | 98103 | 0.00513 | 0.00398 | 0.0133 | 0.00376 | 0.00115 | 2.85 | 0 | 76.2 | 1.27 | 4.71 | 4.52 | 49.2 |
+| Ferry, post-copy | 98101 | 0.757 | 0.757 | 12.6 | 0.164 | 0 | 1.39 | 73,980 | 75.9 | 0.932 | 7.5 | 7.33 | 33 |
+| Ferry, post-copy | 98102 | 1.34 | 1.34 | 26.1 | 0.185 | 0 | 1.19 | 82,370 | 75.4 | 0.0921 | 7.39 | 7.22 | 33.9 |
+| Ferry, post-copy | 98103 | 0.897 | 0.897 | 20.3 | 0.188 | 0 | 1.21 | 77,790 | 72.9 | 0.0741 | 7.43 | 7.25 | 34.5 |
+| version 0.3, hybrid | 98101 | 0.0287 | 0.00476 | 0.0164 | 0.00476 | 0.024 | 1.66 | 1,611 | 85 | 0.119 | 4.1 | 3.95 | 38 |
+| version 0.3, hybrid | 98102 | 0.0203 | 0.00491 | 0.0195 | 0.00491 | 0.0154 | 1.81 | 1,574 | 85.5 | 0.135 | 3.94 | 3.79 | 35.6 |
+| version 0.3, hybrid | 98103 | 0.0309 | 0.00507 | 0.0163 | 0.00507 | 0.0258 | 1.81 | 1,545 | 90.3 | 2.37 | 4.1 | 3.94 | 37.3 |
+| version 0.3, post-copy | 98101 | 0.832 | 0.832 | 19.8 | 0.186 | 1e-05 | 0.826 | 83,810 | 81.7 | 0.0722 | 7.43 | 7.26 | 31.3 |
+| version 0.3, post-copy | 98102 | 0.752 | 0.752 | 19.8 | 0.178 | 0 | 0.868 | 82,860 | 80.6 | 0.0492 | 7.37 | 7.21 | 31.3 |
+| version 0.3, post-copy | 98103 | 0.978 | 0.978 | 19.9 | 0.199 | 1e-05 | 0.878 | 83,290 | 86 | 0.059 | 7.55 | 7.39 | 31.6 |
+| the first version, post-copy | 98101 |  | 1.39 | 26.3 | 0.66 |  | 0.716 |  | 64.3 | 1.3 | 4.83 |  | 21.8 |
+| the first version, post-copy | 98102 |  | 1.41 | 27.6 | 0.651 |  | 0.785 |  | 76.5 | 1.46 | 4.83 |  | 19.7 |
+| the first version, post-copy | 98103 |  | 1.65 | 28.8 | 0.647 |  | 0.747 |  | 74.2 | 1.49 | 4.82 |  | 20.6 |
+
+**big-guest.**
+
+|  | seed | lost time, s | stall, s | lost work, s | blackout, ms | waits for a page | fault p99, µs | job, s | time over the link's bound | CPU less reserving, s/GiB | sent, over the data | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98115 | 0.185 | 0.0416 | 0.143 | 41.6 | 0 |  | 15.7 | 1.43 | 4.82 | 1.19 | 172 |
+| Ferry, hybrid | 98116 | 0.104 | 0.0269 | 0.0771 | 26.9 | 0 |  | 15.3 | 1.39 | 3.67 | 1.17 | 170 |
+| Ferry, hybrid | 98117 | 0.135 | 0.0304 | 0.104 | 30.4 | 0 |  | 15.2 | 1.38 | 4.66 | 1.18 | 172 |
+| version 0.3, hybrid | 98115 | 1.74 | 0.219 | 1.52 | 31.9 | 4,727 | 2,541 | 17.4 | 1.58 | 4.14 | 1.2 | 40.9 |
+| version 0.3, hybrid | 98116 | 0.86 | 0.0968 | 0.763 | 15.9 | 2,000 | 2,038 | 15.5 | 1.41 | 3.38 | 1.2 | 40 |
+| version 0.3, hybrid | 98117 | 1.01 | 0.122 | 0.887 | 22 | 1,544 | 2,917 | 16 | 1.45 | 3.79 | 1.19 | 40.9 |
+
+**big-guest-100g.**
+
+|  | seed | lost time, s | stall, s | lost work, s | blackout, ms | waits for a page | fault p99, µs | job, s | time over the link's bound | CPU less reserving, s/GiB | sent, over the data | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98115 | 0.118 | 0.0232 | 0.0946 | 23.2 | 0 |  | 9.66 | 3.52 | 3.74 | 1.15 | 172 |
+| Ferry, hybrid | 98116 | 0.12 | 0.026 | 0.0943 | 26 | 0 |  | 9.27 | 3.37 | 3.6 | 1.15 | 172 |
+| Ferry, hybrid | 98117 | 0.119 | 0.0262 | 0.0928 | 26.2 | 0 |  | 9.38 | 3.41 | 3.65 | 1.15 | 172 |
+| Ferry, post-copy | 98115 | 2.89 | 2.89 | 0 | 0.713 | 74,750 | 848 | 7.19 | 2.62 | 2.78 | 1.05 | 51.8 |
+| Ferry, post-copy | 98116 | 3.38 | 3.38 | 0 | 0.499 | 91,980 | 1,056 | 7.91 | 2.88 | 2.84 | 1.05 | 52 |
+| Ferry, post-copy | 98117 | 2.81 | 2.81 | 0 | 0.47 | 72,780 | 966 | 6.93 | 2.52 | 2.65 | 1.05 | 51.9 |
+| version 0.3, hybrid | 98115 | 0.934 | 0.12 | 0.815 | 21.6 | 1,578 | 3,393 | 11.3 | 4.12 | 3.71 | 1.16 | 40 |
+| version 0.3, hybrid | 98116 | 0.924 | 0.126 | 0.798 | 22.7 | 1,792 | 2,629 | 11.5 | 4.17 | 3.7 | 1.16 | 40.9 |
+| version 0.3, hybrid | 98117 | 0.856 | 0.0996 | 0.756 | 18.9 | 1,339 | 2,711 | 10.8 | 3.95 | 3.63 | 1.16 | 40.7 |
+| version 0.3, post-copy | 98115 | 4.81 | 4.81 | 0 | 1.01 | 49,630 | 2,006 | 9.84 | 3.58 | 3.67 | 1.05 | 36 |
+| version 0.3, post-copy | 98116 | 5.24 | 5.24 | 0.00032 | 0.523 | 52,210 | 2,266 | 10.5 | 3.83 | 3.87 | 1.05 | 36.1 |
+| version 0.3, post-copy | 98117 | 4.88 | 4.88 | 0 | 0.348 | 50,620 | 1,969 | 9.87 | 3.59 | 3.73 | 1.05 | 36.1 |
+
+**outrunner.**
+
+|  | seed | lost time, s | stall, s | lost work, s | blackout, ms | waits for a page | fault p99, µs | job, s | time over the link's bound | CPU less reserving, s/GiB | sent, over the data | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98115 | 1.56 | 1.43 | 0.134 | 5.57 | 28,710 | 3,953 | 25.4 | 3.08 | 6.02 | 1.78 | 132 |
+| Ferry, hybrid | 98116 | 1.64 | 1.49 | 0.149 | 4.72 | 28,010 | 4,009 | 23.1 | 2.8 | 5.81 | 1.77 | 132 |
+| Ferry, hybrid | 98117 | 2 | 1.86 | 0.136 | 8.26 | 35,230 | 4,024 | 26.3 | 3.18 | 5.8 | 1.8 | 131 |
+| version 0.3, hybrid | 98115 | 5.2 | 3.45 | 1.74 | 49.2 | 42,290 | 3,834 | 26.7 | 3.24 | 5.06 | 1.61 | 31.5 |
+| version 0.3, hybrid | 98116 | 4.22 | 2.92 | 1.3 | 36.6 | 41,920 | 3,608 | 23.2 | 2.82 | 4.41 | 1.58 | 31.5 |
+| version 0.3, hybrid | 98117 | 5.6 | 4.26 | 1.34 | 41.1 | 37,120 | 6,136 | 24.7 | 2.99 | 4.44 | 1.58 | 31.6 |
+
+**sparse-512gib.**
+
+|  | seed | lost time, s | stall, s | lost work, s | blackout, ms | waits for a page | job, s | time over the link's bound | CPU less reserving, s/GiB | sent, over the data | memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98115 | 0.045 | 0.0413 | 0.00367 | 41.3 | 0 | 6.78 | 19.3 | 16.8 | 1.08 | 119 |
+| Ferry, hybrid | 98116 | 0.0467 | 0.0421 | 0.00458 | 42.1 | 0 | 7.95 | 22.6 | 19.9 | 1.08 | 119 |
+| Ferry, hybrid | 98117 | 0.0812 | 0.0438 | 0.0375 | 43.8 | 0 | 7.36 | 20.9 | 14.9 | 1.07 | 117 |
+
+**idle-16gib-100g.**
+
+|  | seed | rate, Gbit/s | CPU less reserving, s/GiB | job, s | blackout, ms |
+| --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98115 | 30.3 | 2.77 | 4.54 | 4.92 |
+| Ferry, hybrid | 98116 | 29.6 | 2.86 | 4.64 | 8.16 |
+| Ferry, hybrid | 98117 | 32.4 | 2.83 | 4.24 | 11.7 |
+| version 0.3, hybrid | 98115 | 29.9 | 3.21 | 4.59 | 9.41 |
+| version 0.3, hybrid | 98116 | 32.1 | 2.95 | 4.28 | 10 |
+| version 0.3, hybrid | 98117 | 29.9 | 3.12 | 4.6 | 10.9 |
+| QEMU 10, TLS, a paused guest | 98115 | 15.3 | 10.7 | 8.96 |  |
+| QEMU 10, TLS, a paused guest | 98116 | 16.7 | 10.2 | 8.22 |  |
+| QEMU 10, TLS, a paused guest | 98117 | 16.8 | 10 | 8.16 |  |
+| QEMU 10, no TLS, a paused guest | 98115 | 58 | 1.47 | 2.37 |  |
+| QEMU 10, no TLS, a paused guest | 98116 | 57.3 | 1.49 | 2.4 |  |
+| QEMU 10, no TLS, a paused guest | 98117 | 60.8 | 1.42 | 2.26 |  |
+| iperf3, 8 streams | 98115 | 85.9 | 1.1 |  |  |
+| iperf3, 8 streams | 98116 | 83.4 | 1.17 |  |  |
+| iperf3, 8 streams | 98117 | 89.7 | 1.06 |  |  |
+
+**one-guest-10g.**
+
+|  | seed | stall, s | split, s | fault p99, µs | blackout, ms | CPU, s/GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ferry, hybrid | 98103 | 0.572 | 0.623 | 422 | 1.85 | 4.98 |
+| Ferry, hybrid | 98104 | 0.598 | 0.655 | 630 | 1.74 | 5.48 |
+| Ferry, hybrid | 98105 | 0.589 | 0.646 | 472 | 1.58 | 5.46 |
+| Ferry, post-copy | 98103 | 0.918 | 1.02 | 963 | 0.627 | 4.76 |
+| Ferry, post-copy | 98104 | 0.906 | 0.997 | 1,013 | 0.783 | 4.81 |
+| Ferry, post-copy | 98105 | 0.878 | 0.963 | 1,160 | 0.512 | 5.14 |
+| QEMU, TLS | 98103 | 3.11 | 3.48 | 14,150 | 1 | 5.48 |
+| QEMU, TLS | 98104 | 3.03 | 3.61 | 7,506 | 2 | 6.3 |
+| QEMU, TLS | 98105 | 3.28 | 3.71 | 6,753 | 2 | 6.4 |
+| QEMU, no TLS | 98103 | 1.11 | 1.2 | 5,469 | 1 | 1.7 |
+| QEMU, no TLS | 98104 | 1.2 | 1.34 | 5,896 | 2 | 1.98 |
+| QEMU, no TLS | 98105 | 1.09 | 1.28 | 8,363 | 2 | 1.88 |
+
+**linux-one-guest.**
+
+|  | seed | client's wait, ms | blackout, ms | job, s |
+| --- | --- | --- | --- | --- |
+| Ferry, post-copy | 98116 | 246 | 31.9 | 2.24 |
+| Ferry, post-copy | 98117 | 276 | 34.1 | 2.47 |
+| Ferry, post-copy | 98118 | 254 | 39 | 2.28 |
+| Ferry, hybrid | 98116 | 163 | 25.8 | 2.43 |
+| virsh migrate, post-copy | 98116 | 1,305 | 928 | 2.31 |
+| virsh migrate, post-copy | 98117 | 937 | 115 | 2.3 |
+| virsh migrate, post-copy | 98118 | 787 | 284 | 2.24 |
+| virsh migrate, pre-copy | 98116 | 345 | 24.2 | 2.61 |
+
+**long-cut.**
+
+|  | seed | slowest resume, s | stall, s | CPU, s/GiB |
+| --- | --- | --- | --- | --- |
+| Ferry, post-copy | 98105 | 0.0782 | 69 | 25.7 |
+| Ferry, post-copy | 98106 | 0.0652 | 69 | 26.5 |
+| Ferry, post-copy | 98107 | 0.0759 | 68.9 | 26.2 |
+| QEMU, no TLS | 98105 | 47.6 | 116 | 2.68 |
+| QEMU, no TLS | 98106 | 46.3 | 115 | 2.8 |
+| QEMU, no TLS | 98107 | 47.6 | 116 | 2.65 |

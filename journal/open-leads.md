@@ -2,6 +2,8 @@
 
 ## Open
 *2027-01-08* These were read in the code, or seen in passing. None has a test.
+- `starved_agents_resume_late` failed once in seven post-copy runs at a load of 300 or more. It resumed after 10.5 s and not 7.5, which is one more period. An agent probably got no core in one of its turns of 0.24 s.
+- A model guest once ended on its source in a pre-copy, before any fault, on a machine at a load of 700 whose process ids wrapped about every minute. It wrote nothing, the kernel killed nothing for memory, and its agent logged no order or damage. Its record shows that it had finished its last access, and its sandbox refuses calls without killing. So a signal from outside is likely, but not proven. One rig could kill another test's guest by a stale id, and no longer can. The agent now names the signal in the reason for a death.
 - `ferry plan` and a dry run once disagreed for about 3 s after a silent host had returned. An inventory does not say that a host is still distrusted.
 - Where cells take turns, one that waits for a silent libvirt holds up the later ones. The job says why.
 - `ferry-check-config` can't see flags in a unit's drop-in, so it refuses a file that leaves a required key to such a flag.

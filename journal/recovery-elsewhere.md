@@ -4,7 +4,7 @@
 
 **The problem.** A post-copy guest depends on two hosts and the path between them. Of the systems in
 [prior-art.md](prior-art.md), only QEMU survives a cut at all, and only with an operator. Left
-alone after a 60 s cut, it resumed 46 to 73 s after the heal ([bench/qemu](../bench/qemu/README.md)).
+alone after a 60 s cut, it resumed 46 to 73 s after the heal ([qemu-baseline](qemu-baseline.md)).
 
 | question | elsewhere | Ferry | why |
 | --- | --- | --- | --- |

@@ -364,3 +364,22 @@ Each verdict is by a model that had not made the change.
 - write_tracker_test.cc and the fixture `WithDigests`: only the form of a call changed, from a range to a list of one.
 - bench/targets.py: the yardstick "0.2" is renamed "0.3", and no existing limit changed.
 - The simulator's agent left the fallback network only on a draw of 10% at each tick, and with the seed 77100084 it lost 101 in a row. It now also returns after 6 s. A real agent tries every second, so the model is still harsher than the product. It draws the same numbers, and no check or limit changed.
+
+## Proven losses, restarted VMs, and the check of the promises
+- `restore_doubts_a_proven_loss`: accepted. Its script is unchanged, and it must now pass.
+- `Restored.ALossInTheBackupIsInDoubtOnlyUntilEveryHostIsHeard`: accepted. Its assertions are the same, on a record as 0.3 wrote it. Its old scene is `ALossThatItsHostReportedStaysALoss`, whose new outcome is what P30 always demanded.
+- `ended_vm_is_said_to_be_enrolled`: accepted. Its scene and limits are the same, and the outcome changed on purpose. It still fails if the command succeeds while no host waits for the domain, and it now also demands that the VM starts.
+- decisions_test.cc, placement_test.cc, move_test.cc and event_log_test.cc: accepted. Each old case keeps its scene and its assertions.
+- P72's rule on repeated patches: accepted. The row always let a new leader repeat a run, and a rise of that cell's term shows one. With no status answer on either side, the term excuses nothing. As before, the rule can't tell whether that leader had seen the run end.
+- The rules of P159 and P169 judge only the runs that began under their own store: accepted. Earlier runs are judged under the earlier store.
+- The mutant `late-start`: accepted. Its edit is the same, and the unit test that must catch it must first pass on sound code. The simulator still misses this bug, and the table says so.
+- The mutant `no-resync`: accepted. It makes the same mistake in both places that now ask about the resync. The mutant `never-asks-again` only follows a new name.
+- The scenarios' scheduler: accepted. No scenario, seed or limit changed, cores and memory are still rationed, and the largest still run alone. Small scenarios may now run beside middling ones, which is no easier.
+
+## Flushes, and QEMU 10
+- `tpm_is_erased_before_it_is_flushed`: accepted. Its script is unchanged, and it must now pass. It sees only that a flush was begun, so test_arrival_flush.py shows that the move waits for it.
+- `BlocksTest.RefusesAVersionThatIsNotQualified`: accepted. QEMU 10.0 was qualified on purpose, and the very next version is still refused by name.
+- test_stock_hosts.py: accepted. The test of QEMU 10's disks has the same scene and assertions, and that of `prepare-libvirt` only gained two.
+- tests/stock's evacuation: accepted, from reading. Its cut, limits and checks are the same, and it now also demands that the guest booted only once. Its search for AppArmor's refusals leaves out the one that the rig itself provokes.
+- `after_move_command_is_never_run` (B52): accepted, from reading. It waited for as many after-move runs as before-move runs, a count that only passes through zero when a new leader repeats some. It now demands a run for each of the 44 guests by name, which a repeat can't satisfy for another guest. Its scene and its 35 s are the same.
+- `test_so_does_a_second_reboot_of_which_libvirt_makes_no_note`: accepted, from reading. It waits for the same reason, and no longer fails if a slow libvirt gives another first. Without the fix, that reason never comes.

@@ -38,18 +38,20 @@ argued from libvirt's source, a `virsh suspend` passes the lock, and is undone w
 Events come through libvirt, and are lost while it is down. So the VM's state is asked for each second, and again under the lock. Only resets and the power button depend on events.
 A `virsh reboot` from before the enrolment powered the VM off after its move. libvirt notes that it owes a reset only in the domain's status file, which only root can read. But anybody can see when it was written.
 So each time that Ferry begins to listen, it counts the usual 5 minutes from that write. To count them from the enrolment would have delayed every VM.
-A second `virsh reboot` may write nothing if the guest has ignored the first, so that one could still be missed.
+A second `virsh reboot` may write nothing if the guest has ignored the first, so that one [needed another sign](bugs/libvirt-second-reboot.md).
 
 ## Finding the RAM
 `info ramblock` names the blocks, `info mtree -f` says where the guest sees each, and `gpa2hva` gives the address. Four places in each range are then read both by `xp` and by us, at the enrolment and at each offer.
 That can't place a block that the guest has not mapped: the cards' ROMs, and the ACPI tables that firmware reads through `fw_cfg`. Those are left out, and the destination keeps its own.
 Only firmware reads the tables, so the VM waits until a vCPU has been seen in a kernel or in user mode. To have QEMU's own migration send them would have meant reading all of the RAM first.
 
-QEMU 8.0 prints every address, but only 7.2 was at hand, so only 7.2 is on the list. To qualify another, add it there and run `test_running_domains.py`. QEMU 10 hands its disks over differently, and will need more.
+From QEMU 8.0 on, `info ramblock` (which is `x-query-ramblock`) prints every address, so under 10.0 the ROMs and the tables travel too. At the enrolment each mapped range must be where that list says, and read alike.
+That is about 80 commands. Repeated at each offer, they outlasted the agent's patience on an emulated host, where a command took 0.2 s, and the VM never moved. So an offer only demands that the list still has the RAM where it was.
+QEMU 10.0 needed no other change. To qualify another version, add it to the list and run `test_running_domains.py`.
 
 ## The disk's owner
 libvirt gives a disk back when its QEMU ends, unless that was a migration's source on shared storage. Ending it by a migration's last step would cover the usual case, but not a crash, and the agent may not `chown`.
-So a disk that only its owner may write is refused, and an ACL cures that. The agent can't read `qemu.conf` or the owner that libvirt remembers, which is why `--owners-stay` exists.
+So a disk is refused unless QEMU could still write it and the agent read it, and an ACL cures that. The agent can't read `qemu.conf` or the owner that libvirt remembers, which is why `--owners-stay` exists.
 
 ## A TPM's state
 A libvirtd that restarts in a handover takes the domain for transient. When QEMU was then killed before the destination had loaded the state, libvirt erased the emulated TPM's only copy.
@@ -61,4 +63,4 @@ Digests need no tracking, but then nothing bounds what changed since the last sw
 The second is a change to the protocol, for one move in a VM's life.
 
 ## What was not checked
-KVM, AppArmor, NFS and any VM of over 512 MiB. The page path makes a system call for each page to look for zeros, and one more copy; its speed was not measured.
+Any VM of over 512 MiB. KVM, AppArmor and NFS ran only on [emulated hosts](stock-hosts.md#a-large-vm-that-was-running-already). The page path makes a system call for each page to look for zeros, and one more copy; its speed was not measured.

@@ -41,7 +41,7 @@ The new columns include two [changes to the fault's own path](avoiding-faults.md
 bound, over the guard of 1.2. We gave that gain back. With no cap, the gentler start costs about 40 ms.
 
 On real links, at `bca51cd`, each source of 32 machines emptied at a median 76% of what 16 plain TCP streams
-carried ([scale.md](../docs/scale.md#throughput-against-machines)).
+carried ([figures](many-machines-figures.md#throughput-against-machines)).
 
 ## What went wrong on the way
 - *Growing by a percentage is never fair.* Four flows on one real path sat at 230, 180, 30 and 7 MB/s. Every

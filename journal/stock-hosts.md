@@ -45,6 +45,40 @@ The slice was first set in `libvirt.conf`. But a unit keeps its old cgroup throu
 **etcd 3.5** needed no change to the readers of its files. With 3.5.16, the store's 47 integration tests passed, and so did 65 more: its cases in tests/bugs, and the disks of 0.2.
 In one trial, three members went from 3.4 to 3.5 one by one under load, with two disks emptied and a power cut while they were mixed, and lost no write.
 
+## A large VM that was running already
+Enrolment, NUMA nodes, huge pages, the TPM and the waiting copy's job had each passed in the lab. Together, on Debian 13 under KVM, they met these faults. The VM ran on unharmed through all of them.
+
+| fault | why the lab missed it | fix |
+| --- | --- | --- |
+| libvirtd 11.3 crashed at the end of each arrival | it has libvirt 9.0 | below |
+| `ferry enrol` refused every domain with `<hugepages>`, and blamed its size | it gave such VMs straight to agents | the domain's outline is judged with the guest's own choice of pages |
+| an agent that restarted beside such a VM failed a check, at every start | likewise | an image that stands for another QEMU's RAM borrows from no pool |
+| no VM with a TPM could start or arrive | its QEMU was root | below |
+| on NFSv4 the ACL that the refusal asked for was not seen | its storage is local | `system.nfs4_acl` is read too |
+| with that ACL the VM moved once, and then the agent could not read its disk | its disk was readable by all | the refusal asks for the agent's group too |
+| after one failed move, a backing file was taken for a copy on every further try | it has no NFS | below |
+| the doctor failed a host whose libvirt took over 30 s to try the emulator out | it is faster | it waits 3 minutes |
+
+**libvirtd 11.3** follows a null pointer whenever it prepares to resume a broken post-copy, which is how Ferry [ended a waiting copy's job](libvirt-waiting-copy.md).
+
+| option | why not |
+| --- | --- |
+| send QEMU's event `completed` | libvirt keeps a callback that later discards the lock of the VM's next handover |
+| finish as an offline migration | From its source: the job ends, but QEMU's migration settings and the domain's reason are not reset |
+| **say `completed` when that step asks QEMU, so that it gives up, and then finish** | Chosen, for every version of libvirt. The step also gets a cookie that it would refuse before the crash |
+
+**The TPM's socket** belongs to swtpm's user, and libvirt gives it to QEMU's only for a domain whose owners it may change.
+
+| option | why not |
+| --- | --- |
+| let it change owners, but for each disk | A disk that is plugged in later, or UEFI variables, would go back to root under a running VM |
+| `swtpm_user = "libvirt-qemu"` | Every QEMU's user would own every TPM's secrets |
+| give the agent `CAP_CHOWN` | Far more than one socket needs |
+| **a hook of libvirt's, which changes that one socket's owner** | Chosen. It costs a shell at each start and end of any domain |
+
+**A delegation for writing.** After a destination had started a QEMU for the VM, Linux 6.12's server showed it holding one on the backing file, though the source had that file open.
+Opening the file for writing does not give such a delegation back. The server recalls it when another client opens the file, so at each offer the source closes its own descriptor and opens it again.
+
 ## The emulator's own faults
 Hosts panicked by themselves, with the guest's GS base in the host's kernel. A guest with two vCPUs was reset in mid-move, and a host stopped answering its other processors.
 The first guess was a race in the emulator's pending interrupts, so the rig went from QEMU 10.0 to 11.1. The next run still lost its host.
@@ -64,3 +98,15 @@ All on a machine whose load was two to four times its cores, so no time here say
 | `install` and `evacuate` after that run | both doctors offered hybrid mode, the copy was refused, and post-copy and the checks of both hosts passed. **The step then failed:** the attempt in hybrid mode that met the cut was aborted, and the rig demands that it pause and go on. The job's sixth attempt completed, after four more had been aborted as they prepared, three of them because the leader left. The guest was not checked afterwards |
 | the test of slow reads alone, on another such host | timed out in its copy at a load of 143, before it had compared anything |
 | Debian 13's own build, without KVM | the unit tests, both demos, and 92 tests of real VMs and the package. Four of those first needed mends to the lab or the test. The rest of the suite was not run there |
+
+With the enrolled guest, at a load of 200 to 600 on 32 cores, and with the emulators at a raised priority:
+
+| run | result |
+| --- | --- |
+| `./dev qualify` on Debian 13, at the highest of those loads | four passed. In the fifth, the destination took 168 s to start its QEMU, the guest logged a stall, and the test timed out as the copy began |
+| Debian 13 from fresh disks, every step | all five of `qualify` passed, in 9 minutes. The enrolled guest and the created one each moved through a cut by post-copy, and back through another in hybrid mode, and no checker found anything wrong. The driver ended once, as it waited for the enrolled guest to be movable, because a build had replaced its `ferry`. It was taken up there, on the same hosts. Each move needed two or three attempts. The one reason that was read was that the destination had not started its QEMU in time |
+| Debian 12: `install` and `evacuate` | passed |
+| Debian 12: `enrol` | **failed.** The guest was reset before any agent had started, which ended its TPM's checker. It was enrolled, and not moved. libvirt 9.0 had let a vCPU use the first processor, so the rig now keeps `machine.slice` off it. The step has not run since |
+| Debian 13's own build, without KVM | `./dev test quick` and both demos passed. Of 87 tests of real VMs, 83 passed, three need 0.3 and were skipped, and one lacked the package for its QXL card. That is now on the list, and the test has not run since |
+
+At `2a3bc30c`, on a quieter machine, `./dev stock 13` passed `qualify` and `install`, and **failed in `enrol`.** The rig took the guest for movable before Ferry's first look at it, and `ferry evacuate` then refused, as a reboot could have been missed. The rig now waits for that look. A second run, without `qualify`, then passed that step, with both moves in post-copy.

@@ -224,3 +224,17 @@ The 21 minutes above were the odd figure: earlier runs took 24 to 26, before the
 
 With it the whole suite passed at `e41ed73` in 50.2 minutes, with 38 more tests. The scenarios took 23.3 minutes, where the last two runs had taken 31.5 and 28.6. Those are single runs, and moves had also become a little quicker.
 The nine runs that need the whole machine take 15 minutes, the middling ones 3.6 and the small ones 4.7. Before them come 7 minutes of lint and builds, 6.9 of `parallel` tests, 7.1 of reproducers and 4.5 of fleets.
+
+## Two more minutes
+*2027-01-08*
+
+CI took 53.6 minutes for `202b616`. We replayed the scenarios' measured times through their scheduler, to see what would help.
+
+| the small scenarios start | with 2 s a GiB between starts | 1 s | 0.5 s |
+| --- | --- | --- | --- |
+| when the middling ones have ended | 1,424 s | 1,386 | 1,410 |
+| when those have booted | **1,345** | 1,326 | 1,312 |
+
+We kept the gaps, since they keep bursts apart for little time. The reproducers now have a worker for each core, as far as memory allows.
+
+The whole suite then passed at `489452c` in 44 minutes, beside a benchmark that took about 2.5 cores. The reproducers took 5.2 minutes, where they had taken 7.1, and the scenarios 21.8, where they had taken 23.3.

@@ -44,6 +44,15 @@ It stores that of unpatched hosts too. Otherwise neighbours that had long been s
 A rack whose hosts all have the patch still holds the roll. But a hold spreads the patch no further than a halt, so one silence that began everywhere at once now gets the patch's deadline, and not five minutes.
 Keeping one host of each rack unpatched until the last wave would make such racks rare. That was not built.
 
+Firmware that floods its switch silences unpatched hosts too, so the rule takes it for a failed switch. On model hosts, with one canary and a soak of 60 s, it got this far:
+
+| it silences its rack | racks | hosts | the roll then |
+| --- | --- | --- | --- |
+| 10 s after the patch, with one kind of hardware | 2 of 8 | 2 | waits, and is shown as stuck |
+| the same, with two kinds | 4 of 8 | 4 | the same |
+| 90 s after the patch, so after the canary's soak | 3 of 5 | 11 of 30 | halts, but only because one silent rack had no unpatched host |
+
+
 ## Making room
 A plan was made afresh after each step, and the greedy search need not find the same plan twice. A notice showed that, but any ceiling does the same. We drew 102,031 plans of two or more steps, for
 evacuations of four to six hosts, and disturbed each of their 224,498 steps in two ways. These are the cases that then got stuck:
@@ -55,7 +64,7 @@ evacuations of four to six hosts, and disturbed each of their 224,498 steps in t
 | and the evacuated host's guests wait for it | 0 | 13 |
 | and a full host counts as one that can be freed | 0 | 0 |
 
-The plan is not stored, so an election between two steps still has the first row's odds.
+The plan was not stored at first, so an election between two steps had the first row's odds. [It is now](bugs/jobs-election-loses-a-plan.md).
 
 ## A rack's limit under 0.3
 Refusing the limit while a controller is old does nothing for a roll that is taken back to 0.3. So the field that 0.3 reads as a cell's ceiling also holds no more than the rack's limit, and the true share has a new field.
@@ -74,4 +83,4 @@ against 86.0 s without it (96101). The mean stall was 0.004 s against 0.005. Tho
 ## The first whole rough run
 With the seed 177446 at `f3edb72`, under a load average of 50 to 150, the rough roll completed by itself in 23.76 hours, and was held for 6.89 of them. The calm one took 20.63, so the ratio is 1.152, against a target of 1.15. We did not run it again.
 After 21 hours it had 5,950 hosts, and after 22 and 23 it had 5,997. So the last three hosts set its time; we did not look at why, but slow hosts that are left for last would do that.
-That commit lacks three later fixes, each of which had let bad firmware past its halt.
+That commit lacks three later fixes, each of which had let bad firmware past its halt. [Later runs](end-of-a-roll.md#scouts) find slow hosts early.

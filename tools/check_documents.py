@@ -28,6 +28,9 @@ def unknown_commits(path, history):
 
 
 def problems(path, history):
+    if path.parts[0] == "journal":  # only it may cite the drafts, which can't be checked out
+        drafts = Path("journal/drafts-of-0.3.md").read_text()
+        history = history | set(re.findall(r"`(\w{7})`", drafts))
     yield from dead_links(path)
     if path.name != "prior-art.md":  # it cites other projects' commits
         yield from unknown_commits(path, history)
@@ -39,7 +42,6 @@ def problems(path, history):
 def main():
     commits = subprocess.check_output(["git", "rev-list", "HEAD"], text=True).split()
     history = {commit[:7] for commit in commits}
-    history |= set(re.findall(r"`(\w{7})`", Path("journal/drafts-of-0.3.md").read_text()))
     found = [f"{name}: {text}" for name in sys.argv[1:] for text in problems(Path(name), history)]
     return "\n".join(found) or 0
 

@@ -13,23 +13,43 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from tests.integration.rigs.control_plane import ControlPlane
-from tests.integration.rigs.programs import wait_until
+from tests.integration.rigs.programs import BIN, wait_until
 
 GUESTS_FOR_EACH_HOST = 40_000 / 6_000
 HOSTS_IN_RACK = 20  # as in main.cc
 READERS = 4
 READ_INTERVAL_S = 0.02
 
+# A new leader repeats a run whose end it has not seen, so the command must be safe to repeat
+# (docs/reference/controller.md). Each run adds a line to a file for its host and level.
+PATCH_COMMAND = """patch() {{
+  runs="{folder}/runs/$1.$FERRY_PATCH_LEVEL"
+  if [ -e "$runs" ]; then
+    echo "ferry: no reboot is pending"
+  else
+    echo "$1" >>"{folder}/$FERRY_CELL.pipe"
+  fi
+  echo >>"$runs"
+}}; patch"""
+CERTIFY_COMMAND = """for host; do "$0" keys request "hosts/$host" "$host" >"$host.csr"; done
+"$0" keys sign . ./*.csr"""
+
+
+def seconds_since(start: float) -> float:
+    return round(time.monotonic() - start, 3)
+
 
 def stopwatch(action) -> float:
     start = time.monotonic()
     action()
-    return round(time.monotonic() - start, 3)
+    return seconds_since(start)
 
 
 def cpu_seconds(pids) -> Counter:
@@ -38,7 +58,7 @@ def cpu_seconds(pids) -> Counter:
     for stat in (stat for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")):
         with contextlib.suppress(OSError):  # it has just ended
             fields = stat.read_text().rpartition(")")[2].split()
-            seconds[stat] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+            seconds[str(stat)] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     return seconds
 
 
@@ -51,6 +71,23 @@ def percentiles(seconds) -> dict:
     cuts = statistics.quantiles(seconds, n=100, method="inclusive") if seconds[1:] else seconds * 99
     figures = {"p50_ms": cuts[49], "p99_ms": cuts[98], "max_ms": max(seconds)}
     return {"count": len(seconds)} | {key: round(s * 1000, 1) for key, s in figures.items()}
+
+
+class LargePlane(ControlPlane):
+    def certify(self, hosts):
+        """One folder signs only 300 hosts a second, so each core gets a copy of the authority."""
+
+        def certify_some(names):
+            with tempfile.TemporaryDirectory(dir=self.folder) as copy:
+                shutil.copytree(self.folder / "authority", f"{copy}/authority")
+                for name in ("ca.pem", "revoked.txt", "hosts"):
+                    os.symlink(self.folder / name, f"{copy}/{name}")
+                command = ["sh", "-ec", CERTIFY_COMMAND, BIN / "ferry", *names]
+                subprocess.run(command, cwd=copy, check=True, capture_output=True)
+
+        cores = min(len(os.sched_getaffinity(0)), len(hosts))
+        with ThreadPoolExecutor(cores) as pool:
+            list(pool.map(certify_some, (hosts[first::cores] for first in range(cores))))
 
 
 class Bench:
@@ -66,26 +103,37 @@ class Bench:
         self.hosts = list(places)
         self.guests = round(len(self.hosts) * GUESTS_FOR_EACH_HOST)
         self.in_flight = options.in_flight or min(len(self.hosts) // 3, 2000)
-        patch = f'echo >>"{folder}/$FERRY_CELL.pipe"'
+        (folder / "runs").mkdir()
+        patch = PATCH_COMMAND.format(folder=folder)
         flags = ["--max-in-flight", self.in_flight, "--patch-command", patch]
-        self.plane = ControlPlane(folder, places, flags=flags)
+        self.plane = self.make_plane(folder, places, flags)
         self.api = self.plane.client(timeout_s=60)
         self.truth = {}  # what each cell of hollow hosts last said of itself
         self.peak_mib = 0
         self.roll = {"kind": "rolling", "hosts": ["all"], "patch_level": "1+", "fill": True}
         self.roll |= {"canary_hosts": 0, "must_fit": False, "max_hosts_down": len(self.hosts)}
 
+    def make_plane(self, folder: Path, places: dict, flags: list) -> LargePlane:
+        return LargePlane(folder, places, flags=flags)
+
+    def own_cells(self) -> list[str]:
+        """Those whose hollow hosts run on this machine."""
+        return self.cells
+
+    def own_controllers(self) -> list[str]:
+        return [name for name in self.plane.addresses if name in self.plane.processes]
+
     def start_hosts(self, *flags):
         def listen(cell):
             for line in self.plane.processes[cell].stdout:
                 self.truth[cell] = json.loads(line)
 
-        for index, cell in enumerate(self.cells):
+        for cell in self.own_cells():
             pipe = self.plane.folder / f"{cell}.pipe"
             os.mkfifo(pipe)
             self.plane.spawn(
                 *(cell, "ferry-hollow-hosts", "--cell", cell, "--hosts", self.hosts_in_cell),
-                *("--guests", len(range(index, self.guests, len(self.cells)))),
+                *("--guests", len(range(self.cells.index(cell), self.guests, len(self.cells)))),
                 *("--certificates", self.plane.folder / "hosts"),
                 *("--controllers", self.plane.fleet_ports, "--transfer-s", self.options.transfer_s),
                 *flags,
@@ -93,6 +141,10 @@ class Bench:
                 stdout=subprocess.PIPE,
             )
             threading.Thread(target=listen, args=[cell], daemon=True).start()
+
+    def tell(self, cell: str, line: str) -> None:
+        with open(self.plane.folder / f"{cell}.pipe", "w") as pipe:
+            print(line, file=pipe)
 
     def true_total(self, key) -> int:
         return sum(cell[key] for cell in list(self.truth.values()))
@@ -114,24 +166,29 @@ class Bench:
 
         wait_until(known, "the controllers know the whole fleet", 60)
 
-    def cost_during(self, action) -> dict:
-        """Cores in use, summed over the replicas."""
+    def pids(self) -> dict:
         members = [process.pid for process in self.plane.store.processes.values()]
-        groups = {
-            "controller": [self.plane.processes[name].pid for name in self.plane.addresses],
+        return {
+            "controller": [self.plane.processes[name].pid for name in self.own_controllers()],
             "store": [
                 int(child)
                 for pid in members
                 for children in Path(f"/proc/{pid}/task").glob("*/children")
                 for child in children.read_text().split()
             ],
-            "hollow_host": [self.plane.processes[cell].pid for cell in self.cells],
+            "hollow_host": [self.plane.processes[cell].pid for cell in self.own_cells()],
         }
-        before = {key: cpu_seconds(pids) for key, pids in groups.items()}
+
+    def thread_seconds(self) -> dict[str, Counter]:
+        return {part: cpu_seconds(pids) for part, pids in self.pids().items()}
+
+    def cost_during(self, action) -> dict:
+        """Cores in use, summed over the replicas."""
+        before = self.thread_seconds()
         took = stopwatch(action)
         cost = {}
-        for key, pids in groups.items():
-            used = (cpu_seconds(pids) - before[key]).values()
+        for key, seconds in self.thread_seconds().items():
+            used = (seconds - before[key]).values()
             cost[f"{key}_cores"] = round(sum(used) / took, 2)
             cost[f"{key}_busiest_thread"] = round(max(used, default=0) / took, 2)
         return cost | {
@@ -140,8 +197,7 @@ class Bench:
         }
 
     def note_memory(self) -> int:
-        alive = [self.plane.processes.get(name) for name in self.plane.addresses]
-        self.peak_mib = max(self.peak_mib, *(peak_mib(each.pid) for each in alive if each))
+        self.peak_mib = max([self.peak_mib, *map(peak_mib, self.pids()["controller"])])
         return self.peak_mib
 
     def dry_run(self) -> dict:
@@ -221,37 +277,55 @@ class Bench:
             "reads_by_kind": {kind: percentiles(each) for kind, each in sorted(times.items())},
         }
 
-    def kill_a_leader(self) -> dict:
-        cells = self.plane.leaders()
-        victim = cells[self.cells[0]]["leader"]
-        terms = {name: cell["term"] for name, cell in cells.items() if cell["leader"] == victim}
-        api = self.plane.client(next(name for name in self.plane.addresses if name != victim))
-        moves = api.items("/v1/migrations", "limit=10000&active=true")
-        orphans = {move["id"]: move["state"] for move in moves if move["cell"] in terms}
-        self.note_memory()
+    def kill(self, victim: str, look: Callable[[], tuple]) -> tuple[tuple, float]:
+        """Returns what `look` saw just before the controller's death, and the time of that death."""
+        seen = look()
         self.plane.kill(victim)
-        seconds = stopwatch(lambda: self.wait_until_known(api, terms))
+        return seen, time.monotonic()
+
+    def kill_a_leader(self) -> dict:
+        def look() -> tuple:
+            cells = self.plane.leaders(witness)
+            terms = {name: cell["term"] for name, cell in cells.items() if cell["leader"] == victim}
+            moves = self.plane.client(witness).items("/v1/migrations", "limit=10000&active=true")
+            self.note_memory()
+            return terms, moves, self.true_total("in_flight")
+
+        victim = self.plane.leaders()[self.cells[0]]["leader"]
+        witness = next(name for name in self.plane.addresses if name != victim)
+        api = self.plane.client(witness)
+        (terms, moves, past_handover), killed_at = self.kill(victim, look)
+        self.wait_until_known(api, terms)
+        seconds = seconds_since(killed_at)
+        orphans = {move["id"]: move["state"] for move in moves if move["cell"] in terms}
         found = {
             move["id"]
             for cell in terms
             for move in api.items("/v1/migrations", f"limit=10000&cell={cell}")
         }
-        self.plane.start_controllers(victim)
         return {
             "seconds": seconds,
             "cells": len(terms),
+            "in_flight": len(moves),
+            "past_handover": past_handover,
             "migrations": len(orphans),
             "not_adopted": Counter(orphans[name] for name in orphans.keys() - found),
         }
 
-    def empty_the_store(self) -> dict:
-        self.note_memory()
-        self.plane.kill(*self.plane.addresses)
+    def restart_with_empty_disks(self) -> float:
+        """Returns the time of the new start."""
+        self.plane.kill(*self.own_controllers())
         self.plane.store.kill()
         shutil.rmtree(self.plane.folder / "disks")
         self.plane.store.start()
         self.plane.start_controllers()
-        return {"seconds": stopwatch(lambda: self.wait_until_known(self.api))}
+        return time.monotonic()
+
+    def empty_the_store(self) -> dict:
+        self.note_memory()
+        started_at = self.restart_with_empty_disks()
+        self.wait_until_known(self.api)
+        return {"seconds": seconds_since(started_at)}
 
     def finish_the_roll(self) -> dict:
         job = self.api.insist("POST", "/v1/jobs", self.roll)
@@ -261,9 +335,16 @@ class Bench:
         return {
             "state": self.api.get(path)["state"],
             "hosts_patched_once": levels.count("1+"),
+            "repeated_runs": sum(f.stat().st_size - 1 for f in self.plane.folder.glob("runs/*")),
             "vms": self.api.get("/v1/status")["vms"],
             "moves": self.true_total("finished"),
         }
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        with self.plane:
+            self.start_hosts()
+            yield
 
     def run(self):
         """Yields the report's keys and values as they are measured."""
@@ -277,8 +358,7 @@ class Bench:
             "transfer_s": self.options.transfer_s,
             "machine_cores": os.cpu_count(),
         }
-        with self.plane:
-            self.start_hosts()
+        with self.running():
             yield "all_connect", {"seconds": stopwatch(lambda: self.wait_until_known(self.api))}
             # For leaders to spread, and records to be written.
             time.sleep(self.options.window_s / 2)
@@ -294,22 +374,37 @@ class Bench:
             yield "controller_peak_mib", self.note_memory()
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def summary(report) -> dict:
+    """The figures that docs/scale.md has targets for, and what they cost."""
+    busy = report["busy"]
+    return {
+        "finished_per_s": busy["finished_per_s"],
+        "past_handover": busy["past_handover"],
+        "reads": busy["reads"],
+        "dry_run_s": max(report["dry_run"]["seconds"]),
+        "failover": report["failover"],
+        "empty_store_s": report["empty_store"]["seconds"],
+        "mib": report["controller_peak_mib"],
+        "cores": {part: busy[f"{part}_cores"] for part in ("controller", "store", "hollow_host")},
+        "write_ms": busy["store_writes"]["mean_ms"],
+    }
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hosts", type=int, default=6000)
     parser.add_argument("--cells", type=int, default=12)
     parser.add_argument("--in-flight", type=int, help="by default hosts / 3, up to 2,000")
     parser.add_argument("--transfer-s", type=float, default=3, help="a migration's mean length")
     parser.add_argument("--window-s", type=float, default=15, help="how long load is measured")
-    parser.add_argument("--finish", action="store_true", help="then patch the rest of the fleet")
     parser.add_argument("--report", type=Path)
-    options = parser.parse_args()
 
+
+def measure(kind: type[Bench], options: argparse.Namespace) -> None:
     folder = Path(tempfile.mkdtemp(prefix="ferry-bench-"))
     print(f"logs are in {folder} until the run succeeds", file=sys.stderr)
     report = {}
     try:
-        for key, value in Bench(options, folder).run():
+        for key, value in kind(options, folder).run():
             report[key] = value
             print(key, json.dumps(value), flush=True)
     except AssertionError as error:
@@ -318,7 +413,15 @@ def main():
     finally:
         if options.report:
             options.report.write_text(json.dumps(report, indent=1) + "\n")
+    print("summary", json.dumps(summary(report)))
     shutil.rmtree(folder)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_options(parser)
+    parser.add_argument("--finish", action="store_true", help="then patch the rest of the fleet")
+    measure(Bench, parser.parse_args())
 
 
 if __name__ == "__main__":

@@ -17,5 +17,7 @@ run short-moves --transfer-s 0.5 --window-s 8
 for hosts in 500 1500 3000 12000 24000; do
   run "$(printf 'hosts-%05d' "$hosts")" --hosts "$hosts" --cells $((hosts / 500))
 done
+run peak --hosts 24000 --cells 48 --in-flight 8000 --transfer-s 12
+run peak-short-moves --hosts 24000 --cells 48 --in-flight 8000
 for hosts in 1000 2000 3000 4000 6000; do run "cell-$hosts" --hosts "$hosts" --cells 1; done
 /usr/bin/python3 plot.py

@@ -56,10 +56,6 @@ class Weekend:
         self.bench = Bench(argparse.Namespace(**fleet), folder)
         self.places: dict[str, tuple[str, str]] = self.bench.plane.hosts
 
-    def tell(self, cell: str, line: str) -> None:
-        with open(self.bench.plane.folder / f"{cell}.pipe", "w") as pipe:
-            print(line, file=pipe)
-
     def outage_s(self, simulated_s: float) -> float:
         return max(simulated_s / self.speed, SHORTEST_OUTAGE_S)
 
@@ -76,24 +72,24 @@ class Weekend:
             return
         slow = round(len(self.places) * SHARE_OF_HOSTS_SLOW)
         for host in self.random.sample(list(self.places), slow):
-            self.tell(self.places[host][1], f"slow {host} {self.options.slowdown}")
+            self.bench.tell(self.places[host][1], f"slow {host} {self.options.slowdown}")
         for host, (_, cell) in self.places.items():
             kind = int(host.rpartition("h")[2]) // HOSTS_IN_RACK % KINDS_OF_HARDWARE
             if self.scene == "bad_firmware" and kind == 1:
-                self.tell(cell, f"spoil {host}")
+                self.bench.tell(cell, f"spoil {host}")
 
     def cause(self, event: str) -> None:
         self.events[event] += 1
         rack, cell = self.random.choice(list(self.places.values()))
         if event == "death":
-            self.tell(cell, "kill")
+            self.bench.tell(cell, "kill")
         elif event == "flap":
             for cell in self.bench.cells:
-                self.tell(cell, f"flap {SHARE_OF_STREAMS_FLAPPING} {self.outage_s(FLAP_S)}")
+                self.bench.tell(cell, f"flap {SHARE_OF_STREAMS_FLAPPING} {self.outage_s(FLAP_S)}")
         else:
             hosts = [host for host, place in self.places.items() if place[0] == rack]
             seconds = self.outage_s(SWITCH_REBOOT_S)
-            self.tell(cell, "\n".join(f"cut {host} {seconds}" for host in hosts))
+            self.bench.tell(cell, "\n".join(f"cut {host} {seconds}" for host in hosts))
 
     def draw_events(self) -> list[tuple[float, str]]:
         """Each comes at a random moment of its own share of the time. The last is first."""

@@ -49,7 +49,7 @@ put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
 put_in usr/share/ferry deploy/systemd/libvirt.conf deploy/libvirt/apparmor-rules
-install -D -t "$TREE/usr/lib/ferry" deploy/libvirt/prepare-libvirt
+install -D -t "$TREE/usr/lib/ferry" deploy/libvirt/{prepare-libvirt,qemu-hook}
 put deploy/grafana/ferry.json usr/share/ferry/grafana.json
 install -D -t "$TREE/usr/share/ferry" deploy/commands/*
 # Laid out as in the repository, so that the guides' links to each other work.

@@ -436,6 +436,7 @@ components:
           properties:
             fleet_max_in_flight: {type: integer}
             default_mode: {type: string, enum: [postcopy, hybrid]}
+            whole_handover_ms: {type: integer}
             patch_time_limit_s: {type: integer, description: 0 if it has no patch command}
         cells:
           type: array
@@ -513,6 +514,7 @@ components:
       required: [id]
       properties:
         id: {type: string}
+        uid: {type: string, description: "Starts this real VM again after it has shut down, on any host of its cell. It keeps its uid, and the labels and placement that the request leaves out"}
         memory_mib: {type: integer, minimum: 1}
         vcpus: {type: integer, default: 1}
         host: {type: string, description: By default one with room}

@@ -24,6 +24,7 @@ In hybrid mode the slowest pre-copy resumed after 20, 23 and 26 s; its guest run
 A pre-copy now resumes on its urgent lane. The source sends `Proceed` with its `Welcome`, and the destination dials no bulk lane until a page has come and the link is not starved.
 That alone took the slowest from 25.9 s to 16.1. Putting off the two padded pings as well gave 9.2, 9.6, 9.9 and 11.1 s, which is what post-copy takes. The floor is 6.8 s, with no packet lost (13 of the 19 kbit/s for 10 s).
 With an agent of 0.3 at either end, a pre-copy still waits for its bulk lanes.
+[Later trials](../crowds-on-one-link.md#a-starved-link) took post-copy to 5 or 6 s, and did little for a pre-copy. They are still a patch.
 
 **Test.** `APrecopyResumesOnItsUrgentLaneAndIsHandedOverWithAllOfThem` has the pre-copy's part. `storm-too-thin.json` is unchanged. It runs in both modes, and is expected to fail, but only by promise 4. **In each mode it is now at the limit, and passes about 3 runs of 5.**
 That is no cure, so it stays marked as open; the suite accepts either result from such a case. `AnswerQueue.OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle` fails without the fix.

@@ -3,12 +3,10 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (3)
+## Open (1)
 | | |
 | --- | --- |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
-| [libvirt-tpm-is-not-flushed](libvirt-tpm-is-not-flushed.md) | a source erases a TPM's state before the destination's copy is on disk |
-| [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 
 ## Partly fixed (7)
 | | |
@@ -21,7 +19,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (349)
+## Fixed (358)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -195,6 +193,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-dead-canary](jobs-dead-canary.md) | a roll went on after its patch had killed the canary |
 | [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
 | [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
+| [jobs-election-loses-a-plan](jobs-election-loses-a-plan.md) | an election between the moves that make room left a job stuck, although its dry run fitted |
 | [jobs-evacuated-host-fails](jobs-evacuated-host-fails.md) | an evacuated host failed a roll by being rebooted |
 | [jobs-failed-patch-forgotten](jobs-failed-patch-forgotten.md) | a patch command that failed while its leader changed did not halt the roll |
 | [jobs-false-progress](jobs-false-progress.md) | a roll showed 99% with one of three hosts patched, and a canary that was back as still patching |
@@ -231,7 +230,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
 | [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
+| [jobs-short-test-of-a-source](jobs-short-test-of-a-source.md) | a slow source whose last guest was small halted a roll |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
+| [jobs-slow-source-hides-firmware](jobs-slow-source-hides-firmware.md) | a canary with slow firmware passed if a very slow source fed it |
+| [jobs-starved-uplink](jobs-starved-uplink.md) | behind a starved uplink, pre-copies were restarted in vain |
 | [jobs-two-racks](jobs-two-racks.md) | a rack's evacuation left out a host whose agent named another rack |
 | [jobs-uncordon-in-a-planned-reboot](jobs-uncordon-in-a-planned-reboot.md) | a patched host failed if it was uncordoned during a planned reboot |
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
@@ -300,7 +302,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-rom-size-is-found-after-the-stop](libvirt-rom-size-is-found-after-the-stop.md) | a ROM or firmware of another size was refused only after the VM had stopped |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
+| [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
 | [libvirt-several-cores-pin-a-vm](libvirt-several-cores-pin-a-vm.md) | a VM with several cores in a socket could not move to QEMU 10.0 |
+| [libvirt-shared-pins](libvirt-shared-pins.md) | a VM that shared its pinned CPUs landed on one that another VM had to itself |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
 | [libvirt-slow-looks-abort-a-move](libvirt-slow-looks-abort-a-move.md) | a slow libvirtd aborted a move that it had answered in time |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |
@@ -312,6 +316,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-suspend-of-a-waiting-copy](libvirt-suspend-of-a-waiting-copy.md) | `virsh suspend` on a destination's waiting copy succeeds, and the VM then runs |
 | [libvirt-suspended-uefi](libvirt-suspended-uefi.md) | a suspended VM's UEFI variables did not reach its new host's file |
 | [libvirt-suspended-vm-without-disks](libvirt-suspended-vm-without-disks.md) | after an aborted move, a suspended VM never took its disks back |
+| [libvirt-tpm-is-not-flushed](libvirt-tpm-is-not-flushed.md) | a source erased a TPM's state before the destination's copy was on disk |
 | [libvirt-tray-and-balloon](libvirt-tray-and-balloon.md) | after a move libvirt has an open CD tray as closed, and the balloon at the wrong size |
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
@@ -336,6 +341,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
 | [status-election-clears-a-silence](status-election-clears-a-silence.md) | an election says for a second that a silent host is no longer a concern |
 | [status-election-clears-an-old-trouble](status-election-clears-an-old-trouble.md) | an election cleared a presumed loss and a stuck job for five minutes |
+| [status-forgotten-shutdown](status-forgotten-shutdown.md) | a VM that had shut down is called lost once the store has gone back |
 | [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
 | [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
 | [status-job-metrics-go-back](status-job-metrics-go-back.md) | a running job's metrics fell when one cell's part of it ended |
@@ -352,6 +358,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-quarantine-is-called-silence](status-quarantine-is-called-silence.md) | a job said that a quarantined host was silent or flapping |
 | [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
+| [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |

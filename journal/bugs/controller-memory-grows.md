@@ -1,6 +1,7 @@
 # controller-memory-grows: a controller's memory was still growing after half an hour of chaos
 
-**Fixed.** The run of half an hour has not been repeated.
+**Fixed.** The run of chaos has not been repeated. In [37 minutes of elections and jobs](../control-plane-scale.md#the-first-try-at-an-hour), each cell ran about 730 jobs, and ended with records for under 320, so jobs were forgotten.
+Memory still rose by 10 MiB over the last 900 jobs. The audit trail had yet to fill, but explains only about a fifth of that, so a small leak is not ruled out. [A whole hour](../../docs/scale.md#memory-under-elections-and-jobs) on a smaller fleet then grew by 5 MiB over its last 2,300 jobs.
 
 **Found by.** [A run of chaos](../../tests/lab/chaos/README.md#runs) at `312b362`, with seed 42101.
 

@@ -40,6 +40,8 @@ A `ferry-qemu` that is frozen sets no mark, and nor does one of 0.3. So the agen
 
 **Plain libvirt.** With libvirt 9.0, a relay held `virsh migrate --live --persistent --undefinesource` before its Finish call, and in another run before its Confirm. Both times `virsh destroy` on the source succeeded, the VM ran on at its destination, and it was left defined on both hosts. After its commit Ferry does the same, but leaves one definition.
 
-**What is left.** An agent of 0.3 does not look at the mark between its commit and its `Start`. So it can still start the VM if it is held up just between its look and its record.
+**Under an agent of 0.3.** That does not look at the mark between its commit and its `Start`. If it was held up between its look and its record, it started a VM whose definition had been put back, which left that on both hosts.
+No guest can prevent that start: such an agent reads nothing more that the guest can write, and looks just like one that has yet to look. So an agent now says in its Stop that it heeds the mark. Without that word the Stop counts as the commit, until the move is aborted:
+the VM runs on at its destination, as under `virsh migrate`, and is defined only there. To set the mark all the same would have that agent refuse the pages of a VM that had started.
 
 **Tests.** `destroy_in_the_stop_loses_the_definition`, in both forms; `tests/integration/test_libvirt_destroy.py`; and the transcripts that set the end mark.

@@ -13,6 +13,7 @@ A VM with leases stays stopped, since only libvirt can take them back. `ferry vm
 | --- | --- |
 | let a new libvirtd find the definition, by a link into `/run` that a power cut breaks | The domain would outlast its QEMU, with no job of ours. An `autostart` that had waited would be confirmed, and lost |
 | lift the pin when libvirtd ends | The `define` would be confirmed, and would not follow the VM |
+| define the domain for a new libvirtd, and set its file aside again | Another `define` could come first, or get in while the pin is lifted. A power cut meanwhile would leave a VM that may have left defined here |
 | have libvirtd reload | It reads only definitions then, and would list the running VM as shut off |
 
 **Checked.** The census lacks that domain, but the agent still reports the VM as its guest. So its host was not safe to reboot, and the evacuation failed with the advice to restart libvirtd. Only Ferry's own domains are ever pinned.

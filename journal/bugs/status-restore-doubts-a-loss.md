@@ -1,16 +1,20 @@
 # status-restore-doubts-a-loss: after a restore, a proven loss is only presumed until every host is heard
 
-**Open.** It costs only time, and 0.3 has it too.
+**Fixed.** 0.3 has it too.
 
 **How it shows.** In seed 18201 of the promises, a guest was `lost` when its host lost power. A later backup was restored. The guest was `presumed_lost` for about 3 s, and then `lost` again. P30 says that `lost` is final.
 
 **Cause.** [A backup's loss may have been retracted since](status-loss-in-a-backup.md), so a leader doubts each one until every host of the cell has been heard or found dead.
-A record has no field for what proved the loss, so those that could never be retracted are doubted too.
+A record had no field for what proved the loss, so those that could never be retracted were doubted too.
 
-**What a fix needs.** Store whether the loss rested on anyone's word or on a backup, and doubt only those. That changes the Spin model and `Restored.ALossInTheBackupIsInDoubtOnlyUntilEveryHostIsHeard`.
-A mistake there would show a running guest as lost, which is worse than this.
+**Fix.** A guest's record says whether its loss is proven: every host that could have it has answered, or the power probe has found it off, and no operator's word stands in for either. A restore doubts only the other losses.
+A loss that 0.2 or 0.3 recorded becomes proven once a leader has heard every host.
 
-**Test.** `restore_doubts_a_proven_loss` is expected to fail. It also checks that the guest is `lost` again once every host is heard.
+**What no fix can remove.** A backup that was taken after `declare-dead` is the same whether or not the operator was right. So that loss is still `presumed_lost` after a restore, until the resync.
+The power probe is believed, as it is everywhere else, and so is a host about its own guest. If either lies, and a backup of that moment is restored, the guest is `lost` until its host is heard.
+In 20,000 simulated runs with restores, 13 retracted a proven loss. In each of them a host had made up moves.
+
+**Test.** `restore_doubts_a_proven_loss`, and the tests named `Restored.ALoss…`. In the Spin model, `no_false_proof` says that a guest with a proven loss can't run, whoever was declared dead.
 
 **The check that found it** made these runs, at `f3edb72` and `e30df85`. Two more on the last code of that day, with the seeds 19411 (hybrid, with real VMs) and 19412 (post-copy), broke nothing.
 

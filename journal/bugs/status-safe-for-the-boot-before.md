@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by.** [The check of the promises](../../tests/promises/results.md#the-runs-from-seed-38000), with seed 38016.
+**Found by.** [The check of the promises](../promise-checks.md#the-runs-from-seed-38000), with seed 38016.
 
 **How it showed.** A host that a roll had called safe lost power for its patch. For up to 3 s it was still called safe. It came back, the roll opened it and sent it guests, and a second reboot on that answer killed them (P43).
 

@@ -28,6 +28,7 @@ On a link that was not slowed it took 0.6 s, which is about what [the documents]
 
 With twelve guests on 0.6 Mbit/s, one waits for about 13 s in 6 runs of 30. While [a draft](transport-crawl.md) let the ration keep 250 ms of answers on their way, it was 7 runs of 12.
 We guessed that this guest's one padded pong had come just before the black hole. But [asking again every 3 s](../experiments/repeated-padded-pong.patch), in that draft, still failed 2 runs of 4, and was not kept.
+[The true cause](../crowds-on-one-link.md#a-starved-link) is a trial that outlasts the channel. It shows with six guests too, and a patch cures it.
 
 **Test.** `Finding.ASilentSplitGuestOnAStarvedLinkFindsSmallSegmentsBeforeItsChannelIsGivenUp` and `Pinging.AFaultThatWaitsForItsTurnOnAStarvedLinkAsksForOnePaddedPong` each fail without their half of the fix.
 `black_hole_on_a_thin_link` is unchanged, and passed those 18 runs. It stays marked as open, since the same scene with more guests can fail; the suite accepts either result from such a case.

@@ -1,6 +1,6 @@
 # transport-crawl: after an outage, moves can stay slow if their round trips vary
 
-**Partly fixed.** On hosts that are very short of CPU, moves have stayed near 1 Mbit/s each for 10 s after an outage. The causes that were found are fixed, but 16 hosts that shared under one core still crawled before the last fix, and were not tried again.
+**Partly fixed.** On hosts that are very short of CPU, moves have stayed near 1 Mbit/s each for 10 s after an outage. Three causes are fixed and a fourth is known. Pre-copies still crawl where 16 hosts share under one core.
 
 **Found by.** The suite, under load.
 
@@ -37,6 +37,8 @@ Late threads lengthen a fetch too, unseen by TCP, and 8 pages in 270 ms are the 
 
 The first draft grew every flow's window, and failed four unit tests. Without the last row's bound, 8 of the simulator's 100 grey runs failed, since its TCP claims far more than the link carries.
 On four cores with half of each taken, the scenario as it is had 5.0 Mbit/s before, and 5.9 with the first draft. On two cores with 60% taken, every move had crawled.
+
+**A fourth cause** is a ration that can't outgrow late threads. [The journal](../crowds-on-one-link.md#short-of-cpu) has a patch for that, a scene that still crawls on demand, and a larger window that cured it there.
 
 **Test.** `AFlowWhoseThreadsAreLateOutgrowsTheSmallestWindow` has the third cause. Three unit tests fail without the fix: `AHostWithManySlowFlowsClimbsBehindADelayThatNeverGoes`, `StrayLossesDoNotKeepItAliveOnceTheLinkIsMended` and `ARationOutgrowsALongPathOnceLossesHaveCeased`.
 `moves_crawl_after_a_thin_spell` must now pass, and its scene did in 14 runs of 14, at a load average of 35 to 75. Without the fix it does not fail every time: in our last three runs the lab found no crawl, but the job took 62 to 64 s. With the fix it takes 31 to 37 s, or about 60 on two busy cores.

@@ -29,7 +29,7 @@ The fix then made a calm run late: at full size on 32 cores, which this scenario
 
 A smaller scene shows it on demand: that scenario with 320 guests on 32 hosts, on three cores. The slowest resume took 4.7 s. With 45% of each core [taken](../experiments/stolen_cores_and_timers.py), which leaves a twentieth for each host, 86 were late, the slowest at 30.6 s.
 A fault then waits 0.6 s on a whole path, and one pair's twenty handshakes ended in bunches, seconds apart. [Larger fetches](transport-crawl.md) did not help: the slowest took 29.1 s, and more were late. So the pacer is not what is left of this bug.
-Use 300 guests or more. With fewer the lab has no priority, took up to 12 s to inject a hang, and counted that against the resume.
+Nor is [the queue of dials](../crowds-on-one-link.md#short-of-cpu). Use 300 guests or more. With fewer the lab has no priority, took up to 12 s to inject a hang, and counted that against the resume.
 
 **Test.** The tests of `Overwork`, `DestinationChannel.BothEndsWaitLongerWhileEitherIsOverworked` and `DestinationChannel.AnOverworkedMoveLeavesRoomForHandshakesButNeverStops`. Each fails when its part of the fix is taken out.
 `AnOverworkedHostProbesAHungStreamInTimeForItsSlowHandshakes` covers the earlier probe. It passed without that fix at first, because its channel had never made progress, so the wait was long over. It has been mended, and now fails without it.

@@ -26,7 +26,7 @@ The first version also took an operator's cap for such a standstill. A fetch now
 These are one to three runs each, of the fix or its last drafts, on a busy machine, so the first row shows only noise. The whole main job, in post-copy, on 16 cores with 40% of each taken, took 284 s of its 400. A larger window changed nothing, and sending with no pace at all reached 158 MB/s.
 
 The ceiling at the host's link then still wasted what the lanes left unused. [Raising it](../tcp-or-pacer.md) gained little: with half of each core taken, two series gave 0.89 and 0.78 of iperf3's rate, against 0.82 and 0.75 before. A larger window reached 0.90 and plain TCP 0.94, but both cost other hosts' guests. iperf3 itself keeps only 2.1 Gbit/s of 3.7, which is the limit.
-So a host that takes enough can still make a scenario run out of time.
+A crowd of 25 moves [keeps 0.85 to 1.05](../crowds-on-one-link.md) of that rate. So a host that takes enough can still make a scenario run out of time.
 
 **Test.** `AHostThatKeepsLosingItsCoresSendsAtTheLinksRateWhileItHasThem` gets 33 MB/s without the fix, where it demands 140. `ACapIsNotTakenForAStandstill` fails without the rule for caps, and `ABulkFetchSaysWhetherItsMoveHasACap` if a fetch does not tell of one. The unit tests don't notice if the source fails to pass that on to its pacer. The script is not in the suite, since it would disturb the tests beside it.
 

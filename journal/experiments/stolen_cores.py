@@ -1,6 +1,8 @@
 """Runs a command on a few cores, each of which is taken away for 4 ms at a time, 40% of the time. It needs root.
 
     python3 journal/experiments/stolen_cores.py 4 ./dev lab run scenarios/one-guest-8gib.json
+
+STOLEN_MS sets another length.
 """
 
 import multiprocessing
@@ -10,13 +12,15 @@ import subprocess
 import sys
 import time
 
+STOLEN_S = float(os.environ.get("STOLEN_MS", 4)) / 1000
+
 
 def steal(core):
     os.sched_setaffinity(0, {core})
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(50))
     while True:
-        time.sleep(random.uniform(0, 0.012))
-        until = time.monotonic() + 0.004
+        time.sleep(random.uniform(0, 3 * STOLEN_S))
+        until = time.monotonic() + STOLEN_S
         while time.monotonic() < until:
             pass
 

@@ -43,8 +43,12 @@ Result<> take_outline(const Census& census, VmSpec& guest) {
     if (domain.name() != name_of(guest)) continue;
     VmSpec outline;
     if (!outline.ParseFromString(domain.outline()) || outline.pages() < guest.pages() ||
-        outline.pages() > guest.pages() + kMostPaddingPages || !check_regions(outline)) {
+        outline.pages() > guest.pages() + kMostPaddingPages) {
       return fail("can't outline that domain: its <memory> must be a multiple of 2 MiB");
+    }
+    outline.set_huge_pages(guest.huge_pages());
+    if (const Result<> sound = check_regions(outline); !sound) {
+      return fail("can't outline that domain: " + sound.error());
     }
     guest.set_pages(outline.pages());
     guest.set_vcpus(outline.vcpus());

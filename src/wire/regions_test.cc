@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "wire/census.h"
 #include "wire/machine.h"
 #include "wire/seats.h"
 
@@ -71,6 +72,21 @@ TEST(Regions, ASpecsListMustFillItsImage) {
   EXPECT_THAT(check_regions(spec).error(), HasSubstr("malformed"));
   spec.mutable_regions(0)->set_page_kib(kHugePageKib);
   EXPECT_THAT(check_regions(spec).error(), HasSubstr("whole number"));
+}
+
+TEST(Regions, ARunningDomainWithHugePagesCanBeEnrolled) {
+  const std::string xml = domain(kTwoNodes + std::string(R"(
+      <memoryBacking><hugepages><page size='2048' nodeset='1'/></hugepages></memoryBacking>)"));
+  Census census;
+  census.add_domains()->set_name("db");
+  census.mutable_domains(0)->set_outline(outline_domain(xml).value().SerializeAsString());
+  VmSpec guest;
+  guest.set_name("db");
+  guest.set_pages(1027 * kMiB / kPageBytes);
+  EXPECT_THAT(take_outline(census, guest).error(), HasSubstr("small ones"));
+  guest.set_huge_pages(true);
+  ASSERT_TRUE(take_outline(census, guest));
+  EXPECT_EQ(pooled_pages(guest.regions()), kGiB / kPageBytes);
 }
 
 TEST(Regions, OnlyAVmOfOnePlainRegionSuitsThePreviousRelease) {

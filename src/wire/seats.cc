@@ -16,7 +16,9 @@ std::vector<uint32_t> choices_for(const Seat& seat, const std::vector<Amounts>& 
   const auto is_enough = [](int64_t needed, int64_t free) { return needed == 0 || needed <= free; };
   std::vector<uint32_t> choices;
   for (uint32_t node = 0; node < nodes.size(); ++node) {
-    if (std::ranges::equal(seat.amounts, nodes[node], is_enough)) choices.push_back(node);
+    Amounts free = nodes[node];
+    free[kSharedCpus] += std::max<int64_t>(free[kCpus], 0);
+    if (std::ranges::equal(seat.amounts, free, is_enough)) choices.push_back(node);
   }
   std::ranges::stable_sort(choices, std::greater<>(), [&](uint32_t node) {
     const Amounts& free = nodes[node];
@@ -63,8 +65,9 @@ class Matching {
 }  // namespace
 
 Seat to_seat(const NodeShare& share) {
-  return {share.has_node() ? share.node() : kAnyNode,
-          {share.mib(), share.pool_mib(), share.giant_pool_mib(), share.cpus()}};
+  return {
+      share.has_node() ? share.node() : kAnyNode,
+      {share.mib(), share.pool_mib(), share.giant_pool_mib(), share.cpus(), share.shared_cpus()}};
 }
 
 NodeShare to_share(const Seat& seat) {
@@ -74,6 +77,7 @@ NodeShare to_share(const Seat& seat) {
   share.set_pool_mib(seat.amounts[kPoolMib]);
   share.set_giant_pool_mib(seat.amounts[kGiantPoolMib]);
   share.set_cpus(seat.amounts[kCpus]);
+  share.set_shared_cpus(seat.amounts[kSharedCpus]);
   return share;
 }
 
@@ -83,6 +87,9 @@ std::string describe(const Seats& seats) {
     std::vector<std::string> parts;
     if (amounts[kCpus] > 0) {
       parts.push_back(counted(static_cast<double>(amounts[kCpus]), "pinned CPU"));
+    }
+    if (amounts[kSharedCpus] > 0) {
+      parts.push_back(counted(static_cast<double>(amounts[kSharedCpus]), "shared CPU"));
     }
     const char* plain = node == kAnyNode ? " of ordinary pages" : "";
     for (const auto& [resource, kind] : {std::pair(kPlainMib, plain),
@@ -106,7 +113,7 @@ int64_t NodeRoom::total(int resource) const {
 
 std::optional<Seats> NodeRoom::find(Seats seats) const {
   if (nodes.empty() || seats.empty()) return seats;
-  for (int resource = 0; resource < kResources; ++resource) {
+  for (int resource = 0; resource < kSharedCpus; ++resource) {
     int64_t needed = 0;
     for (const Seat& seat : seats) needed += seat.amounts[resource];
     if (needed > 0 && needed > total(resource)) return std::nullopt;
@@ -121,10 +128,15 @@ std::optional<Seats> NodeRoom::find(Seats seats) const {
 
 void NodeRoom::take(const Seats& seats, int sign) {
   for (const auto& [node, amounts] : seats) {
-    for (int resource = 0; resource < kResources; ++resource) {
+    for (int resource = 0; resource < kSharedCpus; ++resource) {
       if (node == kAnyNode) taken_anywhere[resource] += sign * amounts[resource];
       if (node < nodes.size()) nodes[node][resource] -= sign * amounts[resource];
     }
+    // They stay shared if the seat is given back, since other guests may be pinned to them.
+    if (sign < 0 || node >= nodes.size()) continue;
+    const int64_t lacking = std::max<int64_t>(amounts[kSharedCpus] - nodes[node][kSharedCpus], 0);
+    nodes[node][kCpus] -= lacking;
+    nodes[node][kSharedCpus] += lacking;
   }
 }
 

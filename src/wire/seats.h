@@ -16,7 +16,8 @@ class NodeShare;
 constexpr uint32_t kAnyNode = UINT32_MAX;
 constexpr int kMostHostNodes = 64;
 
-enum Resource { kPlainMib, kPoolMib, kGiantPoolMib, kCpus, kResources };
+// A guest does not use shared CPUs up, and a CPU that is free will do for one.
+enum Resource { kPlainMib, kPoolMib, kGiantPoolMib, kCpus, kSharedCpus, kResources };
 using Amounts = std::array<int64_t, kResources>;
 
 // What a guest takes of one node. Its seats are on different nodes, on every host.

@@ -16,6 +16,14 @@ RUNS = sandbox.ROOT / "runs"
 GUESTS = 44
 
 
+def owed():
+    """By name, since a new leader repeats the commands whose end it has not seen."""
+    runs = [line.split() for line in RUNS.read_text().splitlines()]
+    given = lambda command: {guest for kind, guest in runs if kind == command}
+    assert len(given("before")) == GUESTS
+    return len(given("before") - given("after"))
+
+
 def check():
     flags = {
         "before-move-command": shell_script("before", f"echo before $1 >>{RUNS}"),
@@ -33,7 +41,6 @@ def check():
         fleet.fault("crash", "c0").end()
     elif not CONTROL:
         fleet.controllers["c0"].restart()
-    owed = lambda: RUNS.read_text().count("before") - RUNS.read_text().count("after")
     if not within(35, lambda: owed() == 0):
         return f"{owed()} of {GUESTS} guests had their before-move command and moved, but never get their after-move command"
 

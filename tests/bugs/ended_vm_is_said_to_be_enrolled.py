@@ -28,11 +28,12 @@ def check():
     until(lambda: state() == "running", "db to run", 120)
     assert here.virsh("destroy", "db") == ""
     at_once = enrol()
-    until(lambda: state() == "shut_down", "the shutdown", 120)
-    for done in (at_once, enrol()):
-        if done.returncode == 0:
+    for ask in (lambda: at_once, enrol):
+        assert (done := ask()).returncode == 0, done.text
+        until(lambda: state() in ("shut_down", "stopped"), "its host's word", 120)
+        if not fleet.get("vms/db").get("enrolled"):
             return f"db has shut down, and `ferry vm enrol` says: {done.text.strip()}"
-        assert "delete it" in done.text or "already a VM" in done.text, done.text
+    assert here.virsh("start", "db") == "" and is_stamped(disk)
 
 
 run(check)

@@ -1,4 +1,4 @@
-"""Somebody runs `virsh resume` on the paused copy that a move has prepared. The move completes, and the VM has lost a write to its disk.
+"""An operator runs `virsh resume` on the paused copy that a move has prepared. The move completes, and the VM has lost a write to its disk.
 
 The disk is qcow2 on storage whose locks the hosts don't share: here NBD, and likewise RBD, iSCSI or a volume of a SAN.
 QEMU's `cont` takes the disks over even while it waits for a migration, and reads qcow2's tables then. The Load does not read them again.

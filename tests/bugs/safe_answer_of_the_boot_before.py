@@ -2,7 +2,7 @@
 
 Promise: P43, rebooting a host that is called safe kills nothing; runbook.md, "The one rule".
 
-Scene: a roll waits for its host to be patched by hand. The host goes down without a word, and somebody asks whether it is safe. It comes back, the roll opens it
+Scene: a roll waits for its host to be patched by hand. The host goes down without a word, and an operator asks whether it is safe. It comes back, the roll opens it
 and it takes a guest, and only then does the asker reboot it. With `cli`, the asker uses `ferry host safe-to-reboot`.
 
 Cause: the leader answered from the host's last report, for as long as the silence was under its limit of 3 s.

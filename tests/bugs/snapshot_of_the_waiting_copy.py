@@ -1,4 +1,4 @@
-"""Somebody takes an external snapshot, into a file that exists, of the paused copy that a move has prepared. It succeeds, and so does the move.
+"""An operator takes an external snapshot, into a file that exists, of the paused copy that a move has prepared. It succeeds, and so does the move.
 The VM then writes to that file, but its definition names the old disk. So at its next start it has lost every write since the move.
 
 The disk is a network disk. With a file the move is aborted. With `control` the snapshot is taken after the move, and the definition follows it.

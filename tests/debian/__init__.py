@@ -1,1 +1,1 @@
-"""An ordinary Debian server as the guest, under checkers that other people wrote."""
+"""An ordinary Debian server as the guest, under checkers from other projects."""

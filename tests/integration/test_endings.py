@@ -245,7 +245,7 @@ def test_the_destinations_guest_dies_with_pages_missing():
 def test_the_source_loses_its_guest_its_agent_and_its_image_with_pages_missing():
     bed, move = midway(mib=64)
     bed.a.kill_guest()
-    bed.feed.wait("image_outlives_guest")
+    assert bed.feed.wait("image_outlives_guest")["reason"].endswith("ended on signal 9")
     crash = bed.fault("crash", bed.a.name)
     shutil.rmtree(*bed.a.images())
     bed.heal(crash)

@@ -155,6 +155,25 @@ def test_a_destination_gives_each_pinned_vcpu_a_cpu_of_its_own():
 
 
 @with_linux
+def test_the_last_vm_that_shared_a_cpu_follows_the_others_past_a_dedicated_one():
+    kernel = Kernel("two-cpus", 0)
+    (cpus := kernel.pool.parent.parent / "cpulist").unlink()
+    cpus.write_text("0-1\n")
+    flags = {f"r0h{n}": {"kernel-root": str(kernel.root)} for n in range(2)}
+    bed = LinuxAgents(flags=flags, hosts_per_rack=2)
+    pinned = "<cputune><vcpupin vcpu='0' cpuset='0'/></cputune>"
+    alone, *sharers = (create(bed, 32, on=host, more=pinned) for host in (bed.b, bed.a, bed.a))
+    for sharer in sharers:
+        bed.virsh_shows(sharer)
+        bed.move(sharer).completes()
+        assert "<vcpupin vcpu='0' cpuset='1'/>" in sharer.virsh("dumpxml")
+        until(lambda: not sharer.state(bed.a), "it to have left")
+        bed.a.restart()
+        until(bed.a.ask, "its agent")
+    assert [seat["cpus"] for seat in alone.report()["seats"]] == [1]
+
+
+@with_linux
 def test_huge_pages_are_borrowed_from_each_hosts_pool_and_repaid_through_crashes():
     bed, a, b = with_pools(50, 40)
     vm = create(bed, 80, regions(48, 32, page_kib=2048), more=HUGE + nodes(48, 32))

@@ -188,7 +188,7 @@ def test_a_move_gives_way_to_a_job_of_libvirt():
     vm = bed.boot_linux()
     vm.serve(mib=1)
     move = bed.prepare(vm)
-    os.mkfifo(pipe := STORAGE / "dump")  # the job lasts until somebody reads this
+    os.mkfifo(pipe := STORAGE / "dump")  # the job lasts until this is read
     reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
     dumping = in_background(vm.virsh, "dump", "--live", pipe)
     until(lambda: "Dump" in vm.virsh("domjobinfo"), "the job to begin")

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from tests.lab import system
+from tests.integration.rigs import previous_release
 from tests.integration.rigs.agents import until
 from tests.integration.rigs.real_vms import LinuxAgents, with_linux
 
@@ -89,3 +90,31 @@ def test_a_vm_that_is_given_back_after_that_has_shut_down(is_noticed_late):
     move.outcome(bed.a)
     os.kill(ferry_qemu, signal.SIGCONT)
     ends_everywhere(bed, vm, move)
+
+
+@previous_release.needed
+@with_linux
+def test_under_an_agent_of_the_previous_release_the_stop_counts_as_the_commit():
+    bed = LinuxAgents(hosts_per_rack=2)
+    bed.virsh_shows(vm := bed.create_tiny())
+    assert vm.virsh("autostart") == ""
+    move, qemu = bed.prepare(vm), vm.qemu()
+    os.environ["FERRY_BIN"] = str(previous_release.PROGRAMS)
+    bed.heal(bed.fault("crash", bed.a.name))
+    until(lambda: vm.state(bed.a) == "RUNNING", "the older agent to adopt it")
+    # A Stop reads this file, so the agent is frozen after its Stop, and before its commit.
+    gate = bed.a.data_dir / f"definitions/{vm.name}.{vm.virsh('domuuid')}.xml"
+    gate.parent.mkdir(exist_ok=True)
+    os.mkfifo(gate)
+    move.repeat_order()
+    with open(gate, "w"):
+        gate.unlink()
+        system.freeze(agent := bed.a.process.pid)
+    until(lambda: "State:\tT" in open(f"/proc/{qemu}/status").read(), "QEMU to be frozen")
+    assert vm.virsh("destroy") == ""
+    assert vm.virsh("destroy", on=bed.b) == ""
+    assert not (bed.a.libvirt.definitions / f"{vm.name}.xml").exists()
+    os.kill(agent, signal.SIGCONT)
+    assert (outcome := move.outcome(bed.a))["result"] == "ABORTED", outcome
+    bed.virsh_shows(vm, "shut off")
+    is_left_defined(bed, vm)

@@ -1,13 +1,15 @@
 """The example of commands that prepare a real VM's destination, on a whole deployment."""
 
 import os
+import subprocess
 
 import pytest
 
-from tests.integration.rigs.agents import until
+from tests.integration.rigs.agents import Agents, until
 from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.real_vms import STORAGE, bootable, with_linux
 from tests.lab import system
+from tests.lab.fleet import credentials
 from tests.lab.linux import libvirt
 from tests.lab.linux.domain import domain_xml
 
@@ -59,3 +61,34 @@ def test_a_vm_goes_where_its_volume_can_be_attached_and_its_console_follows():
         assert str(disk_on(sharing)) in arrived and f"'{sharing.place.address}'" in arrived
     until(lambda: not is_attached(source), "the source to let the volume go")
     assert is_attached(sharing)
+
+
+@with_linux
+def test_a_vm_that_its_owner_stops_and_starts_keeps_its_uid_and_labels():
+    fleet = Fleet(start=False, hosts_per_rack=2)
+    first, second = fleet.hosts.values()
+    libvirt.set_up(fleet.hosts, fleet.records, [STORAGE])
+    fleet.start()
+    for host in fleet.hosts:
+        until(lambda: fleet.host(host).get("hypervisor", "").startswith("QEMU"), "its libvirt")
+    web = {"id": "web", "host": first.name, "domain": domain_xml("web", 32, 1), "priority": 3}
+    uid = fleet.api.insist("POST", "/v1/vms", web)["uid"]
+    runs = lambda: until(lambda: fleet.vm("web")["state"] == "running", "the VM to run")
+    runs()
+    fleet.must("vm label web tier=front")
+
+    assert first.libvirt.virsh("setmaxmem", "web", "64M", "--config") == ""
+    assert first.libvirt.virsh("destroy", "web") == ""
+    Agents.made.guest_of = lambda record: (record.vm, record.generation > 1)  # it boots twice
+    settings = {
+        "PATH": f"{os.path.dirname(system.program('ferry'))}:{os.environ['PATH']}",
+        "FERRY_CONFIG": str(credentials.CLI_CONFIG),
+        "HOSTS_LIBVIRT": first.libvirt.uri,
+    }
+    command = [EXAMPLE.with_name("start-vm"), "web", first.name]
+    subprocess.run(command, env=os.environ | settings, check=True)
+    runs()
+    fleet.must(f"evacuate {first.name}")
+    vm = fleet.vm("web")
+    assert (vm["uid"], vm["labels"], vm["priority"]) == (uid, ["tier=front"], 3)
+    assert (vm["host"], vm["memory_mib"], vm["generation"]) == (second.name, 64, 3)

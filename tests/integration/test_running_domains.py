@@ -44,10 +44,10 @@ def boot_plain(bed, loads=("churn",), **hardware):
     return plain
 
 
-def enrol(bed, plain):
+def enrol(bed, plain, mib=MIB, **shape):
     """Returns the guest, or the reason why its host refused."""
     facts = {"address": plain.address, "loads": plain.loads, "client": plain.client}
-    return bed.create(plain.name, RUNNING_DOMAIN, MIB, 2, **facts)
+    return bed.create(plain.name, RUNNING_DOMAIN, mib, 2, **shape, **facts)
 
 
 def await_movable(vm):
@@ -197,6 +197,22 @@ def test_a_reboot_from_before_its_enrolment_holds_its_move_back():
     monitor(vm, "o /h 0x604 0x2000")  # powers it off, in the guest's name
     until(lambda: vm.condition()["reboots"], "libvirt to reset it")
     until(lambda: "virsh reboot" not in vm.condition()["unmovable"], "its wait to end")
+
+
+@with_linux
+def test_so_does_a_second_reboot_of_which_libvirt_makes_no_note():
+    bed = LinuxAgents(hosts_per_rack=2)
+    virsh, note = bed.a.libvirt.virsh, bed.a.run_dir / "libvirt/qemu/deaf.xml"
+    (path := STORAGE / "deaf.xml").write_text(domain_xml("deaf", 32, 1))
+    assert virsh("define", path) == virsh("start", "deaf") == ""
+    port = lambda command: virsh("qemu-monitor-command", "deaf", "--hmp", command)
+    # This turns its power button on, in the guest's name, once its firmware has mapped that port.
+    until(lambda: "0x0100" in port("o /h 0x602 0x100") + port("i /h 0x602"), "its power button")
+    assert virsh("reboot", "deaf", "--mode", "acpi") == ""
+    os.utime(note, (0, 0))  # it has ignored that one for long
+    assert virsh("reboot", "deaf", "--mode", "acpi") == ""
+    vm = bed.create("deaf", RUNNING_DOMAIN, 32, 1)
+    until(lambda: "virsh reboot" in vm.condition().get("unmovable", ""), "its first look")
 
 
 @with_linux

@@ -82,11 +82,11 @@ class Entry:
         base = (1 if is_small else 2.5) if faults and ROOMY else (2 if is_small else 4)
         self.cores = min(CORES, base + processes // 45 + real_vms // 3)
         # Filling fresh memory can take every core, in the kernel, for about a second a GiB. So the
-        # largest run alone, the large only beside each other, and the rest start a little apart.
+        # largest run alone, the large boot before the rest start, and those start a little apart.
         if data_gib >= 16:
             self.cores = CORES
         self.is_large = BUDGET_S == math.inf and data_gib > 4.5
-        self.head_start_s = 2 * data_gib if ROOMY and not self.is_large else 0
+        self.head_start_s = 2 * data_gib if ROOMY else 0
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
 
     def rank(self):
@@ -101,6 +101,7 @@ class Entry:
 class Scheduler:
     def __init__(self, chosen):
         self.entries = {run: Entry(*run) for run in chosen}
+        self._large_to_come = {entry for entry in self.entries.values() if entry.is_large}
         self._memory_mib = self._free_mib = 0.9 * placement.memory_available_mib()
         self._free_cores = CORES
         self._began = time.monotonic()
@@ -117,8 +118,7 @@ class Scheduler:
     def _decide(self, entry):
         """Starts or skips it, unless it has to wait for room."""
         needed_mib = entry.plan.memory_mib
-        large = [other for other in self.entries.values() if other.is_large]
-        is_its_turn = entry.is_large or all(other.outcome.done() for other in large)
+        is_its_turn = entry.is_large or not self._large_to_come
         if entry.plan.has_linux and (reason := image.missing_rights()):
             entry.outcome.set_result(f"can't run, as {reason}")
         elif needed_mib > self._memory_mib:
@@ -129,9 +129,11 @@ class Scheduler:
             self._free_cores -= entry.cores
             self._free_mib -= needed_mib
             threading.Thread(target=self._run, args=(entry,), daemon=True).start()
-            time.sleep(entry.head_start_s)
+            if self._large_to_come <= {entry}:
+                time.sleep(entry.head_start_s)
         else:
             return False
+        self._large_to_come.discard(entry)
         return True
 
     def _run(self, entry):

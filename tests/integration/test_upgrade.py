@@ -155,6 +155,8 @@ def test_a_limit_on_a_racks_hosts_is_kept_or_refused_beside_the_last_release():
     for key in ("max_hosts_down_per_rack", "whole_handover_ms"):
         until(lambda: is_refused("POST", "/v1/jobs", roll | {key: 1}), f"a refusal of {key}")
     until(lambda: is_refused("POST", change, {"max_hosts_down_per_rack": 1}), "a refusal")
+    start = {"id": "db", "uid": "g0", "memory_mib": 16}
+    until(lambda: is_refused("POST", "/v1/vms", start), "a refusal of uid")
 
     replace(last, previous_release.PROGRAMS)
     fleet.api.insist("POST", change, {"not_before": 0})

@@ -39,8 +39,18 @@ def build(*targets):
     subprocess.run(["ninja", "--quiet", "-j", JOBS, *targets], cwd=BUILD, check=True)
 
 
+def run_unit_test(test):
+    """The test's name if it fails, or None."""
+    program, _, name = test.partition(":")
+    build(program)
+    run = subprocess.run([BUILD / "tests" / program, f"--gtest_filter={name}"], capture_output=True)
+    return f"(too rare for it) `{name}`" if run.returncode else None
+
+
 def simulate(bug):
     """The check that fails first, or None."""
+    if bug.unit_test:
+        return run_unit_test(bug.unit_test)
     if not bug.in_simulator:
         return "(out of its reach)"
     build("ferry-sim")
@@ -107,6 +117,9 @@ def main():
     # The unmodified code must pass, or a failure with a bug in it would prove nothing.
     sound = Bug("none", "the unmodified code", [])
     make_tree(sound)
+    for bug in bugs:
+        if bug.unit_test and run_unit_test(bug.unit_test):
+            sys.exit(f"{bug.unit_test} fails on the unmodified code")
     for run, *arguments in [] if options.no_lab else set(map(trial_of, bugs)) - {None}:
         if objection := run(set_programs_aside(sound), *arguments):
             sys.exit(f"The lab fails on the unmodified code: {objection}")

@@ -15,6 +15,7 @@ class Bug:
     lab_scenario: str = "scenario"  # in this folder
     test: str | None = None  # the test in tests/integration that must catch it, as FILE::NAME
     in_simulator: bool = True  # false if only real processes meet it
+    unit_test: str | None = None  # PROGRAM:NAME, if the simulator meets the bug too seldom
 
 
 def core(file, old, new):
@@ -89,7 +90,7 @@ BUGS = [
     ),
     Bug(
         "resumed-during-its-residue",
-        "a guest is handed over though somebody has resumed it",
+        "a guest is handed over though an operator has resumed it",
         [core("source.cc", "if (memory_.has_run()) return stop_guest();", "")],
     ),
     Bug(
@@ -261,6 +262,7 @@ BUGS = [
                 "if (committed()) return;",
             )
         ],
+        unit_test="migration_test:Handover.ALoadThatEndsAfterTheRefusalStartsNothing",
     ),
     Bug(
         "any-receiver",
@@ -319,7 +321,7 @@ BUGS = [
     Bug(
         "never-asks-again",
         "an agent takes its guest's last answer to be true for ever",
-        [host("supervisor.cc", "else if (silent_ticks_ >= kQueryTicks)", "else if (false)")],
+        [host("supervisor.cc", "else if (silent_ticks_ >= query_ticks)", "else if (false)")],
     ),
     Bug(
         "pass-for-the-source",
@@ -488,7 +490,12 @@ BUGS = [
         "no-resync",
         "a guest that an old record places on a dead host is lost at once",
         [
-            fleet("status/judge_guests.cc", "model_.cell->resynced ||", "model_.cell->ready ||"),
+            fleet(
+                "status/judge_guests.cc",
+                "model_.cell->resynced || life ==",
+                "model_.cell->ready || life ==",
+            ),
+            fleet("status/judge_guests.cc", "!model_.cell->resynced ||", "!model_.cell->ready ||"),
             fleet(
                 "observe/observer.cc",
                 "cell.resynced == before.resynced",

@@ -1,9 +1,10 @@
 """Runs a fleet under concurrent clients and overlapping faults, and writes down all that happens.
 
-It judges nothing: rules.py does that, from the record alone. The record is a list of dicts, each with `is`:
+It judges nothing: the rules do that, from the record alone. The record is a list of dicts, each with `is`:
 
     call      a request to one controller, or one run of the CLI: op, subject, value, asked, answered, status, answer
-    fault     kind, targets; it took effect between `began` and `landed`, and was over by `ended`
+    fault     kind, targets; it took effect between `began` and `landed`, lasted at least until any `healing`, and was over by `ended`
+    release   which release a machine starts from then on
     patch     one run of the patch command; hook: one of the command before or after a move
     health    one run of the health command that passed; ill: one that failed
     webhook   the ids of the events in one delivery
@@ -13,6 +14,7 @@ It judges nothing: rules.py does that, from the record alone. The record is a li
     slip      the hosts file gave a host to the wrong cell
     late      a request of the CLI's that the network held, and delivered after the CLI had gone to another controller
     reading   a real VM's client read all of its keys back
+    detour    a split guest's two hosts were cut apart, until its move ended or the time ran out
     rest      the end: every process, its replay, and the jobs that would not end
 """
 
@@ -34,12 +36,13 @@ import traceback
 from pathlib import Path
 
 from tests.bugs.fleet import ENDED, Fleet, in_background, shell_script, within
+from tests.integration.rigs import previous_release
 from tests.lab import sandbox, system
 from tests.lab.check import guest_record
 from tests.lab.fleet import credentials
 from tests.lab.fleet.host import GUEST_RECORD_DIR
 from tests.lab.plan import placement, scenario
-from tests.lab.plan.topology import API_PORT
+from tests.lab.plan.topology import API_PORT, MAIN
 
 OPERATOR_ADDRESS = "10.0.0.1"  # of this process, on the lab's network
 HOST_MIB = 160
@@ -47,8 +50,12 @@ REAL_MIB = 256
 POPULATION = 14
 STORM_S = 25
 RUNS, HEALTH, HOOKS = sandbox.ROOT / "runs", sandbox.ROOT / "health", sandbox.ROOT / "hooks"
-ILL = sandbox.ROOT / "ill"
+ILL, GIVEN = sandbox.ROOT / "ill", sandbox.ROOT / "given"
 RULES = {"budgets": [{"name": "quorum", "selector": "tier=db", "max_moving": 1}]}
+POLICIES = [
+    {"name": "gold", "selector": "tier=gold", "notice_s": 2},
+    {"name": "restless", "selector": "tier=restless", "whole_handover_ms": 0},
+]
 # What --without can leave out. Each but the last two sets the scene of a known bug.
 SCENES = (
     "killed_patch",
@@ -61,8 +68,9 @@ SCENES = (
     "faults",
 )
 # What --with can add.
-EXTRAS = ("late_request", "lost_store", "many_jobs", "real_vms", "defaults")
-INTERLUDES = ("long_hang", "crowd", "wrong_cell", "old_store")  # each is played after every calm
+EXTRAS = "late_request lost_store many_jobs real_vms defaults grey mixed policies".split()
+# Each of these is played after every calm.
+INTERLUDES = "long_hang crowd wrong_cell old_store dead_pair detour dead_source lone_image".split()
 EXTRAS += INTERLUDES
 PARKING = (
     "r0h4",
@@ -71,6 +79,8 @@ PARKING = (
 PARKED = 210
 BACKUP, SLOW_CHECK = sandbox.ROOT / "backup.db", sandbox.ROOT / "slow-check"
 MOVE_KEYS = "id job vm vm_uid source destination state started_at ended_at pages_missing missing_ranges reason".split()
+MOVE_KEYS += "cause mode whole forwarder blocked_vcpus".split()
+EVENT_KEYS = "id kind message state job vm not_before".split()
 JOB_KEYS = "id kind state reason request first_request halted held failures created_at ended_at cells vms".split()
 
 
@@ -90,7 +100,7 @@ def slim(op, answer):
     if "items" in answer:
         items = [item for item in answer["items"] if not is_parked(item)]
         answer = answer | {"items": items, "parked": len(answer["items"]) - len(items)}
-    keys = {"migration": MOVE_KEYS, "job": JOB_KEYS, "event": ("id", "kind", "message")}.get(
+    keys = {"migration": MOVE_KEYS, "job": JOB_KEYS, "event": EVENT_KEYS}.get(
         op.split()[-1].rstrip("s")
     )
     if keys and "items" in answer:
@@ -111,7 +121,9 @@ class Recorder:
         self.processes, self.frozen, self.threads = {}, set(), []
         self.level, self.firmware, self.runs = "unpatched", "good", []
         RUNS.mkdir()
-        patch = f"touch {RUNS}/$1.$$; until test -s {RUNS}/$1.$$; do sleep 0.1; done"
+        GIVEN.mkdir()
+        patch = f'echo "$FERRY_JOB/$FERRY_PATCH_LEVEL" >{GIVEN}/$$; '
+        patch += f"touch {RUNS}/$1.$$; until test -s {RUNS}/$1.$$; do sleep 0.1; done"
         patch += f"; echo 'ferry: no reboot is pending'; exit $(cat {RUNS}/$1.$$)"
         flags = {"patch-command": shell_script("patch", patch), "default-mode": mode}
         self.by_hand = (
@@ -125,7 +137,8 @@ class Recorder:
             "check",
             f"sleep 0.2; while test -e {SLOW_CHECK}; do sleep 0.1; done; {sick}echo $1 $(date +%s.%N) >>{HEALTH}",
         )
-        flags["rules-file"] = shell_script("rules.json", json.dumps(RULES)).split()[1]
+        rules = RULES | ({"policies": POLICIES} if "policies" in extras else {})
+        flags["rules-file"] = shell_script("rules.json", json.dumps(rules)).split()[1]
         flags["webhooks"] = shell_script(
             "webhooks", f"all http://{OPERATOR_ADDRESS}:8080/ whsec_{'A' * 32}"
         ).split()[1]
@@ -190,8 +203,18 @@ class Recorder:
             extras=extras,
             began=time.time(),
             hooks=seed % 5 < 3,
+            policies=rules.get("policies", []),
             **shape,
         )
+        self.releases = random.Random(f"{seed}/releases")
+        self.choose_releases(self.fleet.machines)
+
+    def choose_releases(self, machines):
+        """In a mixed fleet, each start of a machine's programs may be an upgrade or a going back."""
+        for name in machines if "mixed" in self.extras else []:
+            is_old = self.releases.random() < 0.4
+            self.fleet.machines[name].programs = previous_release.PROGRAMS if is_old else None
+            self.add("release", machine=name, is_old=is_old, time=time.time())
 
     def add(self, kind_of_entry, **facts):
         self.record.append(entry := {"is": kind_of_entry} | facts)
@@ -406,6 +429,16 @@ class Recorder:
                 subject = draw.choice(known)
                 self.call(draw, f"show {noun}", f"{noun}s/{subject}", subject, via=via)
 
+    def witness(self, draw):
+        """Asks for a guest's moves as each copy of it appears, before a lost store can forget them."""
+        explained = set()
+        while not self.over.wait(0.1):
+            for pid, process in self.living().items():
+                if process["generation"] > 1 and pid not in explained:
+                    query = f"&vm={process['vm']}&cell={self.record[0]['hosts'][process['host']]['cell']}"
+                    if self.listing(draw, "migration", query=query) is not None:
+                        explained.add(pid)
+
     def new_guest(self, draw):
         number = next(self.serial)
         workload = {
@@ -424,10 +457,10 @@ class Recorder:
             "vcpus": draw.choice([1, 2]),
         }
         self.fleet.workloads[request["id"]] = workload
-        return request | {
-            "labels": [f"number={number}"] + ["tier=db"] * (draw.random() < 0.3),
-            "workload": workload,
-        }
+        tier = ["tier=db"] * (draw.random() < 0.3)
+        if "policies" in self.extras and not tier and draw.random() < 0.5:
+            tier = [draw.choice(POLICIES)["selector"]]
+        return request | {"labels": [f"number={number}"] + tier, "workload": workload}
 
     def create(self, draw):
         request = self.new_guest(draw)
@@ -535,6 +568,8 @@ class Recorder:
     def submit(self, draw, request):
         """Each request has a bandwidth of its own, far above the links', by which its job can be recognised."""
         request |= {"bandwidth_mbit": 1000 + next(self.serial)}
+        if "policies" in self.extras:
+            request |= draw.choice([{}, {}, {"whole_handover_ms": 0}, {"whole_handover_ms": 1000}])
         key = f"key{request['bandwidth_mbit']}"
         if draw.random() < 0.1:
             self.call(
@@ -562,6 +597,8 @@ class Recorder:
         give_up = time.time() + patience_s
         while not self.over.wait(draw.random() * 0.6):
             view = self.show(draw, "job", job)
+            if view.get("state") in ENDED:
+                self.call(draw, "show report", f"vms?job={job}", job)
             if view.get("state") in ENDED or view.get("gone"):
                 return
             each_turn(view)
@@ -675,6 +712,8 @@ class Recorder:
         )
         if draw.random() < 0.25:
             del request["patch_level"]
+        if "policies" in self.extras and draw.random() < 0.6:
+            request |= {"max_hosts_down": 3, "max_hosts_down_per_rack": 1}
 
         def mend(view):
             for host in list(self.hosts.values()) if self.by_hand else []:
@@ -889,7 +928,7 @@ class Recorder:
                 self.order(draw, noun, subject, last)
 
     def script(self, draw):
-        """Somebody at a shell."""
+        """An operator at a shell."""
         while not self.over.wait(draw.random() * 4):
             verb, vm, host = (
                 draw.choice("create delete verify migrate migrate evacuate".split()),
@@ -1010,7 +1049,8 @@ class Recorder:
     def own_record(self, pid):
         process = self.processes[pid]
         records = map(
-            guest_record.read, GUEST_RECORD_DIR.glob(f"{process['vm']}.{process['generation']}.*")
+            guest_record.read,
+            GUEST_RECORD_DIR.glob(f"{process['vm']}.{process['generation']}.*.record"),
         )
         return next((record for record in records if record and record.pid == pid), None)
 
@@ -1048,6 +1088,7 @@ class Recorder:
             pid=int(pid),
             began=path.stat().st_mtime,
             level=self.level,
+            given=(GIVEN / pid).read_text().strip().split("/"),
             exit=None,
             killed=False,
             ended=None,
@@ -1114,25 +1155,36 @@ class Recorder:
     @contextlib.contextmanager
     def fault(self, kind, targets, **facts):
         entry = self.add("fault", kind=kind, targets=targets, began=time.time(), **facts)
-        yield lambda: entry.update(landed=time.time())
+        if kind in ("crash", "restart", "upgrade", "power_off", "live_patch", "restart_store"):
+            self.choose_releases(targets)
+        yield lambda moment="landed": entry.update({moment: time.time()})
         entry.setdefault("landed", time.time())
         entry["ended"] = time.time()
 
+    @contextlib.contextmanager
+    def injected(self, do, targets, **keys):
+        pairs = [target for target in targets if not isinstance(target, str)]
+        names = [name for pair in pairs for name in pair] or targets
+        with self.fault(do, names, pairs=pairs, **keys) as note:
+            fault = self.fleet.injector.inject(scenario.Fault(do=do, **keys), targets)
+            note("landed")
+            yield
+            note("healing")
+            fault.end()
+
     def inject(self, do, targets, seconds, **keys):
-        names = [
-            name for target in targets for name in ([target] if isinstance(target, str) else target)
-        ]
         if (
             do in scenario.NETWORK_FAULTS
             and self.record[0]["fallback_mbit"]
             and seconds * 1000 % 2 < 1
         ):
             keys["network"] = "both"
-        with self.fault(do, names, **keys) as landed:
-            fault = self.fleet.injector.inject(scenario.Fault(do=do, **keys), targets)
-            landed()
+        with self.injected(do, targets, **keys):
             time.sleep(seconds)
-            fault.end()
+
+    def parted(self, pairs):
+        """No network joins the two machines of any of these pairs."""
+        return self.injected("cut", pairs, network="both")
 
     def victim(self, draw):
         """Any host, or as often one end of a move that has just begun."""
@@ -1176,6 +1228,17 @@ class Recorder:
         else:
             self.inject(kind, [host[:2]], seconds)
 
+    def slow_host(self, draw, end):
+        """One host has 1 to 10% of its link until the storm ends."""
+        host = draw.choice(list(self.boots))
+        mbit = self.fleet.topology.rated_mbit[MAIN][host] * draw.uniform(0.01, 0.1)
+        with self.injected("slow", [host], mbit=mbit):
+            time.sleep(max(0, end - time.time()))
+
+    def flapping_host(self, draw, end):
+        times = {"down_s": draw.uniform(2, 4), "up_s": draw.uniform(2, 6)}
+        self.inject("flap", [draw.choice(list(self.boots))], max(0, end - time.time()), **times)
+
     def break_host(self, draw):
         host, seconds, disk = (
             self.victim(draw),
@@ -1218,7 +1281,7 @@ class Recorder:
             else:
                 self.inject(kind, [host], seconds, **({"disk": disk} if kind == "crash" else {}))
 
-    def outlive(self, draw):
+    def outlive(self, draw, restart_chance=0.5):
         """The process that a split guest left on its source dies, and that agent may then be upgraded."""
 
         def source():
@@ -1237,7 +1300,7 @@ class Recorder:
             with self.busy[process["host"]]:
                 with self.fault("kill_guest", [process["host"]], vm=process["vm"], pid=pid):
                     self.signal(pid, signal.SIGKILL)
-                if draw.random() < 0.5:
+                if draw.random() < restart_chance:
                     time.sleep(0.1)
                     with self.fault("restart", [process["host"]]):
                         self.fleet.hosts[process["host"]].restart()
@@ -1383,7 +1446,10 @@ class Recorder:
             (self.break_host, 5),
             (self.break_control, self.draw.choice([3, 9])),
         ] * ("faults" not in self.without)
-        for thread in [self.spawn(stream, *one) for one in streams]:
+        threads = [self.spawn(stream, *one) for one in streams]
+        if "grey" in self.extras:
+            threads += [self.spawn(self.slow_host, end), self.spawn(self.flapping_host, end)]
+        for thread in threads:
             thread.join()
         time.sleep(max(0, end - time.time()))
 
@@ -1489,8 +1555,8 @@ class Recorder:
             host = max(self.boots, key=lambda host: len(self.guests_on(host)))
             ceiling = ("max_in_flight", "max_per_host")[self.storms % 2]
             request = {"kind": "evacuate", "hosts": [host], "fill": True, ceiling: 1}
-            for other in self.boots if ready else []:
-                self.order(draw, "host", other, "uncordon")
+            if ready:
+                self.open_all(draw)
             if job := ready and self.submit(draw, request):
                 self.shows(draw, 15, "job", job, "state", *ENDED)
                 self.listing(draw, "migration")
@@ -1571,6 +1637,81 @@ class Recorder:
             request = self.new_guest(draw) | {"host": host}
             self.insist(draw, "create", "vms", request["id"], request)
             time.sleep(1)
+
+    def open_all(self, draw):
+        for host in self.boots:
+            self.order(draw, "host", host, "uncordon")
+
+    def dead_pair(self, draw):
+        """The fullest host is evacuated while it reaches only one other host of its cell."""
+        with self.alone(draw) as ready:
+            if not ready:
+                return
+            self.open_all(draw)
+            host = max(self.boots, key=lambda host: len(self.guests_on(host)))
+            cell = self.hosts[host]["cell"]
+            peers = [one for one in self.boots if one != host and self.hosts[one]["cell"] == cell]
+            peers.remove(draw.choice(peers))
+            request = {"kind": "evacuate", "hosts": [host], "must_fit": False}
+            with self.parted([(host, peer) for peer in peers]):
+                if job := self.submit(draw, request):
+                    self.shows(draw, 20, "job", job, "state", *ENDED)
+                    self.listing(draw, "migration")
+                    self.order(draw, "job", job, "cancel")
+            self.order(draw, "host", host, "uncordon")
+
+    def hand_one_over(self, draw, mode, choose):
+        """Moves a model guest, and returns (the job, its name, its two hosts) as it starts there."""
+        self.open_all(draw)
+        guests = [vm for host in self.boots for vm in self.guests_on(host)]
+        models = [vm for vm in guests if "machine" not in vm and "policy" not in vm]
+        if not models:
+            return None
+        vm = choose(models, key=lambda vm: (vm["memory_mib"], draw.random()))
+
+        def destination():
+            for pid, process in self.living().items():
+                if (process["vm"], process["generation"]) == (vm["id"], vm["generation"] + 1):
+                    return (own := self.own_record(pid)) and own.runs and process["host"]
+
+        job = self.submit(draw, {"kind": "migrate", "vm": vm["id"], "mode": mode})
+        host = job and within(15, destination)
+        return host and (job, vm["id"], (vm["host"], host))
+
+    def detour(self, draw):
+        """A split guest's hosts are cut apart, and half the time from every controller too."""
+        with self.alone(draw) as ready:
+            if not (move := ready and self.hand_one_over(draw, "postcopy", max)):
+                return
+            job, name, ends = move
+            unheard = list(itertools.product(ends, self.fleet.controllers)) * (self.storms % 2)
+
+            def has_left_its_source():
+                self.listing(draw, "migration", query=f"&job={job}")
+                return all((p["vm"], p["host"]) != (name, ends[0]) for p in self.living().values())
+
+            with self.parted([ends] + unheard):
+                if not has_left_its_source():
+                    entry = self.add("detour", vm=name, hosts=ends, began=time.time())
+                    entry.update(arrived=bool(within(20, has_left_its_source)), ended=time.time())
+
+    def dead_source(self, draw):
+        """A source loses power as soon as its guest runs elsewhere, by each mode in turn."""
+        mode, choose = (("postcopy", max), ("hybrid", min))[self.storms % 2]
+        with self.alone(draw) as ready:
+            if move := ready and self.hand_one_over(draw, mode, choose):
+                job, _, (source, _) = move
+                with self.busy[source]:
+                    self.power_cycle(source, 0.5, "fault")
+                self.shows(draw, 10, "job", job, "state", *ENDED)
+                for one in self.listing(draw, "migration", query=f"&job={job}") or []:
+                    self.show(draw, "migration", one["id"])
+
+    def lone_image(self, draw):
+        """A split guest's old process is killed, and then the agent that serves its image restarts."""
+        with self.alone(draw) as ready:
+            if ready and self.hand_one_over(draw, "postcopy", max):
+                self.outlive(draw, restart_chance=1)
 
     # The whole run
 
@@ -1657,6 +1798,7 @@ class Recorder:
                 self.script,
                 self.intruder,
                 self.labeller,
+                self.witness,
             ],
         )
         clients += map(

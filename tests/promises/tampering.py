@@ -1,19 +1,10 @@
-"""Shows that each rule of rules.py can fail: it falsifies one fact of a real record, and expects that rule to object."""
+"""Shows that each rule can fail: it falsifies one fact of a real record, and expects that rule to object."""
 
 import collections
 
-from tests.promises.rules import (
-    RULES,
-    History,
-    completed,
-    done,
-    every_view,
-    first_guests_after_patches,
-    ran,
-    refused,
-    open_jobs_are_kept,
-    standing,
-)
+from tests.promises.history import History, completed, done, every_view, ran, refused, standing
+from tests.promises.judging import RULES
+from tests.promises.rules import jobs, rolls
 
 LIES = collections.defaultdict(list)
 
@@ -24,10 +15,6 @@ def lie(number):
     A lie is for every rule of that number, or for one rule, which is then told no others.
     """
     return lambda function: LIES[number].append(function) or function
-
-
-def arrivals(h):
-    return [(a, b) for name in list(h.lives) for a, b in zip(h.line(name), h.line(name)[1:])]
 
 
 def views(h, noun, **wanted):
@@ -73,13 +60,15 @@ def prolonged_moves(h, ceiling):
             yield from ((move, {"ended_at": move["ended_at"] + 60}) for move in moves)
 
 
-lie(1)(lambda h: ((a, {"last_access": b["runs"][0][0] + 0.001}) for a, b in arrivals(h)))
+lie(1)(lambda h: ((a, {"last_access": b["runs"][0][0] + 0.001}) for a, b in h.handovers()))
 lie(1)(
     lambda h: (
-        (b, {"first_steps": [step - 1 for step in b["first_steps"]]}) for _, b in arrivals(h)
+        (b, {"first_steps": [step - 1 for step in b["first_steps"]]}) for _, b in h.handovers()
     )
 )
-lie(2)(lambda h: ((a, {"runs": a["runs"] + [[b["runs"][0][0] + 1, None]]}) for a, b in arrivals(h)))
+lie(2)(
+    lambda h: ((a, {"runs": a["runs"] + [[b["runs"][0][0] + 1, None]]}) for a, b in h.handovers())
+)
 lie(3)(lambda h: ((life, {"bad_pages": 1}) for life in h.entries["life"]))
 lie(3)(lambda h: ((process, {"replay": {"ok": False}}) for process in untouched(h)))
 lie(5)(lambda h: ((calm, {"idle": calm["guests"]}) for calm in h.entries["calm"]))
@@ -137,7 +126,7 @@ lie(23)(
 lie(24)(
     lambda h: (
         (b, {"incoming": False, "created": a["last_access"] - 0.1})
-        for a, b in arrivals(h)
+        for a, b in h.handovers()
         if len(h.calls["create", a["vm"]]) > 1
     )
 )
@@ -164,7 +153,7 @@ lie(29)(
 lie(29)(
     lambda h: (
         (view.item, {"host": a["host"], "generation": a["generation"]})
-        for a, b in arrivals(h)
+        for a, b in h.handovers()
         for view in views(h, "vm", id=a["vm"], state="running", generation=b["generation"])[:1]
     )
 )
@@ -251,7 +240,7 @@ lie(53)(
         for job in last_listing(h, "job")["answer"]["items"][::-1]
     )
 )
-lie(open_jobs_are_kept)(
+lie(jobs.open_jobs_are_kept)(
     lambda h: [(a := last_listing(h, "job")["answer"], {"parked": a["parked"] - 1})]
 )
 lie(54)(lambda h: ((job, {"state": "paused"}) for job in last_listing(h, "job")["answer"]["items"]))
@@ -312,7 +301,7 @@ lie(65)(
         for life in h.lives_on[run["host"]][:1]
     )
 )
-lie(66)(lambda h: ((run, {"exit": 1}) for run, _ in first_guests_after_patches(h)))
+lie(66)(lambda h: ((run, {"exit": 1}) for run, _ in rolls.first_guests_after_patches(h)))
 lie(67)(lambda h: ((run, {"ended": run["ended"] + 1000}) for run in h.patches))
 lie(68)(lambda h: ((check, {"time": 0}) for check in h.entries["health"]))
 lie(69)(lambda h: ((run, {"exit": 1}) for run in h.patches))
@@ -327,7 +316,15 @@ lie(71)(
 lie(72)(
     lambda h: ((request, {"patch_level": "level0"}) for _, request, _ in completed(h, "rolling"))
 )
-lie(72)(lambda h: ((call, {"status": 409}) for call in h.calls["retry"] if done(call)))
+lie(rolls.a_patched_host_is_taken_back)(
+    lambda h: ((v.item, {"state": "cordoned"}) for v in views(h, "host", patched=True)[::7])
+)
+lie(rolls.a_host_is_patched_once)(
+    lambda h: ((b, {"host": a["host"]}) for *_, runs in h.rolls() for a, b in zip(runs, runs[1:]))
+)
+lie(rolls.a_host_is_patched_once)(
+    lambda h: ((call, {"status": 409}) for call in h.calls["retry"] if done(call))
+)
 lie(79)(lambda h: ((reading, {"verdict": {"ok": False}}) for reading in h.entries["reading"]))
 lie(21)(
     lambda h: (
@@ -383,6 +380,68 @@ lie(75)(
         if refused(call) and call["role"] == "viewer"
     )
 )
+lie(144)(lambda h: ((m, {"cause": "none"}) for m in h.moves.values() if m["state"] == "aborted"))
+lie(145)(
+    lambda h: (
+        (cut, {"landed": a["created"], "healing": b["last_access"] + 1})
+        for a, b in h.handovers()
+        for cut in h.partings(a["host"], b["host"])
+    )
+)
+lie(152)(
+    lambda h: (
+        (e, {"state": "running"})
+        for e in h.all_events()
+        if (e["kind"], e.get("state")) == ("job", "completed")
+    )
+)
+lie(jobs.a_job_shows_only_the_mode_that_it_named)(
+    lambda h: ((view.item["request"], {"mode": "hybrid"}) for view in views(h, "job"))
+)
+lie(155)(
+    lambda h: (
+        (move, {"state": "lost"})
+        for a, b in h.handovers()
+        if h.deaths(a) and (move := h.move_that_made(b))
+    )
+)
+lie(156)(lambda h: ((detour, {"arrived": False}) for detour in h.entries["detour"]))
+lie(157)(lambda h: ((move, {"forwarder": move["source"]}) for move in h.moves.values()))
+lie(158)(
+    lambda h: (
+        (move, {"started_at": cut["landed"] + 0.01, "ended_at": cut["healing"]})
+        for move in h.moves.values()
+        for cut in h.partings(move["source"], move["destination"])
+        if cut["healing"] > cut["landed"] + 15
+    )
+)
+lie(159)(
+    lambda h: (
+        (run, {"ended": runs[-1]["ended"]})
+        for _, request, runs in h.rolls()
+        for run in runs[:-1]
+        if "max_hosts_down_per_rack" in request
+    )
+)
+lie(160)(
+    lambda h: (
+        (move, {"started_at": move["started_at"] - 2})
+        for move in h.moves.values()
+        if "notice_s" in h.policy_of(move["vm"])
+    )
+)
+lie(160)(lambda h: ((e, {"kind": "vm"}) for e in h.all_events() if e["kind"] == "notice"))
+lie(161)(
+    lambda h: ((call["answer"], {"items": []}) for call in h.calls["show report"] if done(call))
+)
+lie(163)(
+    lambda h: (
+        (move, {"whole": True})
+        for move in h.moves.values()
+        if h.policy_of(move["vm"]).get("whole_handover_ms") == 0
+    )
+)
+lie(169)(lambda h: ((run, {"given": ["", ""]}) for run in h.patches))
 
 
 def is_caught(record, check, changes, honest):
@@ -400,7 +459,7 @@ def is_caught(record, check, changes, honest):
 def try_all(records):
     """A rule that fails on an honest record has shown that it can. Several records give the rarer lies a place."""
     missed = 0
-    for number, check in RULES:
+    for number, check, _ in sorted(RULES, key=lambda one: one[0]):
         for index, changes in enumerate(LIES[check] or LIES[number], 1):
             verdict = "NOT caught"
             for record in records:
@@ -413,4 +472,4 @@ def try_all(records):
                 )
             missed += verdict == "NOT caught"
             print(f"P{number} {check.__name__}, lie {index}: {verdict}")
-    return int(missed > 0 or any(not LIES[number] for number, _ in RULES))
+    return int(missed > 0 or any(not LIES[number] for number, *_ in RULES))

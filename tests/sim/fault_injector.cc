@@ -323,7 +323,7 @@ void FaultInjector::exhaust_memory(Machine& host, Machine& /*other*/) {
   undo_after(1s, [&host] { host.failing_installs = 0; });
 }
 
-// Someone starts a guest at the host itself, perhaps in room that the leader has just given away.
+// An operator starts a guest at the host, perhaps in room that the leader has just given away.
 void FaultInjector::take_room(Machine& host, Machine& /*other*/) {
   if (!host.agent || world_.patch_command.exists() || std::exchange(has_taken_room_, true)) return;
   wire::Orders orders;

@@ -55,7 +55,7 @@ class Guest final : public migration::SourceMemory {
   void receive(uint64_t connection, const wire::GuestCommand& command, OnStatus answer);
   // It stops unasked, as a hypervisor does at a disk error.
   void stop_by_itself();
-  // Somebody resumes it while its source has it stopped, and has yet to commit.
+  // An operator resumes it while its source has it stopped, and has yet to commit.
   void run_by_itself();
   void shut_down();
 

@@ -351,6 +351,13 @@ BUGS += [
             "no_false_deletion",
         ),
         (
+            "an operator's word proves a loss",
+            " || store.declared[i]) }",
+            ") }",
+            "no_false_proof",
+            1,
+        ),
+        (
             "a guest that only a backup has as lost is not sought",
             " || old_loss && !resynced",
             "",

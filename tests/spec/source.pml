@@ -7,7 +7,7 @@ typedef Source {
   bool run_unread;
   byte memory[MAX_PAGES] = 1;
   byte dirty;
-  bool run_mark; /* somebody else has resumed it */
+  bool run_mark; /* an operator has resumed it */
   byte copied;
   byte unprotected = ALL * DIGESTS; /* a write sets no bit, but the next scan finds these pages */
   mtype phase = OFFERED;

@@ -5,7 +5,7 @@
 #define check(name, condition) assert(name || (condition))
 hidden byte no_false_loss, no_false_completion, no_false_abort, lost_is_final,
             deletes_only_what_was_asked, no_false_conflict, deleted_stays_deleted,
-            no_false_deletion, tells_the_truth_in_the_end;
+            no_false_deletion, no_false_proof, tells_the_truth_in_the_end;
 
 #define FIRST_ID 1
 #define SECOND_ID 2
@@ -27,7 +27,7 @@ bit ordered[LAST], started[LAST], finished[LAST];
 bit offered[HOSTS]; /* the source has its move, and may commit */
 bit namesake;       /* another guest of the same name, which runs on C */
 bit namesake_made;
-bit misled;         /* somebody has called a live host dead */
+bit misled;         /* an operator has called a live host dead */
 bit misled_lately;  /* and more than a backup rests on that */
 byte faults;
 
@@ -52,6 +52,7 @@ typedef Records {
   byte declared[HOSTS]; /* where that host's death was recorded, if it was */
   bit is_old;           /* only a backup tells of the guest */
   bit vanished;         /* it is LOST, but may have been deleted since that backup */
+  bit is_proven;        /* it is LOST on no operator's word, so a restore leaves it in no doubt */
   bit is_sought         /* it is DELETING, but may be on a host that no leader has heard since */
 }
 Records store, backup; /* the leader's status is its records, so `store` is both */
@@ -71,17 +72,20 @@ bit committed[LAST];
 
 hidden byte i, m, was;
 hidden byte held, frozen, expected, answered, resynced, moving, has_image, lives, accounted, beyond_hope;
-hidden byte written_off, nothing_left, old_loss, old_absence;
+hidden byte written_off, nothing_left, old_loss, old_absence, on_a_word;
 
 #define heard_lately(h) (liveness[h] == HEARD && fresh[h])
 #define runs(h) (seen[h] == RUNNING || seen[h] == SPLIT)
 #define is_live(h) (runs(h) && !listed[h])
 #define destination_gone(m) (liveness[m + 1] == DEAD || heard_lately(m + 1) && seen[m + 1] == NONE)
+#define may_have_it(h) (!tracked || !vouched_for || h == store.place || \
+                        h < LAST && store.move[h % LAST] == MOVE_LOST || h > 0 && store.move[(h + 1) % LAST] == MOVE_LOST)
 
 /* Whatever is read from a backup is old, so the copy is marked as it is made. */
 inline copy(from, to) {
   to.life = from.life; to.place = from.place; to.move[0] = from.move[0]; to.move[1] = from.move[1];
   to.is_old = from.life < DELETING; to.vanished = from.vanished; to.is_sought = from.is_sought;
+  to.is_proven = from.is_proven;
   each(i) { to.declared[i] = (from.declared[i] -> IN_A_BACKUP : 0) };
   skip /* a d_step may not end with a loop */
 }
@@ -140,7 +144,7 @@ inline judge() {
                (deleting_here -> DELETING :
                (lives -> ALIVE :
                (beyond_hope -> LOST : was))));
-  old_loss = was == LOST && store.is_old && !store.vanished;
+  old_loss = was == LOST && store.is_old && !store.vanished && !store.is_proven;
   old_absence = was == LOST && store.is_old && store.vanished;
   store.is_sought = store.life == DELETING && !tracked &&
                     (!accounted || old_loss && !resynced || old_absence && !resynced);
@@ -148,7 +152,11 @@ inline judge() {
                  (!has_image || old_loss && store.life == LOST ||
                   old_absence && store.life == LOST && !resynced);
   store.vanished = store.life == LOST && (was == LOST -> store.vanished : store.is_old);
-  store.is_old = store.is_old && !(store.life == LOST && !store.vanished && resynced);
+  on_a_word = 0;
+  each(i) { on_a_word = on_a_word || may_have_it(i) && (liveness[i] == UNHEARD || store.declared[i]) }
+  store.is_proven = store.life == LOST && !store.vanished && (store.is_proven || beyond_hope && !on_a_word);
+  check(no_false_proof, !store.is_proven || !survives);
+  store.is_old = store.is_old && !(store.life == LOST && !store.vanished && (store.is_proven || resynced));
   /* After a resync, a loss is this store's own. */
   misled_lately = misled_lately || misled && resynced && store.life != ALIVE;
   check(no_false_deletion, !gone || was == DELETED || misled_lately || !survives);

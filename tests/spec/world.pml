@@ -93,7 +93,7 @@ inline fault_step() {
   :: fault(may_switch && destination.channel != DOWN); switch_path()
   :: fault(may_switch && faults_left > 1); faults_left--; switch_path(); add(on_worse_path, dialled)
   :: fault(source.proving); source.proving = false /* the pong is late */
-  :: fault(HYBRID && source.proving); /* somebody resumes the guest */
+  :: fault(HYBRID && source.proving); /* an operator resumes the guest */
      source.guest = RUNNING;
      source.run_mark = true
   :: fault(source.guest != GONE); restart_source_agent()

@@ -5,6 +5,7 @@ import time
 
 from tests.lab import system
 from tests.lab.linux import image
+from tests.stock.enrolment import enrol, start
 from tests.stock.evacuation import evacuate
 from tests.stock.install import install
 from tests.stock.rig import SUITES, Rig
@@ -26,7 +27,9 @@ _STEPS = {
     "build": Rig.build,
     "up": Rig.up,
     "qualify": qualify,
+    "start": start,
     "install": install,
+    "enrol": enrol,
     "evacuate": evacuate,
     "down": Rig.down,
 }

@@ -28,7 +28,7 @@ make_emulator() {
 
 make_host() {
   bootstrap host systemd-sysv udev dbus kmod procps iproute2 nftables e2fsprogs linux-image-amd64 openssh-server \
-    apparmor libvirt-daemon-system libvirt-clients qemu-system-x86 qemu-utils ovmf nfs-kernel-server etcd-server etcd-client \
+    apparmor libvirt-daemon-system libvirt-clients qemu-system-x86 qemu-utils ovmf swtpm swtpm-tools nfs4-acl-tools nfs-kernel-server etcd-server etcd-client \
     protobuf-compiler python3 python3-protobuf python3-pytest python3-pytest-xdist python3-fusepy cpio strace openssl
 }
 

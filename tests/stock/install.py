@@ -7,10 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab import system
 from tests.lab.errors import LabError
-from tests.lab.linux import image
 from tests.stock.rig import HOSTS
-
-STORAGE = "/srv/vms"
 
 
 def commands_of(guide, heading):
@@ -39,9 +36,6 @@ def _set_up_controller(rig, step):
     rig.shell("c1", step["controller"])
     rig.shell("c1", r"sed -i -E '/^(store|members) =/ s/,.*/]/' /etc/ferry/*.toml")
     rig.shell("c1", step["start_controller"])
-    rig.put("c1", image.build(), "vmlinuz", "initrd", into=STORAGE)
-    exports = f"{STORAGE} 10.9.0.0/24(rw,no_root_squash,no_subtree_check)"
-    rig.shell("c1", f"echo '{exports}' >/etc/exports; systemctl restart nfs-server")
 
     def has_formed():
         try:
@@ -64,7 +58,6 @@ def _set_up_host(rig, step, name, controller):
     rig.shell(name, f"sed -i -E '{edits}' /etc/ferry/agent.toml")
     controller.result()
     run("start_agent")
-    rig.shell(name, f"mkdir -p {STORAGE}; mount -t nfs c1:{STORAGE} {STORAGE}")
     run("libvirt")
     policy = "".join(re.findall(r"^vm-(?:folders|bridges).*\n", step["policy"], re.M))
     rig.shell(name, f"cat >>/etc/ferry/agent.toml <<'END'\n{policy}END")

@@ -51,9 +51,12 @@ make_network() {
 # No VM may run on the first processor. Whenever any processor restores its FPU, the emulator rewrites the first one's
 # flags without a lock, and those hold its state of AMD-V. See journal/stock-hosts.md.
 boot() {
-  local root=$1 name=$2 index cards=() size=(-smp 3 -m 4096) libraries=$1/usr/lib/x86_64-linux-gnu
-  [[ $name != h1 ]] || size=(-smp 7 -m 4096) # `./dev qualify` runs three hosts and their VMs there
-  [[ $name != c1 ]] || size=(-smp 3 -m 1024)
+  local root=$1 name=$2 index cards=() size=(-smp '4,sockets=2' -m 4096) libraries=$1/usr/lib/x86_64-linux-gnu
+  [[ $name != h1 ]] || size=(-smp '8,sockets=2' -m 4096) # `./dev qualify` runs three hosts and their VMs there
+  for index in 0 1; do
+    size+=(-object "memory-backend-ram,id=node$index,size=2G" -numa "node,memdev=node$index" -numa "cpu,node-id=$index,socket-id=$index")
+  done
+  [[ $name != c1 ]] || size=(-smp 5 -m 1024)
   [[ -e $FOLDER/$name.qcow2 ]] || qemu-img create -q -f qcow2 -F raw -b base.raw "$FOLDER/$name.qcow2"
   for index in 0 1 2; do
     inside ip link show "$name-$index" &>/dev/null || inside ip tuntap add "$name-$index" mode tap

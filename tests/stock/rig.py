@@ -8,9 +8,11 @@ from pathlib import Path
 
 from tests.lab import system
 from tests.lab.errors import LabError
+from tests.lab.linux import image
 
 SUITES = {"12": "bookworm", "13": "trixie"}
 HOSTS = {"h1": "10.0.0.11", "h2": "10.0.0.12"}
+STORAGE = "/srv/vms"
 _EMULATORS_SUITE = "forky"  # for QEMU 11: see journal/stock-hosts.md
 _HERE = Path(__file__).parent
 
@@ -52,6 +54,14 @@ class Rig:
         self.down()
         self.machines("disk")
         self.machines("up", _debian(_EMULATORS_SUITE, "emulator") / "emulator", "c1", *HOSTS)
+        self.put("c1", image.build(), "vmlinuz", "initrd", into=STORAGE)
+        exports = f"{STORAGE} 10.9.0.0/24(rw,no_root_squash,no_subtree_check)"
+        self.shell("c1", f"echo '{exports}' >/etc/exports; systemctl restart nfs-server")
+        for name in HOSTS:
+            self.shell(name, f"mkdir -p {STORAGE}; mount -t nfs c1:{STORAGE} {STORAGE}")
+            # libvirt 9.0 lets a VM use the first processor, though machines.sh has isolated it.
+            others = "AllowedCPUs=1-$(($(nproc --all) - 1))"
+            self.shell(name, f"systemctl set-property machine.slice {others}")
 
     def down(self):
         if self.folder.exists():
@@ -87,6 +97,9 @@ class Rig:
         if check and done.returncode != 0:
             raise LabError(f"ferry {' '.join(map(str, words))}: {done.stdout}{done.stderr}")
         return done.stdout if check else done.stdout + done.stderr
+
+    def is_qualified(self):
+        return "post-copy only" not in self.shell("h2", "runuser -u ferry-agent ferry doctor")
 
     def start_job(self, *words):
         return self.ferry(*words, "--detach", "--key", uuid.uuid4().hex).strip()

@@ -20,7 +20,7 @@ ferry_library(ferry_fleet
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   status/learner.cc jobs/prospects.cc
-  jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc
+  jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
   jobs/unmovable.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace ferry::fleet {
@@ -18,6 +19,9 @@ struct Query {
   std::string vm;            // a name or an id
   std::string selector;      // of hosts or guests
   bool or_not_over = false;  // with `active`: also the parts of jobs that may go on in other cells
+  std::string up_to;         // the last name that is wanted
+
+  bool ends_before(std::string_view name) const { return !up_to.empty() && name > up_to; }
 };
 
 // What a cell can say of a guest that it does not list.

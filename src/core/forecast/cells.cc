@@ -211,6 +211,7 @@ api::Command::SubmitJob whole_job(const Inventory& inventory) {
   api::Command::SubmitJob job;
   api::JobRequest& request = *job.mutable_request();
   if (inventory.has_mode()) request.set_mode(inventory.mode());
+  request.set_whole_handover_ms(inventory.whole_handover_ms());
   request.set_max_in_flight(inventory.max_in_flight());
   request.set_max_per_host(inventory.max_per_host());
   request.set_fill(inventory.fill());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "core/forecast/forecast.pb.h"
 #include "wire/control.pb.h"
 
@@ -31,6 +32,7 @@ struct CellLayout {
   std::optional<size_t> after_cell;
   // This cell runs the job's canary, which the other cells wait for.
   bool has_canary = false;
+  Duration begins_at{};  // after the start of the whole job
   // Some guests of this cell and of another wait for the same places of a disruption budget.
   bool shares_a_budget = false;
 };

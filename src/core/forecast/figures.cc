@@ -75,23 +75,31 @@ Figures::LaterPasses Figures::later_passes(double bytes, Duration pass) const {
   return passes;
 }
 
-api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode) const {
+bool Figures::goes_whole(double left_bytes, double bytes_per_s, Duration whole_handover) {
+  return whole_handover > 0s && left_bytes <= bytes_per_s * to_seconds(whole_handover);
+}
+
+api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode,
+                                      Duration whole_handover) const {
   api::Plan::Forecast sum;
   sum.set_mode(mode);
   const bool hybrid = mode == api::hybrid;
   const double moves = plan.moves_size();
   for (const api::Plan::Move& move : plan.moves()) {
     const double bytes = std::max<double>(move.memory_mib(), 1) * kMiB;
-    const double pass_s = bytes / bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
+    const double speed = bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
+    const double pass_s = bytes / speed;
     const LaterPasses later = later_passes(bytes, from_seconds(pass_s));
     const double passes = hybrid ? 1 + later.recopied + later.left : 1;
     const double blackout_s = Figures::blackout_s(bytes, mode);
-    const double postcopy_s = pass_s * (hybrid ? later.left : 1);
+    const double rest_s = pass_s * (hybrid ? later.left : 1);
+    const bool is_whole = hybrid && goes_whole(later.left * bytes, speed, whole_handover);
+    const double split_s = is_whole ? 0 : blackout_s + rest_s;
+    const double stall_s = blackout_s + rest_s * (is_whole ? 1 : blocked_share(mode));
     sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
     sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);
-    sum.set_mean_split_s(sum.mean_split_s() + (postcopy_s + blackout_s) / moves);
-    sum.set_mean_stall_s(sum.mean_stall_s() +
-                         (postcopy_s * blocked_share(mode) + blackout_s) / moves);
+    sum.set_mean_split_s(sum.mean_split_s() + split_s / moves);
+    sum.set_mean_stall_s(sum.mean_stall_s() + stall_s / moves);
   }
   return sum;
 }

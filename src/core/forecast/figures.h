@@ -26,14 +26,17 @@ struct Figures {
   double blocked_share(api::Mode mode) const;
   // The share of an image that the guest has rewritten by the end of the first pre-copy pass.
   double stale_share(double bytes, Duration pass) const;
-  // The shares of an image that the later passes copy, and that they leave to post-copy.
+  // The shares of an image that the later passes copy, and that they leave to the handover.
   struct LaterPasses {
     double recopied = 0;
     double left = 0;
   };
   LaterPasses later_passes(double bytes, Duration pass) const;
+  // Whether a hybrid move can send what its passes have left while its guest is stopped.
+  static bool goes_whole(double left_bytes, double bytes_per_s, Duration whole_handover);
   // A quick estimate for a dry run. It uses only arithmetic, and simulates nothing.
-  api::Plan::Forecast forecast(const api::Plan& plan, api::Mode mode) const;
+  api::Plan::Forecast forecast(const api::Plan& plan, api::Mode mode,
+                               Duration whole_handover) const;
 };
 
 }  // namespace ferry::forecast

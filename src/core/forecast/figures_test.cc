@@ -22,5 +22,15 @@ TEST(Figures, HalfOfTheWritesFallBehindAPrecopy) {
   EXPECT_NEAR(figures.stale_share(kMiB, 1000s), 1, 1e-3);
 }
 
+TEST(Figures, ADryRunSplitsAHybridGuestOnlyIfItCannotGoWhole) {
+  api::Plan plan;
+  plan.add_moves()->set_memory_mib(8192);
+  EXPECT_EQ(Figures().forecast(plan, api::hybrid, 100ms).mean_split_s(), 0);
+  EXPECT_GT(Figures().forecast(plan, api::hybrid, 0ms).mean_split_s(), 0);
+  EXPECT_GT(Figures().forecast(plan, api::postcopy, 100ms).mean_split_s(), 7);
+  plan.mutable_moves(0)->set_mbit(50);  // the guest writes faster than that
+  EXPECT_GT(Figures().forecast(plan, api::hybrid, 100ms).mean_split_s(), 100);
+}
+
 }  // namespace
 }  // namespace ferry::forecast

@@ -9,6 +9,9 @@ namespace {
 
 // A controller settles a cell's claims this often on average, for each cell of the fleet.
 constexpr Duration kClaimIntervalPerCell = 50ms;
+// While no cell is refused, a step may last for this share of a move, so that more cells work in
+// it.
+constexpr double kLongestStepInMoves = 0.04;
 
 struct Part {
   const CellLayout& layout;
@@ -46,11 +49,19 @@ class FleetRoll {
         on_share_done_(on_share_done),
         keeps_in_step_(std::ranges::any_of(cells, &CellLayout::shares_a_budget)),
         random_(seed) {
+    double bytes = 0;
     for (const CellLayout& cell : cells) {
       parts_.push_back({cell});
       racks_ += cell.racks.size();
-      guests_ += std::ranges::count_if(cell.guests, &CellLayout::Guest::is_in_job);
+      for (const CellLayout::Guest& guest : cell.guests) {
+        guests_ += guest.is_in_job;
+        if (guest.is_in_job) bytes += guest.spec.pages() * kPageBytes;
+      }
     }
+    const double move_s =
+        bytes / std::max(guests_, 1.0) / figures.bytes_per_s(inventory.host_link_mbit());
+    long_step_ =
+        from_seconds(std::min(kLongestStepInMoves * move_s, to_seconds(harmless_delay(inventory))));
   }
 
   std::vector<Tally> run() {
@@ -98,6 +109,7 @@ class FleetRoll {
   void begin(size_t index, Duration time, bool has_canary) {
     CellLayout cell = parts_[index].layout;
     cell.has_canary = has_canary;
+    cell.begins_at = time;
     const double share = cell.racks.size() / racks_;
     parts_[index].began = time;
     parts_[index].roll =
@@ -111,7 +123,8 @@ class FleetRoll {
   void step(std::vector<Part*> running) {
     const auto next_event = [](const Part* part) { return part->began + part->roll->next_event(); };
     const Duration until = next_event(std::ranges::min(running, {}, next_event)) +
-                           kClaimIntervalPerCell * std::ssize(parts_);
+                           std::max<Duration>(kClaimIntervalPerCell * std::ssize(parts_),
+                                              is_any_refused_ ? 0s : long_step_);
     const auto advance = [&](Part& part) { part.roll->run_until(until - part.began); };
     std::vector<Part*> busy;
     for (Part* part : running) {
@@ -121,8 +134,10 @@ class FleetRoll {
 
     std::erase_if(running, [](const Part* part) { return part->has_ended(); });
     std::ranges::shuffle(running, random_);
+    is_any_refused_ = false;
     for (const Part* claimant : running) {
-      claimant->roll->claim_places([&] { return held_by_others(running, claimant); });
+      is_any_refused_ |=
+          !claimant->roll->claim_places([&] { return held_by_others(running, claimant); });
     }
   }
 
@@ -144,6 +159,8 @@ class FleetRoll {
   const bool keeps_in_step_;
   std::mt19937_64 random_;
   std::vector<Part> parts_;
+  Duration long_step_{};
+  bool is_any_refused_ = false;  // in the last step
   double racks_ = 0;
   double guests_ = 0;
   std::mutex mutex_;

@@ -32,6 +32,7 @@ Result<> check(const Inventory& inventory) {
     return fail("a mode is hybrid or postcopy");
   }
   if (auto valid = fleet::check_rules(inventory.rules()); !valid) return valid;
+  if (auto valid = fleet::check_whole_handover(inventory.whole_handover_ms()); !valid) return valid;
   std::vector values{inventory.patch_s(), inventory.window_hours(), inventory.flap_s(),
                      inventory.flap_percent_per_hour()};
   for (const auto& reboots : inventory.switch_reboots()) {
@@ -105,8 +106,11 @@ void describe(const std::vector<Tally>& tallies, uint32_t runs, Forecast& foreca
   *forecast.mutable_split_s() = spread_of(all(&Tally::split_s));
   forecast.set_split_guest_hours(sum(all(&Tally::split_s)) / 3600 / runs);
   forecast.set_bytes_moved(for_each_run(&Tally::bytes));
-  forecast.set_cross_rack_percent(100 * for_each_run(&Tally::cross_rack_moves) * runs /
-                                  std::max(sum(moves), 1.0));
+  const auto percent_of_moves = [&](uint32_t Tally::* count) {
+    return 100 * for_each_run(count) * runs / std::max(sum(moves), 1.0);
+  };
+  forecast.set_cross_rack_percent(percent_of_moves(&Tally::cross_rack_moves));
+  forecast.set_whole_percent(percent_of_moves(&Tally::whole_moves));
   forecast.set_switch_reboots(static_cast<double>(frozen.size()) / runs);
   forecast.set_frozen_by_reboots(sum(frozen) / runs);
   forecast.set_most_frozen_by_one(spread_of(frozen).max());
@@ -178,6 +182,9 @@ Result<Forecast> predict(Inventory inventory, const OnProgress& on_progress) {
   }
   if (!inventory.has_patch_time_limit_s()) {
     inventory.set_patch_time_limit_s(fleet::kDefaultPatchTimeLimitS);
+  }
+  if (!inventory.has_whole_handover_ms()) {
+    inventory.set_whole_handover_ms(fleet::kDefaultWholeHandoverMs);
   }
   if (const Result<> checked = check(inventory); !checked) return fail(checked.error());
   add_fleet_ceiling(inventory);

@@ -172,6 +172,17 @@ TEST(Forecast, APolicySetsAGuestsModeAndBandwidth) {
             predict_text(kTwoRacks + "mode: hybrid")->split_s().mean());
 }
 
+TEST(Forecast, HandsAGuestOverWholeUnlessItIsTooBusyOrThatIsForbidden) {
+  const std::string hybrid = kTwoRacks + "mode: hybrid ";
+  EXPECT_EQ(predict_text(hybrid)->whole_percent(), 100);
+  EXPECT_EQ(predict_text(hybrid)->split_guest_hours(), 0);
+  EXPECT_EQ(predict_text(hybrid + "rewritten_mib_per_s: 200")->whole_percent(), 0);
+  EXPECT_EQ(predict_text(hybrid + "whole_handover_ms: 0")->whole_percent(), 0);
+  const std::string policy = "policies { name: 'p' selector: 'name=x' whole_handover_ms: 0 }";
+  EXPECT_EQ(predict_text(hybrid + "rules {" + policy + "}")->whole_percent(), 50);
+  EXPECT_FALSE(predict_text(hybrid + "whole_handover_ms: 5001"));
+}
+
 TEST(Forecast, EveryCellWaitsForTheCanarysSoak) {
   // The second cell needs three patches in a row. The first cell's canary adds a patch and a soak,
   // and has no guest. So the second cell soaks a canary too, and then its last host.

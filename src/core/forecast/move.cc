@@ -12,13 +12,16 @@ constexpr Duration kSilenceLimit = migration::Settings().silence_limit;
 constexpr Duration kResumeTime = 100ms;
 // After a pre-copy, the destination must first learn which of its copies are stale.
 constexpr Duration kLastSyncTime = 15ms;
+// In a whole handover, a source tries a silent path for this long before it lets its guest run on.
+constexpr Duration kTimeToTryPath = 500ms;
 
 }  // namespace
 
-Move::Move(double bytes, api::Mode mode, const Figures& figures, Time now)
+Move::Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now)
     : figures_(figures),
       bytes_(bytes),
       mode_(mode),
+      whole_handover_(whole_handover),
       prepared_at_(now + figures.prepare_time(bytes)),
       flows_at_(now) {}
 
@@ -51,7 +54,11 @@ void Move::cut(Time now, Duration length) {
     ++account_.pauses;
   }
   const Time heals_at = std::max(flows_at_, now + length + (pauses ? kResumeTime : 0s));
-  if (is_split()) cut_while_split_ += heals_at - flows_at_;
+  const Duration added = heals_at - flows_at_;
+  if (phase_ >= Phase::kResidue) cut_since_stop_ += added;
+  if (phase_ == Phase::kResidue) stalled_by_cuts_ += std::min(added, kTimeToTryPath);
+  // A running guest soon touches a missing page, so it is blocked for the whole of a cut.
+  if (is_split() && figures_.blocked_share(mode_) > 0) stalled_by_cuts_ += added;
   flows_at_ = heals_at;
 }
 
@@ -81,17 +88,20 @@ void Move::begin_next_phase(Time now) {
   if (phase_ == Phase::kPreparing && mode_ == api::hybrid) return begin(Phase::kFirstPass, 1, now);
   if (phase_ == Phase::kFirstPass) {
     const auto [recopied, left] = figures_.later_passes(bytes_, took);
-    left_to_postcopy_ = left;
+    left_to_handover_ = left;
     return begin(Phase::kLaterPasses, recopied, now);
   }
-  if (!is_split()) return begin(Phase::kPostcopy, left_to_postcopy_, now);
+  if (phase_ < Phase::kResidue) {
+    account_.was_whole = mode_ == api::hybrid && Figures::goes_whole(left_to_handover_ * bytes_,
+                                                                     bytes_per_s_, whole_handover_);
+    return begin(account_.was_whole ? Phase::kResidue : Phase::kPostcopy, left_to_handover_, now);
+  }
 
-  // A running guest soon touches a missing page, so it is blocked for the whole of a cut.
   const double blackout_s = Figures::blackout_s(bytes_, mode_);
-  const double blocked_share = figures_.blocked_share(mode_);
-  account_.split_s = blackout_s + to_seconds(took);
-  account_.calm_stall_s = blackout_s + to_seconds(took - cut_while_split_) * blocked_share;
-  account_.stall_s = account_.calm_stall_s + (blocked_share > 0 ? to_seconds(cut_while_split_) : 0);
+  const double blocked_share = account_.was_whole ? 1 : figures_.blocked_share(mode_);
+  account_.split_s = account_.was_whole ? 0 : blackout_s + to_seconds(took);
+  account_.calm_stall_s = blackout_s + to_seconds(took - cut_since_stop_) * blocked_share;
+  account_.stall_s = account_.calm_stall_s + to_seconds(stalled_by_cuts_);
   begin(Phase::kEnded, 0, now);
 }
 

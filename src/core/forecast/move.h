@@ -16,9 +16,11 @@ class Move {
     double stall_s = 0;
     double calm_stall_s = 0;  // the part that no cut caused
     uint32_t pauses = 0;
+    bool was_whole = false;
   };
 
-  Move(double bytes, api::Mode mode, const Figures& figures, Time now);
+  // `whole_handover` is how long a stopped guest may wait for its last pages.
+  Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now);
 
   // The move is prepared from the start, but sends nothing until this is called.
   void release() { released_ = true; }
@@ -39,7 +41,7 @@ class Move {
   const Account& account() const { return account_; }
 
  private:
-  enum class Phase { kPreparing, kFirstPass, kLaterPasses, kPostcopy, kEnded };
+  enum class Phase { kPreparing, kFirstPass, kLaterPasses, kResidue, kPostcopy, kEnded };
 
   double bytes_left(Time now) const;
   Time phase_ends_at() const;
@@ -49,17 +51,19 @@ class Move {
   const Figures& figures_;
   const double bytes_;
   const api::Mode mode_;
+  const Duration whole_handover_;
   const Time prepared_at_;
   bool released_ = false;
 
   Phase phase_ = Phase::kPreparing;
   Time phase_began_at_;
-  double left_to_postcopy_ = 1;  // as a share of the image
+  double left_to_handover_ = 1;  // as a share of the image
   double bytes_per_s_ = 0;
   double bytes_left_ = 0;  // of this phase, at `flows_at_`
   Time flows_at_;          // in the future while the path is cut
   Time pauses_at_ = Time::max();
-  Duration cut_while_split_{};
+  Duration cut_since_stop_{};
+  Duration stalled_by_cuts_{};
   Account account_;
 };
 

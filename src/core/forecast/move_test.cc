@@ -15,9 +15,9 @@ struct Cut {
 };
 
 // Ten seconds' worth of pages, which start to flow at 0.1 s.
-Move::Account simulate(api::Mode mode, std::optional<Cut> cut = {}) {
+Move::Account simulate(api::Mode mode, std::optional<Cut> cut = {}, Duration whole_handover = 0s) {
   const Figures figures{.prepare_s_per_gib = 0, .rewritten_mib_per_s = 100};
-  Move move(10.0 * kGiB, mode, figures, kStart);
+  Move move(10.0 * kGiB, mode, whole_handover, figures, kStart);
   move.set_speed(kGiB, kStart);
   move.release();
   for (Time now = kStart; !move.ended();) {
@@ -55,6 +55,23 @@ TEST(Move, AHybridOneIsSplitOnlyForWhatItsLastPassLeft) {
   EXPECT_NEAR(account.split_s, 0.03, 0.01);
   const Move::Account after_cut = simulate(api::hybrid, Cut{5s, 25s});
   EXPECT_NEAR(after_cut.stall_s, after_cut.calm_stall_s, 0.001);
+}
+
+TEST(Move, GoesWholeIfWhatItsLastPassLeftFitsInTheStop) {
+  const Move::Account whole = simulate(api::hybrid, {}, 100ms);
+  EXPECT_TRUE(whole.was_whole);
+  EXPECT_EQ(whole.split_s, 0);
+  EXPECT_NEAR(whole.stall_s, Figures::blackout_s(10.0 * kGiB, api::hybrid), 0.001);
+  EXPECT_EQ(whole.bytes, simulate(api::hybrid).bytes);
+  EXPECT_FALSE(simulate(api::hybrid, {}, 1us).was_whole);
+  EXPECT_FALSE(simulate(api::postcopy, {}, 1h).was_whole);
+}
+
+TEST(Move, ACutCostsAWholeHandoverOnlyTheTimeToTryThePath) {
+  const Duration ends_at = 100ms + from_seconds(simulate(api::hybrid).bytes / kGiB);
+  const Move::Account account = simulate(api::hybrid, Cut{ends_at - 1us, 25s}, 100ms);
+  EXPECT_NEAR(account.stall_s - account.calm_stall_s, 0.5, 0.001);
+  EXPECT_EQ(account.split_s, 0);
 }
 
 TEST(Move, EndsAfterACutOfAboutTheSilenceLimit) {

@@ -15,6 +15,8 @@ using Index = size_t;
 constexpr Duration kIdleInterval = 30s;
 // A pause is reported once it has lasted long enough to matter to the planner.
 constexpr Duration kLongPause = 2s;
+constexpr int kSlotsForEachWave = 10;
+constexpr size_t kHostsWorthAThread = 100;
 constexpr Duration kAimInterval = 50ms;
 constexpr Duration kLongestRoll = 366 * 24h;
 
@@ -89,14 +91,16 @@ class Roll : public CellRoll {
 
   api::BudgetPlaces held_places() override { return hosts_.leader().held_budgets(); }
 
-  void claim_places(const std::function<api::BudgetPlaces()>& held_elsewhere) override {
+  bool claim_places(const std::function<api::BudgetPlaces()>& held_elsewhere) override {
     const uint64_t before = count_places(held_places());
     const api::BudgetPlaces claim = hosts_.leader().claim_budgets();
-    if (claim.places().empty()) return;
+    if (claim.places().empty()) return true;
     api::BudgetPlaces elsewhere = held_elsewhere();
     elsewhere.set_claim(claim.claim());
     hosts_.leader().settle_budgets(elsewhere);
-    if (count_places(held_places()) > before) call_leader(now());
+    const bool got_any = count_places(held_places()) > before;
+    if (got_any) call_leader(now());
+    return got_any;
   }
 
  private:
@@ -176,7 +180,7 @@ class Roll : public CellRoll {
 
   void follow_switch(const std::string& rack) {
     hosts_.set_connected(rack, now() >= rack_back_at_[rack], now());
-    call_leader(now());
+    call_for_wave();
   }
 
   void cut(Index id, Duration length) {
@@ -186,30 +190,51 @@ class Roll : public CellRoll {
 
   // The leader.
 
-  // Planning takes most of a forecast's time, and the leader plans again after each of its own
-  // orders, usually in vain. While moves are under way that can wait, since the next to end brings
-  // a plan anyway. A hundredth of a patch's time lengthens a roll by at most a few percent.
-  Duration replanning_delay() const {
-    return flights_.empty() ? 0s : from_seconds(inventory_.patch_s() / 100);
+  // A plan that may take new hosts lays out every guest of the cell, and so costs four of the
+  // others. It follows a change to a host, or any change while no move is under way. Otherwise it
+  // is rare.
+  void choose_scope() {
+    const bool has_news = hosts_.leader().next_plan_at() != Time::max();
+    const bool plans_waves = (has_news && flights_.empty()) || now() >= wave_due_at_;
+    hosts_.leader().set_plans_waves(plans_waves);
+    const bool is_too_soon = has_news && now() < hosts_.leader().next_plan_at();
+    if (plans_waves && !is_too_soon) wave_due_at_ = now() + kSlotsForEachWave * slot_;
   }
 
+  // In cells that keep in step, calls that can wait come at the same moments, and run side by side.
+  Time start_of_slot(Time time) const {
+    if (!keeps_to_slots_) return time;
+    return time - (cell_.begins_at + scheduler_.elapsed() + (time - now())) % slot_;
+  }
+
+  void call_for_wave() {
+    wave_due_at_ = now();
+    call_leader(now());
+  }
+
+  // Planning takes most of a forecast's time, and the leader plans again after each of its own
+  // orders, usually in vain. While moves are under way that can wait for the next slot, since the
+  // next move to end brings a plan anyway.
   void call_leader(Time at) {
     if (at >= leader_due_at_) return;
     leader_due_at_ = at;
     scheduler_.after(at - now(), [this] {
       if (leader_due_at_ > now()) return;
       leader_due_at_ = Time::max();
-      const Time wanted = std::max(hosts_.exchange(now()), now() + replanning_delay());
-      call_leader(std::min(wanted, now() + kIdleInterval));
+      choose_scope();
+      Time wanted = hosts_.exchange(now());
+      wanted = std::max(wanted, flights_.empty() ? now() : start_of_slot(now() + slot_));
+      call_leader(std::min(wanted, start_of_slot(now() + idle_interval_)));
     });
   }
 
   void patch(const std::string& host) {
     ++tally_.hosts_down[scheduler_.elapsed()];
+    wave_due_at_ = now();
     scheduler_.after(from_seconds(inventory_.patch_s()), [this, host] {
       --tally_.hosts_down[scheduler_.elapsed()];
       hosts_.reboot(host);
-      call_leader(now());
+      call_for_wave();
     });
   }
 
@@ -231,7 +256,8 @@ class Roll : public CellRoll {
     const double most_mbit =
         spec.bandwidth_mbit() > 0 ? spec.bandwidth_mbit() / figures_.link_efficiency : HUGE_VAL;
     const Move move(spec.vm().pages() * kPageBytes,
-                    spec.mode() == wire::HYBRID ? api::hybrid : api::postcopy, figures_, now());
+                    spec.mode() == wire::HYBRID ? api::hybrid : api::postcopy,
+                    spec.whole_handover_ms() * 1ms, figures_, now());
     const Index id = flight_of_[guest] = next_flight_++;
     flights_.emplace(id, Flight{guest, source.rack(), destination.rack(), links, most_mbit, move});
     wake(id, now());
@@ -317,6 +343,7 @@ class Roll : public CellRoll {
     guest.calm_stall_s += account.calm_stall_s;
     tally_.split_s.push_back(account.split_s);
     tally_.pauses += account.pauses;
+    tally_.whole_moves += account.was_whole;
     tally_.bytes += account.bytes;
     tally_.cross_rack_moves += flight.source_rack != flight.destination_rack;
     landed_bytes_ += cell_.guests[flight.guest].spec.pages() * kPageBytes;
@@ -328,6 +355,10 @@ class Roll : public CellRoll {
   const Inventory& inventory_;
   const Figures& figures_;
   const std::function<void()> on_moved_;
+  const Duration slot_ = harmless_delay(inventory_);
+  const bool keeps_to_slots_ = slot_ > 0s &&
+                               cell_.shares_a_budget&& cell_.hosts.size() >= kHostsWorthAThread;
+  const Duration idle_interval_ = std::max(kIdleInterval, keeps_to_slots_ ? 2 * slot_ : 0s);
   // Draws only switch reboots, so that every variant of a job meets the same ones.
   std::mt19937_64 reboot_draws_;
   std::mt19937_64 random_;
@@ -336,6 +367,7 @@ class Roll : public CellRoll {
   Hosts hosts_;
 
   Time leader_due_at_ = Time::max();
+  Time wave_due_at_;
   std::map<Index, Flight> flights_;   // oldest first
   std::map<Index, Index> flight_of_;  // for each guest that has one
   Index next_flight_ = 0;
@@ -349,6 +381,10 @@ class Roll : public CellRoll {
 };
 
 }  // namespace
+
+Duration harmless_delay(const Inventory& inventory) {
+  return inventory.evacuate().empty() ? from_seconds(inventory.patch_s() / 100) : 0s;
+}
 
 std::unique_ptr<CellRoll> CellRoll::begin(CellLayout cell, const Inventory& inventory,
                                           const Figures& figures, double share, uint64_t seed,

@@ -25,12 +25,17 @@ struct Tally {
   uint32_t hosts_unpatched = 0;
   double bytes = 0;
   uint32_t cross_rack_moves = 0;
+  uint32_t whole_moves = 0;
   Changes in_flight;
   Changes hosts_down;
   std::vector<uint32_t> frozen;  // how many guests each switch reboot froze
   uint32_t flaps = 0;
   uint32_t pauses = 0;
 };
+
+// A hundredth of a patch's time. To put a step off for so long lengthens a roll by a few percent at
+// most.
+Duration harmless_delay(const Inventory& inventory);
 
 // One cell's part of the job, run by the real leader under fake time. Times count from its start.
 class CellRoll {
@@ -52,7 +57,8 @@ class CellRoll {
   // The places of disruption budgets that its leader holds (fleet/model/budget_claims.h).
   virtual api::BudgetPlaces held_places() = 0;
   // Lets its leader take the places that it waits for, as far as other cells leave any.
-  virtual void claim_places(const std::function<api::BudgetPlaces()>& held_elsewhere) = 0;
+  // Returns false if it waits for some, and got none.
+  virtual bool claim_places(const std::function<api::BudgetPlaces()>& held_elsewhere) = 0;
 };
 
 }  // namespace ferry::forecast

@@ -109,7 +109,13 @@ wire::Pins Guest::pins() const {
   const wire::GuestCondition now = condition();
   wire::Pins pins = now.has_machine() ? now.machine().pins() : seating_.pins;
   pins.set_are_shared(seating_.pins.are_shared());
+  pins.set_may_be_shared(seating_.pins.may_be_shared());
   return pins;
+}
+
+void Guest::share_cpus() {
+  if (!seating_.pins.are_shared()) save_sharing();
+  seating_.pins.set_are_shared(true);
 }
 
 wire::GuestReport Guest::report() const {

@@ -43,6 +43,7 @@ class Guest {
   const wire::VmSpec& spec() const { return spec_; }
   Generation generation() const { return generation_; }
   Key key() const { return {VmId(spec_.vm()), generation_}; }
+  const std::string& arrived_by() const { return arrived_by_; }
   Stage stage() const { return stage_; }
   bool is_ours() const { return stage_ != Stage::kNew && stage_ != Stage::kGone; }
   // True if the guest has all of its pages, and is neither migrating away nor being verified.
@@ -72,7 +73,7 @@ class Guest {
   void set_seating(Seating seating) { seating_ = std::move(seating); }
   // Its operator may have changed them since its launch.
   wire::Pins pins() const;
-  void share_cpus() { seating_.pins.set_are_shared(true); }
+  void share_cpus();
 
   // Moves to the next stage. The move must follow an arrow in the diagram above.
   void enter(Stage next);
@@ -139,6 +140,8 @@ class Guest {
 
   [[nodiscard]] virtual bool save_tombstone(const wire::Outcome& tombstone) = 0;
   virtual void erase_tombstone() = 0;
+  // For the next agent, which may find that the other sharers have left.
+  virtual void save_sharing() {}
   // These forward to the Supervisor's tick() and condition(). Called only after attaching.
   virtual void supervise() = 0;
   virtual wire::GuestCondition supervised_condition() const = 0;

@@ -29,7 +29,11 @@ void Past::note_outcome(const wire::Outcome& outcome) {
   wire::Past::End end;
   end.set_vm(outcome.vm());
   end.set_generation(outcome.generation());
-  end.set_shut_down(outcome.shut_down());
+  if (outcome.shut_down()) {
+    end.set_shut_down(true);
+    end.set_arrived_by(outcome.arrived_by());
+    end.set_request_digest(outcome.spec().request_digest());
+  }
   add(std::move(end));
 }
 

@@ -50,6 +50,49 @@ void choose_cpus(const NumberSet& pinned, const NodeCpus& from, const NumberSet&
   }
 }
 
+// Each keeps its place if that is `open`, and otherwise gets one that depends on it. So VMs that
+// shared one CPU tend to share one here, and those of different CPUs are spread.
+void choose_shared_cpus(const NumberSet& pinned, const NodeCpus& from, const NumberSet& open,
+                        const NodeCpus& to, wire::Repinning& repinning) {
+  std::vector<int> old = places_of(pinned, from);
+  std::vector<int> left = places_of(open, to);
+  std::ranges::stable_partition(old,
+                                [&](int place) { return std::ranges::count(left, place) > 0; });
+  for (const int place : old) {
+    const int chosen = std::ranges::count(left, place) > 0 ? place : left.at(place % left.size());
+    (*repinning.mutable_cpus())[from.cpus(place)] = to.cpus(chosen);
+    std::erase(left, chosen);
+  }
+}
+
+// What a host's guests leave to another.
+struct Vacancy {
+  wire::NodeRoom room;
+  NumberSet free_cpus;
+  NumberSet open_cpus;  // to a VM that shares: those, and the ones that are shared already
+  NumberSet dedicated_cpus;
+};
+
+Vacancy vacancy_of(const Nodes& nodes, std::span<const wire::Pins> guests) {
+  Vacancy left{without_shared_cpus(nodes, guests), nodes.pinnable, nodes.pinnable, {}};
+  for (const wire::Pins& guest : guests) {
+    left.room.take(seats_of(guest, nodes.topology));
+    for (const uint32_t cpu : guest.cpus()) {
+      left.free_cpus.erase(cpu);
+      if (guest.are_shared()) continue;
+      left.open_cpus.erase(cpu);
+      left.dedicated_cpus.insert(cpu);
+    }
+  }
+  left.room.limit_to(nodes.spare);
+  for (int node = 0; node < nodes.topology.size(); ++node) {
+    wire::Amounts& room = left.room.nodes[node];
+    room[wire::kSharedCpus] = std::ssize(places_of(left.open_cpus, nodes.topology[node])) -
+                              std::max<int64_t>(room[wire::kCpus], 0);
+  }
+  return left;
+}
+
 // The VM takes nothing of the source's other nodes, but it may share their CPUs.
 void map_other_nodes(wire::Repinning& repinning) {
   NumberSet unused;
@@ -78,9 +121,9 @@ wire::Seats seats_of(const wire::Pins& pins, const wire::Topology& topology) {
     }
   }
   const NumberSet cpus(pins.cpus().begin(), pins.cpus().end());
-  for (int node = 0; node < topology.size() && !cpus.empty() && !pins.are_shared(); ++node) {
+  for (int node = 0; node < topology.size() && !cpus.empty(); ++node) {
     for (const uint32_t cpu : topology[node].cpus()) {
-      if (cpus.contains(cpu)) ++taken[node][wire::kCpus];
+      if (cpus.contains(cpu)) ++taken[node][pins.are_shared() ? wire::kSharedCpus : wire::kCpus];
     }
   }
   wire::Seats seats;
@@ -100,6 +143,7 @@ wire::NodeRoom without_shared_cpus(const Nodes& nodes, std::span<const wire::Pin
     if (pins.are_shared()) cpus.insert(pins.cpus().begin(), pins.cpus().end());
   }
   wire::Pins shared;
+  shared.set_are_shared(true);
   for (const uint32_t cpu : cpus) {
     if (nodes.pinnable.contains(cpu)) shared.add_cpus(cpu);
   }
@@ -124,32 +168,40 @@ Result<Seating> seat_arrival(const std::string& offer, const Nodes& nodes,
   *repinning.mutable_from() = wire::read_topology(document);
   if (repinning.from().empty()) *repinning.mutable_from() = nodes.topology;  // as from 0.3
 
-  wire::NodeRoom room = without_shared_cpus(nodes, others);
-  NumberSet free_cpus = nodes.pinnable;
-  for (const wire::Pins& other : others) {
-    room.take(seats_of(other, nodes.topology));
-    for (const uint32_t cpu : other.cpus()) free_cpus.erase(cpu);
-  }
-  room.limit_to(nodes.spare);
-
+  Vacancy left = vacancy_of(nodes, others);
   wire::Pins pins = seating_of(domain).pins;
+  pins.set_are_shared(!document.child("shared-cpus").empty());
   // Nobody knows whether a VM that 0.3 started shares its CPUs, and no planner has counted them.
-  const bool shares = document.child("shared-cpus") ||
-                      (!document.child("own-cpus") && !room.fits(seats_of(pins, repinning.from())));
-  if (shares) pins.clear_cpus();
+  const auto fits = [&] { return left.room.fits(seats_of(pins, repinning.from())); };
+  const bool is_unknown = !pins.cpus().empty() && !pins.are_shared() && !document.child("own-cpus");
+  if (is_unknown && !fits()) {
+    std::vector<wire::Pins> guests(others.begin(), others.end());
+    for (wire::Pins& guest : guests)
+      guest.set_are_shared(guest.are_shared() || guest.may_be_shared());
+    left = vacancy_of(nodes, guests);
+    pins.set_are_shared(true);
+    if (!fits()) pins.clear_cpus();
+  }
   const wire::Seats old = seats_of(pins, repinning.from());
-  const std::optional<wire::Seats> found = room.find(old);
+  const std::optional<wire::Seats> found = left.room.find(old);
   if (!found) return fail("no room: it needs " + wire::describe(old));
   for (size_t index = 0; index < old.size() && old[index].node != wire::kAnyNode; ++index) {
     const NodeCpus& from = repinning.from(static_cast<int>(old[index].node));
     const NodeCpus& to = repinning.to(static_cast<int>((*found)[index].node));
     (*repinning.mutable_nodes())[from.id()] = to.id();
-    choose_cpus({pins.cpus().begin(), pins.cpus().end()}, from, free_cpus, to, repinning);
+    const NumberSet cpus(pins.cpus().begin(), pins.cpus().end());
+    pins.are_shared() ? choose_shared_cpus(cpus, from, left.open_cpus, to, repinning)
+                      : choose_cpus(cpus, from, left.free_cpus, to, repinning);
   }
   map_other_nodes(repinning);
   wire::repin(domain, repinning);
   Seating seating = seating_of(domain);
-  seating.pins.set_are_shared(shares);
+  for (const uint32_t cpu : seating.pins.cpus()) {
+    if (!left.dedicated_cpus.contains(cpu)) continue;
+    return fail("no room: another VM has CPU " + std::to_string(cpu) + " to itself");
+  }
+  seating.pins.set_are_shared(pins.are_shared());
+  seating.pins.set_may_be_shared(is_unknown);
   seating.repinning = std::move(repinning);
   return seating;
 }

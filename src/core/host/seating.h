@@ -33,7 +33,7 @@ wire::Seats seats_of(const wire::Pins& pins, const wire::Topology& topology);
 // XML that is malformed gets no seats, here and below: the guest's process says what is wrong.
 Seating seat_as_named(const std::string& xml);
 
-// The whole host, less the CPUs that its guests share. Those are in nobody's seats.
+// The whole host, but the CPUs that its guests share are left only for sharing.
 wire::NodeRoom without_shared_cpus(const Nodes& nodes, std::span<const wire::Pins> guests);
 // What a source adds to an offer, to say whether the VM has its pinned CPUs to itself.
 std::string sharing_text(const wire::Pins& pins);

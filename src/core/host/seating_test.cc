@@ -94,6 +94,28 @@ TEST_F(Arrivals, VmsThatSharedAPinnedCpuGoOnSharingItWithNobodyElse) {
   EXPECT_EQ(arrive(kOnCpu1), "3");
 }
 
+TEST_F(Arrivals, VmsThatShareNeverGetACpuThatAnotherHasToItself) {
+  EXPECT_EQ(arrive(kOnCpu1), "1");
+  sharing = "<shared-cpus/>";
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(arrive(kOnCpu1), "2");
+  EXPECT_EQ(arrive(kPinned), "2 9 2,9 1-3,9-11 0");
+}
+
+TEST_F(Arrivals, AHostWhoseCpusAreAllDedicatedHasNoRoomForAVmThatShares) {
+  wire::NodeRoom planned = here.whole;
+  for (int count = 0; count < 16; ++count) {
+    arrive(kOnCpu1);
+    wire::Pins sharer = guests.front();
+    sharer.set_are_shared(true);
+    planned.take(seats_of(guests.back(), here.topology));
+    EXPECT_EQ(planned.fits(seats_of(sharer, here.topology)), count < 15);
+  }
+  sharing = "<shared-cpus/>";
+  EXPECT_EQ(arrive(kOnCpu1), "no room: it needs 1 shared CPU on one NUMA node");
+  sharing = "";
+  EXPECT_EQ(arrive(kOnCpu1), "no room: another VM has CPU 1 to itself");
+}
+
 TEST_F(Arrivals, AVmThatTheLastReleaseStartedIsNotRefusedForWantOfCpus) {
   sharing = "";
   std::set<std::string> cpus;

@@ -106,6 +106,22 @@ TEST_F(SupervisorTest, RunsALoadedGuestOnlyOnceTheStartIsRecorded) {
   EXPECT_EQ(next(), Command::kRun);
 }
 
+TEST_F(SupervisorTest, AGuestHasNotStartedUntilItsFilesAreOnDisk) {
+  inbound.phase = DestinationPhase::kStarted;
+  Status unflushed = status(Status::RUNNING);
+  unflushed.set_owes_flush(true);
+  attach(Status::LOADED);
+  ask(GuestRequest::kStart);
+  EXPECT_EQ(next(), Command::kRun);
+  ASSERT_TRUE(supervisor->on_status(unflushed));
+  wait(1);
+  EXPECT_EQ(next(), Command::kQuery);
+  EXPECT_THAT(answers, testing::IsEmpty());
+  says(Status::RUNNING);
+  next();
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kDone);
+}
+
 TEST_F(SupervisorTest, TakesAStopThatLeavesTheGuestRunningAsARefusal) {
   outbound.phase = SourcePhase::kOffered;
   attach(Status::RUNNING);

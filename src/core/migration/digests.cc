@@ -30,6 +30,10 @@ std::unique_ptr<Digests> Digests::create(uint64_t pages) {
   return std::unique_ptr<Digests>(table ? new Digests(pages, std::move(table)) : nullptr);
 }
 
+bool Digests::is_digested(uint64_t page) const {
+  return ((digested_word(page / 64) >> (page % 64)) & 1) != 0;
+}
+
 void Digests::forget(PageRange range) {
   fresh_.erase(range);
   data_.erase(range);
@@ -91,11 +95,21 @@ void Digests::on_channel_closed() {
 }
 
 void Digests::plan(PageRange range, std::vector<Reading>& readings) {
+  const auto with_room = [&]() -> Reading& {
+    if (readings.empty() || is_full(readings.back())) readings.push_back({.table = table_.get()});
+    return readings.back();
+  };
+  // A blackout has tens of thousands of single pages to plan.
+  if (range.size() == 1 && is_digested(range.begin)) {
+    Reading& reading = with_room();
+    reading.data.push_back(range);
+    ++reading.pages;
+    return;
+  }
   if (unread_.count(range) > 0) take_read_frames();
   const auto add = [&](PageRanges Reading::* list, const auto& is_listed) {
     for (PageRange rest = range; !(rest = {find_page(rest, is_listed), range.end}).empty();) {
-      if (readings.empty() || is_full(readings.back())) readings.emplace_back();
-      Reading& reading = readings.back();
+      Reading& reading = with_room();
       const PageRange run = find_run(rest, is_listed, kPagesInReading - reading.pages);
       (reading.*list).push_back(run);
       reading.pages += run.size();
@@ -109,13 +123,11 @@ void Digests::plan(PageRange range, std::vector<Reading>& readings) {
 // A page may have been sent again since the reading was planned, so each is looked up afresh.
 PageRanges Digests::unchanged(const Reading& reading) const {
   FERRY_CHECK(reading.digests.size() == count_pages(reading.data));
-  // Scattered pages would miss the cache one after another, under the migration's lock.
-  for (const PageRange& range : reading.data) __builtin_prefetch(table_.get() + range.begin);
   PageRanges same;
   auto digest = reading.digests.begin();
   for (const PageRange& range : reading.data) {
     for (uint64_t page = range.begin; page < range.end; ++page, ++digest) {
-      const bool is_known = ((digested_word(page / 64) >> (page % 64)) & 1) != 0;
+      const bool is_known = is_digested(page);
       if (is_known && table_.get()[page] == *digest) append_range(same, {page, page + 1});
     }
   }

@@ -32,9 +32,10 @@ class SentDigests {
 // Pages for the agent to read, without the migration's lock, and then what it has found.
 struct Reading {
   PageRanges data;
-  PageRanges zeros;             // the agent leaves only those that are zeros now
-  std::vector<Digest> digests;  // the agent adds one for each page of `data`
-  uint64_t pages = 0;           // as planned
+  PageRanges zeros;               // the agent leaves only those that are zeros now
+  std::vector<Digest> digests;    // the agent adds one for each page of `data`
+  uint64_t pages = 0;             // as planned
+  const Digest* table = nullptr;  // of each page's copy; without the lock it may only be prefetched
 };
 
 // What the destination's provisional copies hold, so that a copy can be shown to be good though
@@ -69,6 +70,7 @@ class Digests {
 
   Digests(uint64_t pages, Table table);
   uint64_t digested_word(uint64_t index) const { return data_.word(index) & ~unread_.word(index); }
+  bool is_digested(uint64_t page) const;
   void forget(PageRange range);
   bool take_if_read(const Frame& frame);
   void take_read_frames();

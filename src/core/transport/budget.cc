@@ -12,6 +12,7 @@ constexpr Duration kSendingLately = 100ms;
 constexpr Duration kHeardLately = 5s;  // longer than an answer waits for its turn
 // Of a full Ethernet frame, with the gap after it, this much is TCP's payload.
 constexpr double kPayload = 1448.0 / 1538;
+constexpr double kLeastForBulk = 0.5;  // of the link, since only bulk puts an end to the faults
 
 }  // namespace
 
@@ -56,19 +57,27 @@ uint32_t Budget::Share::migrations() const {
   return budget_.shares_.size();
 }
 
-// A migration may have an equal part of the link, and also whatever the others leave unused.
-Budget::Share::Part Budget::Share::claim(double rate, Time now) {
+// A migration may have an equal part of what the others' faults leave of the link. Or it may keep
+// its rate, and add an equal part of what is unused. If each took all of that, a crowd would keep
+// the link's queue full.
+Budget::Share::Part Budget::Share::claim(Rates rates, Time now) {
   const MutexLock held(budget_.mutex_);
-  rate_ = rate;
+  rates_ = rates;
   sent_at_ = now;
-  Part part{1, budget_.link_};
+  uint32_t senders = 1;
+  Rates others;
   for (const Share* share : budget_.shares_) {
     if (share == this || share->sent_at_ + kSendingLately < now) continue;
-    ++part.senders;
-    part.link -= share->rate_;
+    ++senders;
+    others.bulk += share->rates_.bulk;
+    others.faults += share->rates_.faults;
   }
-  part.link = std::max(part.link, budget_.link_ / part.senders);
-  return part;
+  const double room = std::max(budget_.link_ - others.faults, budget_.link_ * kLeastForBulk);
+  const double used = rates.bulk + others.bulk;
+  const double link = std::max(room / senders, rates.bulk + (room - used) / senders);
+  // The kernel does not make up for the time in which a lane was idle or its timer was late. So the
+  // paces may exceed the link by as much as the host's lanes together fall short of it.
+  return {senders, link, link * std::max(room / std::max(used, 1.0), 1.0)};
 }
 
 void Budget::Share::change_path(std::string path) {

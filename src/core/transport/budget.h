@@ -27,9 +27,14 @@ class Budget {
     struct Part {
       uint32_t senders;  // the migrations that have sent bulk lately, with this one
       double link;       // the most that this one may send of what the host's link carries
+      double most_pace;  // that it may take to send so much
+    };
+    struct Rates {
+      double bulk = 0;
+      double faults = 0;
     };
     // Tells the others that this migration is sending, and how fast.
-    Part claim(double rate, Time now);
+    Part claim(Rates rates, Time now);
     void change_path(std::string path);
 
     void on_resumed(Time now);
@@ -61,7 +66,7 @@ class Budget {
     Budget& budget_;
     // Under the budget's lock:
     std::string path_;
-    double rate_ = 0;
+    Rates rates_;
     Time sent_at_ = Time::min();
     Time heard_at_ = Time::min();
     std::function<void()> wake_;

@@ -84,7 +84,11 @@ class PacerTest : public ::testing::Test {
     const Time arrives_at = now + queue() + path + noise();
     flow.in_flight.push_back({bytes, now, arrives_at, queue() > buffer});
     flow.bytes_in_flight += bytes;
-    link_free_at = std::max(link_free_at, now) + time_at(link_rate);
+    link_free_at = std::max(link_free_at, now) + time_at(link_rate / (1 + fault_share));
+    if (fault_share > 0) {
+      const auto faults = static_cast<uint64_t>(static_cast<double>(bytes) * fault_share);
+      flow.pacer.on_sample(kUrgentLane, {faults, 0, flow.average, path}, now);
+    }
     flow.may_send_at = std::max(flow.may_send_at, now - kTick) +
                        time_at(static_cast<double>(flow.pacer.lane_rate(1)));
   }
@@ -101,6 +105,7 @@ class PacerTest : public ::testing::Test {
   double link_rate = 400e6;
   Duration path = 20us;
   Duration buffer = 20ms;
+  double fault_share = 0;  // what the urgent lanes send, for each byte of bulk
   bool knows_the_path = true;
   std::function<Duration()> noise = [] { return 0ns; };
   std::mt19937 random{1};
@@ -150,6 +155,23 @@ TEST_F(PacerTest, ACrowdDoesNotTakeItsOwnQueueForOtherTraffic) {
   run(3s);
   EXPECT_GT(use, 0.85);
   EXPECT_LT(mean_queue, 1500us);
+}
+
+TEST_F(PacerTest, AHostsOwnCrowdFillsItsLinkBesideTheirFaultsAndKeepsItsQueueShort) {
+  Budget host(600);
+  link_rate = 70.6e6;
+  path = 800us;
+  buffer = 50ms;
+  fault_share = 0.15;
+  noise = [this] { return from_seconds(between(200e-6, 1.5e-3)); };
+  flows.clear();
+  while (flows.size() < 25) flows.emplace_back(host);
+  for (Flow& flow : flows) flow.pacer.start(now);
+  run(5s);
+  run(5s);
+  EXPECT_GT(use * (1 + fault_share), 0.95);
+  EXPECT_LT(mean_queue, 2ms);
+  flows.clear();
 }
 
 TEST_F(PacerTest, FlowsShareALongJitteryPath) {

@@ -96,12 +96,19 @@ bool ControlBlock::is_of_another_version(int fd) {
          (format & ~kVersionByte) == (kFormat & ~kVersionByte);
 }
 
+std::optional<migration::SourcePhase> ControlBlock::read_source_phase(int fd) {
+  Header copy{};
+  if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy || !is_known_format(copy.format)) return {};
+  return copy.outbound.phase.load();
+}
+
+bool ControlBlock::is_offered(int fd) {
+  return read_source_phase(fd) == migration::SourcePhase::kOffered;
+}
+
 bool ControlBlock::may_have_left(int fd) {
   using enum migration::SourcePhase;
-  Header copy{};
-  if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy || !is_known_format(copy.format))
-    return true;
-  const migration::SourcePhase phase = copy.outbound.phase;
+  const auto phase = read_source_phase(fd);
   return phase != kNone && phase != kOffered && phase != kAborted;
 }
 
@@ -115,9 +122,7 @@ bool ControlBlock::has_foreign_ram(int fd) {
 Result<Fd> ControlBlock::open_read_only() const { return reopen(file_.fd(), O_RDONLY); }
 
 bool ControlBlock::has_completed_its_move(int fd) {
-  Header copy{};
-  return ::pread(fd, &copy, sizeof copy, 0) == sizeof copy && is_known_format(copy.format) &&
-         copy.outbound.phase == migration::SourcePhase::kCompleted;
+  return read_source_phase(fd) == migration::SourcePhase::kCompleted;
 }
 
 // Safe: the file ends with kMaxStateBytes after its page sets.

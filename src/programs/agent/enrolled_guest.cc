@@ -23,6 +23,7 @@ Result<std::shared_ptr<Guest>> Guest::find_enrolled(Machine& machine,
   auto guest = std::make_shared<Guest>(machine, identity.spec(), Generation(identity.generation()),
                                        machine.images().charge(identity.spec().pages()));
   guest->set_memory(std::move(*memory));
+  guest->restore_seating(identity.pins());
   guest->revive_after(0s);
   return guest;
 }

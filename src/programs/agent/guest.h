@@ -38,6 +38,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void kill() override;
   bool save_tombstone(const wire::Outcome& tombstone) override;
   void erase_tombstone() override;
+  void save_sharing() override;
+  void restore_seating(wire::Pins pins);
   void erase() override;
   wire::Report make_identity() const;
   Result<Process> spawn(const wire::Report& who) const;
@@ -99,6 +101,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   std::shared_ptr<GuestLink> link_;          // once it has attached
   bool will_attach_ = false;                 // attach_without_answer() is due
   bool reserved_ = false;   // its image has all of its memory, or is being given it
+  int fatal_signal_ = 0;    // of its last process, if known
   bool truncated_ = false;  // it truncated its image, and has been killed
   Time revived_at_;
 };

@@ -79,7 +79,8 @@ std::shared_ptr<memory::GuestMemory> ImageFolder::share(Memory memory, Charge ch
 
 void ImageFolder::lend_to(const memory::Image& image, const fs::path& name,
                           const wire::VmSpec& spec) {
-  if (wire::pooled_pages(spec.regions()) == 0) return;
+  // A QEMU that Ferry did not start has taken its huge pages itself.
+  if (wire::pooled_pages(spec.regions()) == 0 || image.foreign() != nullptr) return;
   const fs::path file = find(name) / memory::Image::kFileName;
   image.draw_on(std::make_unique<memory::PagePools::Loan>(pools_, file, image.fd(), spec.regions()),
                 spec.regions());

@@ -16,6 +16,13 @@ struct Work {
     if (index >= readings.size()) return false;
     migration::Reading reading = std::move(readings[index]);
     digester->read(memory->image(), reading);
+    // Readings are judged one at a time, under the migration's lock. Each scattered page would
+    // miss the cache there.
+    const std::span<uint64_t> dirty = memory->page_log().dirty_bits();
+    for (const migration::PageRange& range : reading.data) {
+      __builtin_prefetch(reading.table + range.begin);
+      __builtin_prefetch(&dirty[range.begin / 64], 1);
+    }
     return on_read(reading);
   }
 };

@@ -166,6 +166,12 @@ Fd Process::copy_descriptor(uint64_t inode) const {
   return {};
 }
 
+int Process::fatal_signal() const {
+  siginfo_t info{};
+  ::waitid(P_PIDFD, fd(), &info, WEXITED | WNOHANG | WNOWAIT);
+  return info.si_code == CLD_KILLED || info.si_code == CLD_DUMPED ? info.si_status : 0;
+}
+
 int Process::reap() const {
   siginfo_t info{};
   const bool exited = ::waitid(P_PIDFD, fd(), &info, WEXITED) == 0 && info.si_code == CLD_EXITED;

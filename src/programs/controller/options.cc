@@ -30,7 +30,7 @@ Options parse_options(int argc, char** argv) {
       ->required();
   // Shuts out a stolen key; no gain was measured. Off only because it needs the file's path. Always
   // set it, as the package's controller.toml does. See journal/keys.md.
-  app.add_option("--revoked-keys", options.revoked_keys, "The list that 'ferry revoke' keeps");
+  app.add_option("--revoked-keys", options.revoked_keys, "The list from 'ferry keys revoke'");
   // Posts each event, so that nobody need poll; no gain was measured. Off because it needs the
   // site's URLs. Set it if losses should page someone. See journal/one-status.md.
   app.add_option("--webhooks", options.webhooks, "URLs to post events to, with their secrets");

@@ -52,6 +52,9 @@ class Disks {
   // opened the very same files, each in its own place.
   // It fails if a path no longer leads to a file that this QEMU has open.
   Result<> mark(const VmId& vm, Generation generation, pid_t qemu) const;
+  // A destination whose libvirt has once opened a backing file on NFSv4 may hold its delegation for
+  // writing, and then sees no mark. True if there is any such file, which must be marked again.
+  bool recall_delegations();
   // A reason for each disk that is not the one that the source has in that place.
   std::vector<std::string> find_strangers(const Description& offered, const VmId& vm,
                                           Generation generation,

@@ -20,8 +20,20 @@ enum Host { kSource, kDestination };
 struct Clients {
   Host acting = kSource;
   std::array<bool, 2> has_delegation{true, true};
+  bool is_delegated_for_writing = false;  // to the destination
 };
 std::optional<Clients> nfs;
+
+bool is_open(const char* path) {
+  std::error_code ignored;
+  for (int fd = 0; fd < 256; ++fd) {
+    if (std::filesystem::equivalent(path, fmt::format("/proc/self/fd/{}", fd), ignored) &&
+        (::syscall(SYS_fcntl, fd, F_GETFL) & O_PATH) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -38,6 +50,10 @@ extern "C" int open(const char* path, int flags, ...) {
     errno = EACCES;  // the agent may only read a disk
     return -1;
   }
+  const bool is_a_disk = std::string_view(path).starts_with("/proc/self/fd/");
+  if (nfs && nfs->acting == kSource && is_a_disk && !is_open(path)) {
+    nfs->is_delegated_for_writing = false;
+  }
   return ::openat(AT_FDCWD, path, flags, 0600);
 }
 
@@ -47,7 +63,8 @@ extern "C" int fcntl(int fd, int command, ...) {
   auto* lock = va_arg(rest, flock*);  // NOLINT(clang-analyzer-valist.Uninitialized): it is not
   va_end(rest);
   const long result = ::syscall(SYS_fcntl, fd, command, lock);
-  if (nfs && command == F_OFD_GETLK && nfs->has_delegation != std::array{false, false}) {
+  if (nfs && command == F_OFD_GETLK &&
+      (nfs->has_delegation != std::array{false, false} || nfs->is_delegated_for_writing)) {
     lock->l_type = F_UNLCK;
   }
   return static_cast<int>(result);
@@ -81,6 +98,31 @@ TEST(DisksOnNfs, ADelegatedDiskIsKnownAndItsCopyIsRefused) {
   EXPECT_THAT(find_strangers(), testing::SizeIs(1));
   nfs.reset();
   fs::remove_all(folder);
+}
+
+TEST(DisksOnNfs, TheSourceRecallsABackingFileThatTheDestinationHoldsForWriting) {
+  const fs::path base = fs::path(testing::TempDir()) / fmt::format("ferry-base-{}", ::getpid());
+  ASSERT_TRUE(write_file(base, "data", Readers::kOwner));
+  const Description offered{
+      fmt::format("<domain><devices><disk><backingStore><source "
+                  "file='{}'/></backingStore></disk></devices></domain>",
+                  base.string())};
+  const VmId vm{"vm"};
+  Disks source = Disks::open(offered.live).value();
+  const auto is_known = [&] {
+    nfs->acting = kSource;
+    EXPECT_TRUE(source.mark(vm, Generation(1), ::getpid()));
+    nfs->acting = kDestination;
+    return Disks::open(offered.live).value().find_strangers(offered, vm, Generation(1)).empty();
+  };
+
+  nfs = Clients{.is_delegated_for_writing = true};
+  EXPECT_FALSE(is_known());
+  nfs->acting = kSource;
+  EXPECT_TRUE(source.recall_delegations());
+  EXPECT_TRUE(is_known());
+  nfs.reset();
+  fs::remove(base);
 }
 
 }  // namespace

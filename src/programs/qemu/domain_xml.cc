@@ -173,6 +173,11 @@ std::string with_overlays(const std::string& definition, const std::string& live
   return has_changed ? to_text(document) : "";
 }
 
+std::string tpm_folder_of(const std::string& xml) {
+  const std::string uuid = select_one(parse_xml(xml), "domain[devices/tpm]/uuid");
+  return uuid.empty() ? "" : "/var/lib/libvirt/swtpm/" + uuid;
+}
+
 bool has_erasable_tpm(const std::string& xml) {
   constexpr const char* kErasable = "//tpm/backend[@type='emulator' and not(@persistent_state)]";
   return static_cast<bool>(parse_xml(xml).select_node(kErasable));

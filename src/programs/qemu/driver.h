@@ -19,7 +19,7 @@ class Driver {
 
   virtual Result<std::string> describe() = 0;
   // Stops the VM, and returns a file that holds only its saved state.
-  virtual Result<Fd> stop() = 0;
+  virtual Result<Fd> stop(const wire::GuestCommand::Stop& command) = 0;
   virtual Result<> run() = 0;
   virtual void note_clock_lead(Duration lead) = 0;
   virtual Result<> load(std::string_view state) = 0;

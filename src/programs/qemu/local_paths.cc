@@ -91,8 +91,7 @@ std::vector<std::string> find_taken_sockets(const std::string& domain_xml) {
 }
 
 Result<> check_tpm_state_is_local(const std::string& domain_xml) {
-  const fs::path state =
-      "/var/lib/libvirt/swtpm/" + select_one(parse_xml(domain_xml), "domain[devices/tpm]/uuid");
+  const fs::path state = tpm_folder_of(domain_xml);
   if (std::error_code unknown;
       !state.has_filename() || !fs::exists(state, unknown) || is_local(state))
     return {};

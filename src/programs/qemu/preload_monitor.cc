@@ -35,6 +35,8 @@ constexpr std::string_view kPostcopyBreaks =
     "\r\n";
 constexpr std::string_view kPostcopyIsBroken = R"({"return": {"status": "postcopy-paused"}})"
                                                "\r\n";
+constexpr std::string_view kPostcopyIsOver = R"({"return": {"status": "completed"}})"
+                                             "\r\n";
 constexpr std::string_view kNoJobs = "{\"return\": []}\r\n";
 constexpr std::string_view kRefusal =
     R"({"error": {"class": "GenericError", "desc": "Ferry is about to run the VM: try again"}})"
@@ -67,6 +69,10 @@ enum class Greeting {
 };
 std::atomic<Greeting> greeting = Greeting::kFree;
 std::atomic<uint64_t> spared_by = 0;  // the connection that waits for that answer
+
+// What this libvirtd has heard of ArrivalJob's post-copy.
+enum class Heard { kNothing, kOfIt, kOfItsEnd };
+std::atomic<Heard> heard = Heard::kNothing;
 
 // Finds a text in a stream, in however many pieces that is read.
 class Finder {
@@ -214,7 +220,6 @@ void read_from_libvirt(char& byte) {
   constexpr std::string_view kSpoiltMigrate(R"("execute":"migrate","try-again)");
 
   static constinit Finder incoming(R"("execute":"migrate-incoming)");
-  static constinit Finder recover(R"("execute":"migrate-recover)");
   // libvirt asks this just before it waits for a migration's stream.
   static constinit Finder channels(R"("execute":"query-chardev")");
   // It asks about the disks just before it resumes a domain whose post-copy has begun. After a
@@ -225,7 +230,6 @@ void read_from_libvirt(char& byte) {
 
   const char read = byte;
   if (incoming.read(read) && fakes_postcopy) byte = '-';
-  if (recover.read(read) && fakes_postcopy) byte = '-';
   if (channels.read(read)) is_attended = true;
   if (disks.read(read)) {
     if (owes_break.exchange(false)) tell_libvirt(kPostcopyBreaks);
@@ -265,6 +269,16 @@ void name_libvirt(int fd, std::string_view message) {
   send_to(fd, event.data());
 }
 
+// A libvirtd that has restarted asks once by itself. Any other question is ArrivalJob::end()'s.
+void tell_postcopy_status(int fd) {
+  if (heard == Heard::kNothing || greeting != Greeting::kFree) {
+    heard = Heard::kOfIt;
+    return send_to(fd, kPostcopyIsBroken);
+  }
+  // A second event could reach a later job.
+  send_to(fd, heard.exchange(Heard::kOfItsEnd) == Heard::kOfIt ? kMigrated : "", kPostcopyIsOver);
+}
+
 // The part of replace_message() that keeps up the post-copy of ArrivalJob.
 bool replace_for_postcopy(int fd, std::string_view message) {
   const auto has = [&](std::string_view text) {
@@ -275,6 +289,7 @@ bool replace_for_postcopy(int fd, std::string_view message) {
   };
   if (refuses(" migrate-incomin- ")) {
     is_attended = false;
+    heard = Heard::kOfIt;
     send_to(fd, kMigrating, kSuccess);
   } else if (refuses(" con- ") && awaits_load && fakes_cont.exchange(false)) {
     claims = false;
@@ -283,9 +298,7 @@ bool replace_for_postcopy(int fd, std::string_view message) {
     spared_by = identify(fd);
     if (!advance(Greeting::kJudged, Greeting::kSpared)) send_to(fd, kNoJobs);
   } else if (message.starts_with(R"({"return")") && owes_postcopy_status.exchange(false)) {
-    send_to(fd, kPostcopyIsBroken);
-  } else if (refuses(" migrate-recove- ")) {
-    send_to(fd, kMigrated, kSuccess);
+    tell_postcopy_status(fd);
   } else {
     // libvirt would take the end of the Load for that of its own migration.
     return greeting != Greeting::kFree && has(R"("event": "MIGRATION")");
@@ -301,6 +314,7 @@ bool replace_message(int fd, std::string_view message) {
   if (message.starts_with(R"({"QMP")")) {  // to a new libvirtd, which may have missed anything
     believed = State::kRunning;
     owes_answer_to_stop = owes_postcopy_status = false;
+    heard = Heard::kNothing;
     if (withholds_greeting()) return true;
   }
   if (fakes_postcopy && replace_for_postcopy(fd, message)) return true;

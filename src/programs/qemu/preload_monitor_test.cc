@@ -92,6 +92,25 @@ TEST_F(SparedCopy, ALibvirtdThatConnectsJustAtTheRunHearsOnlyItsGreeting) {
   EXPECT_EQ(heard_by_libvirt(), kGreeting);
 }
 
+TEST_F(SparedCopy, ItsPostcopyEndsOnceAfterTheRunAndNotAtANewLibvirtdsFirstQuestion) {
+  const auto status = [&] {
+    libvirt_says(R"({"execute":"query-migrate"})");
+    qemu_says(R"({"return": {}})");
+    return heard_by_libvirt();
+  };
+  const std::string broken = "{\"return\": {\"status\": \"postcopy-paused\"}}\r\n";
+  const std::string over = "{\"return\": {\"status\": \"completed\"}}\r\n";
+  EXPECT_EQ(status(), broken);
+  start_libvirtd();
+  obey_about_libvirt(Request::kGreet, "");
+  qemu_says(kGreeting);
+  ASSERT_EQ(heard_by_libvirt(), kGreeting);
+  EXPECT_EQ(status(), broken);
+  EXPECT_EQ(status(),
+            R"({"event": "MIGRATION", "data": {"status": "completed"}})" + ("\r\n" + over));
+  EXPECT_EQ(status(), over);
+}
+
 TEST_F(SparedCopy, NoCommandThatCouldRunItReachesQemuBeforeTheLoad) {
   EXPECT_EQ(libvirt_says(R"({"execute":"cont"})"), R"({"execute":"con-"})");
   EXPECT_EQ(libvirt_says(R"({"execute":"human-monitor-command"})"),

@@ -12,24 +12,6 @@ namespace {
 
 using Sizes = std::map<std::string, uint64_t>;
 
-// `table` is what `info ramblock` prints.
-Sizes read_blocks(const std::string& table) {
-  Sizes blocks;
-  std::istringstream lines(table);
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream columns(line);
-    std::string name;
-    std::string page_size;
-    std::string unit;
-    uint64_t offset = 0;
-    uint64_t used = 0;
-    if (!(columns >> name >> page_size >> unit >> std::hex >> offset >> used)) continue;
-    // QEMU makes these itself, and resizes them to fit the state.
-    if (!name.starts_with("/rom@")) blocks[name] = used;
-  }
-  return blocks;
-}
-
 Sizes read_host_cpu(Qmp& qemu) {
   const std::string path = text_at(qemu.call("query-cpus-fast").value_or(nullptr), "/0/qom-path");
   const auto get = [&](const char* property) {
@@ -70,11 +52,30 @@ const char* kind_of_block(const std::string& name) {
 
 }  // namespace
 
+std::vector<RamBlock> list_ram_blocks(Qmp& qemu) {
+  std::vector<RamBlock> blocks;
+  std::istringstream lines(qemu.ask_in_words("info ramblock").value_or(""));
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream columns(line);
+    RamBlock block;
+    std::string page_size;
+    std::string unit;
+    uint64_t offset = 0;
+    uint64_t most_bytes = 0;
+    if (columns >> block.name >> page_size >> unit >> std::hex >> offset >> block.bytes) {
+      columns >> most_bytes >> block.address;
+      blocks.push_back(std::move(block));
+    }
+  }
+  return blocks;
+}
+
 SourceFacts SourceFacts::gather(Qmp& qemu) {
   SourceFacts facts{.gathered_at = unix_time()};
-  const Result<Json> table =
-      qemu.call("human-monitor-command", {{"command-line", "info ramblock"}});
-  facts.blocks = read_blocks(text_at(table.value_or(nullptr), ""));
+  for (const RamBlock& block : list_ram_blocks(qemu)) {
+    // QEMU makes these itself, and resizes them to fit the state.
+    if (!block.name.starts_with("/rom@")) facts.blocks[block.name] = block.bytes;
+  }
   facts.cpu = read_host_cpu(qemu);
   const Json drives = qemu.call("query-block").value_or(nullptr);
   for (const Json& drive : items_at(drives, "")) {

@@ -2,12 +2,22 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
 #include "programs/qemu/qmp.h"
 
 namespace ferry::qemu {
+
+struct RamBlock {
+  std::string name;
+  uint64_t bytes = 0;
+  uint64_t address = 0;  // in QEMU's process; zero before version 8.0, which does not tell it
+};
+
+// The VM's RAM, and each ROM, firmware and device's memory. Nothing if QEMU does not answer.
+std::vector<RamBlock> list_ram_blocks(Qmp& qemu);
 
 // What an offer says beyond libvirt's XML. With it a destination refuses, before the VM stops, what
 // its QEMU would otherwise find out only from the VM's state.

@@ -94,7 +94,8 @@ Result<> Vm::track(const wire::GuestCommand::Track& command) {
   return done;
 }
 
-Result<Fd> Vm::stop() {
+Result<Fd> Vm::stop(const wire::GuestCommand::Stop& command) {
+  agent_heeds_end_mark_ = command.heeds_end_mark();
   std::ignore = qmp_.read_events();
   const Result<bool> due = admit(Command::kStop);
   if (!due) return fail(due.error());

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kIdleInterval = 200ms;
 constexpr Duration kPingInterval = 1s;
+constexpr Duration kTimeToFlush = 4s;
 constexpr Duration kBusyInterval = 20ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
 // One reboot causes several resets, because the firmware resets the machine too. Resets within this
@@ -79,7 +80,7 @@ void Vm::on_event(const Json& event) {
 Result<Duration> Vm::tend() {
   if (state_ == State::kShutDown) return fail("the VM has shut down");
   if (!qmp_.read_events()) return conclude();
-  if (is_handed_over(state_) && is_asked_to_end(qemu_.pid()) && withdraw_from_move()) {
+  if (is_handed_over(state_) && is_asked_to_end(qemu_.pid()) && withdraw()) {
     // As by `virsh destroy`. QEMU still reads none of libvirt's commands, so it can only end.
     qemu_.thaw();
     std::ignore = qemu_.set_hearing(Request::kListenToUs);
@@ -93,6 +94,7 @@ Result<Duration> Vm::tend() {
   }
   if (state_ != State::kRunning) return kIdleInterval;
   if (now() >= ping_at_) ping();
+  domain_.flush().begin();  // for a copy that has run unasked
 
   if (was_awaiting_pages_) {
     if (ram_->is_awaiting_pages()) return kBusyInterval;
@@ -103,13 +105,22 @@ Result<Duration> Vm::tend() {
   return ram_->sample_accesses() || ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 }
 
+bool Vm::withdraw() const {
+  return (agent_heeds_end_mark_ || !memory::ControlBlock::is_offered(guest::kControlBlockFd)) &&
+         withdraw_from_move();
+}
+
 // Once QEMU has ended: fails with the reason. The VM is SHUT_DOWN only if that was asked for.
 Result<Duration> Vm::conclude() {
   record_.on_stop(unix_time());
   const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
-  const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw_from_move());
+  const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw());
   // This comes first, since the agent ends this process once it has heard.
-  if (is_ours) domain_.leave_defined();
+  if (is_ours) {
+    domain_.flush().begin();
+    domain_.leave_defined();
+    domain_.flush().await(kTimeToFlush);
+  }
   if (has_panicked_) return fail("the VM panicked, and was then ended");
   // libvirt ends the QEMU of a VM that has powered off, and of one that it destroys or saves. One
   // that is frozen is killed in the end, and sends no event.

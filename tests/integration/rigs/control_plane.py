@@ -107,7 +107,10 @@ class ControlPlane:
         (folder / "hosts.txt").write_text("\n".join(hosts))
         controllers = [f"{name}={ip}" for name, ip in self.addresses.items()]
         ferry("init", folder, "--renew", "--controller", *controllers)
-        credentials.certify_hosts([line.split()[0] for line in hosts], folder)
+        self.certify([line.split()[0] for line in hosts])
+
+    def certify(self, hosts):
+        credentials.certify_hosts(hosts, self.folder)
 
     def __enter__(self):
         self.store.start()
@@ -171,7 +174,8 @@ class ControlPlane:
     def kill_guest(pid_file):
         try:
             pid = int(pid_file.read_text())
-            if Path(f"/proc/{pid}/exe").resolve().name == "ferry-guest":
+            # If the guest has ended, its id may now be that of a guest in another test.
+            if Path(f"/proc/{pid}/fd/1").readlink().parent == pid_file.parent.resolve():
                 os.kill(pid, signal.SIGKILL)
         except (OSError, ValueError):
             pass  # it has gone already

@@ -1,8 +1,11 @@
 """The figures that only a run on many machines has."""
 
+import bisect
 import collections
+import math
 
 from tests.lab.check.figures import spread
+from tests.lab.check.recovery import overlap_s
 
 # A side gives a channel up after this much silence at most.
 _SILENCE_LIMIT_S = 6
@@ -13,8 +16,12 @@ def figures(history, recoveries):
         return {}
     silences = history.read("silences")
     addresses = history.read("addresses")[0]["of_hosts"]
+    stolen = {line["address"]: line["samples"] for line in history.read("stolen")}
+    job = history.job_start, history.job_end
     return {
         "emptied_s": spread(_emptied_s(history)),
+        "stolen_s": [_stolen_s(samples, *job) for samples in stolen.values()],
+        "pairs": list(_pairs(history, recoveries, addresses, stolen)),
         "false_pause_evidence": [
             _evidence(history, recovery.migration, began, ended, silences, addresses)
             for recovery in recoveries
@@ -31,6 +38,40 @@ def _emptied_s(history):
         if move.has("finished"):
             last[move.pair[0]] = max(last[move.pair[0]], move.first("finished"))
     return [moment - history.job_start for moment in last.values()]
+
+
+def _stolen_s(samples, start, end):
+    """The processor time that a machine's hypervisor kept from it between two moments."""
+    first, last = (bisect.bisect(samples, [moment]) for moment in (start, end))
+    return round(samples[last - 1][1] - samples[first][1], 1) if first < last else 0
+
+
+def _pairs(history, recoveries, addresses, stolen):
+    """A row for each two machines that guests moved between. Ferry's rate counts only the guests'
+    non-zero bytes, over the time in which a move was in flight there and none was paused."""
+    indexes = {address: index for index, address in enumerate(stolen)}
+    plain = {tuple(line["addresses"]): round(line["mbit"]) for line in history.read("plain_tcp")}
+    by_ends = collections.defaultdict(list)
+    for recovery in recoveries:
+        source, destination = (addresses[host] for host in recovery.migration.pair)
+        if source != destination and recovery.migration.in_flight_from < math.inf:
+            by_ends[source, destination].append(recovery)
+    for ends in sorted(by_ends, key=lambda ends: [indexes[end] for end in ends]):
+        moves = [recovery.migration for recovery in by_ends[ends]]
+        flights = [history.flight(move) for move in moves]
+        pauses = [pause[:2] for recovery in by_ends[ends] for pause in recovery.pauses()]
+        start, end = min(a for a, _ in flights), max(b for _, b in flights)
+        sending_s = overlap_s(start, end, flights + pauses) - overlap_s(start, end, pauses)
+        size = sum(history.plan.guests[m.vm].data_bytes * m.share_arrived for m in moves)
+        yield {
+            "machines": [indexes[each] for each in ends],
+            "moves": len(moves),
+            "finished": sum(move.has("finished") for move in moves),
+            "until_s": round(end - history.job_start, 1),
+            "ferry_mbit": round(size * 8e-6 / sending_s) if sending_s > 0 else None,
+            "plain_tcp_mbit": plain.get(ends),
+            "stolen_s": [_stolen_s(stolen[each], start, end) for each in ends],
+        }
 
 
 def _evidence(history, migration, began, ended, silences, addresses):

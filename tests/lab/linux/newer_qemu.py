@@ -1,5 +1,6 @@
-"""QEMU 10 for one test on Debian 12. It is unpacked from the backports, and never installed."""
+"""QEMU 10 for a few tests on Debian 12. It is unpacked from the backports, and never installed."""
 
+import fcntl
 import re
 import tempfile
 from pathlib import Path
@@ -18,12 +19,17 @@ def _is_installed():
 
 def fetch():
     """The first call downloads, from the mirror that this machine uses."""
-    if _FOLDER.exists() or _is_installed():
-        return
+    _FOLDER.parent.mkdir(parents=True, exist_ok=True)
+    with open(_FOLDER.with_suffix(".lock"), "w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        if not _FOLDER.exists() and not _is_installed():
+            _download()
+
+
+def _download():
     query = ["indextargets", "--no-release-info", "--format", "$(REPO_URI)", "Release: bookworm"]
     if not (mirrors := system.run("apt-get", *query).split()):
         raise LabError("apt knows of no mirror of Debian 12")
-    _FOLDER.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=_FOLDER.parent) as name:
         scratch = Path(name)
         for folder in ("lists/partial", "archives/partial", "parts"):

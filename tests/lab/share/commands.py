@@ -1,6 +1,8 @@
 """The commands `issue`, `share` and `merge`."""
 
+import mmap
 import signal
+import threading
 from pathlib import Path
 
 from tests.lab import sandbox, system
@@ -29,6 +31,8 @@ def add_to(command):
     sharing.add_argument("--index", required=True, type=int, help="this machine's, from 0")
     sharing.add_argument("--records", required=True, type=Path, metavar="DIR")
     sharing.add_argument("--disks", required=True, type=Path, metavar="DIR", help="data folders")
+    text = "how long plain TCP is measured after the job"
+    sharing.add_argument("--plain-tcp-s", type=float, default=15, metavar="SECONDS", help=text)
 
     merging = command("merge", _merge, "join the machines' records, for `check` and `draw`")
     merging.add_argument("shares", type=Path, nargs="+", metavar="RECORDS")
@@ -60,19 +64,33 @@ def _share(options):
     options.records.mkdir(parents=True, exist_ok=True)
     records = Records(options.records.resolve())
     folders = options.credentials.resolve(strict=True), options.disks.resolve()
+    is_cut_short = _watch_for(signal.SIGUSR1)
 
     def run_and_stay():
         narrator = Narrator()
         fleet = FleetShare(plan, layout, options.index, records, *folders)
-        ShareRunner(plan, layout, options.index, fleet, narrator).run()
+        ShareRunner(
+            plan, layout, options.index, fleet, narrator, options.plain_tcp_s, is_cut_short
+        ).run()
         narrator.say("recorded; stop this once every machine has said so")
-        signal.pause()  # the others may still need its hosts and its controller
+        threading.Event().wait()  # the others may still need its hosts and its controller
 
     try:
         sandbox.run(run_and_stay, own_network=False)
     except KeyboardInterrupt:
         if not any(line["moment"] == "recorded" for line in records.read("moments")):
             raise
+
+
+def _watch_for(number):
+    """Returns a function that tells whether the signal has come, in forked processes too."""
+    came = mmap.mmap(-1, 1)
+
+    def note(*_):
+        came[0] = 1
+
+    signal.signal(number, note)
+    return lambda: came[0] == 1
 
 
 def _merge(options):

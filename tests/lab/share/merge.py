@@ -11,9 +11,7 @@ from tests.lab.share import outside
 from tests.lab.share.clock import Correction
 from tests.lab.share.layout import Layout
 
-_KINDS = (
-    "answers calls copies counters exits job losses moves patches silences status usage".split()
-)
+_KINDS = "answers calls copies counters exits job losses moves patches plain_tcp silences status usage".split()
 _TIME_KEYS = ("time", "asked", "began")
 
 
@@ -37,8 +35,10 @@ def merge(folders, faults_path, merged):
 
     clocks = [Correction(share.read("clock")) for share in shares]
     merged.guests_dir.mkdir()
-    for share, clock in zip(shares, clocks):
+    for address, share, clock in zip(layout.addresses, shares, clocks):
         _copy(share, clock, merged)
+        samples = [(clock.seconds(l["time"]), l["stolen_s"]) for l in share.read("traffic")]
+        merged.add("stolen", address=address, samples=samples)
     for name in ("job_start", "job_end"):
         line = _moment(shares[0], name)
         sent = {i: _sent_by(*share, line["time"]) for i, share in enumerate(zip(shares, clocks))}

@@ -11,6 +11,7 @@
 #include "core/fleet/jobs/replies.h"
 #include "core/fleet/jobs/steering.h"
 #include "core/fleet/jobs/symptoms.h"
+#include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/observe/observer.h"
@@ -206,6 +207,26 @@ std::string example_objection(const Model& model, const wire::VmSpec& spec) {
   return "";
 }
 
+void date_labels(Model& model, const Vm& vm) {
+  model.edit(vm).relabelled_at = std::max(model.unix_time(), vm.intent->relabelled_at + 1e-3);
+}
+
+// A VM that is started again keeps whatever the request leaves out.
+void inherit(const wire::VmSpec& old, const api::VmRequest& request, wire::VmSpec& spec) {
+  if (request.labels().empty()) *spec.mutable_labels() = old.labels();
+  if (request.priority() == 0) spec.set_priority(old.priority());
+  if (request.anti_affinity().empty()) spec.set_anti_affinity(old.anti_affinity());
+  if (request.host_selector().empty()) spec.set_host_selector(old.host_selector());
+  if (!request.has_huge_pages()) spec.set_huge_pages(old.huge_pages());
+  spec.set_restarted_as(old.restarted_as());
+}
+
+// It has shut down, and any start since then has failed.
+bool is_off(const Vm& vm) {
+  return vm.status->state == api::Vm::shut_down || vm.status->recorded.shut_down ||
+         (vm.status->state == api::Vm::failed && vm.spec->restarted_as() > 0);
+}
+
 Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
     return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
@@ -228,6 +249,16 @@ Reply create(Model& model, const api::VmRequest& request) {
   spec.set_host_selector(request.host_selector());
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   *spec.mutable_regions() = request.regions();
+  const Vm* again = find(model.vms(), request.uid());
+  if (!request.uid().empty()) {
+    if (again == nullptr || again->name() != request.id()) {
+      return refuse(Error::not_found, "there is no VM '{}' with that uid", request.id());
+    }
+    if (!again->spec->has_machine() || !request.has_machine()) {
+      return refuse(Error::invalid, "only a real VM can be started again");
+    }
+    inherit(*again->spec, request, spec);
+  }
   if (const Result<> sound = wire::check_regions(spec); !sound) {
     return refuse(Error::invalid, "{}", sound.error());
   }
@@ -239,13 +270,18 @@ Reply create(Model& model, const api::VmRequest& request) {
   const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
   const Members<Vm> earlier = model.vms_called(request.id());
   for (const Vm* first : earlier) {
-    if (first->status->recorded.life == Life::FAILED && !first->status->moving &&
+    if (first == again && is_off(*first)) continue;
+    if (first != again && first->status->recorded.life == Life::FAILED && !first->status->moving &&
         !first->status->has_image) {
       continue;
     }
     wire::VmSpec asked = *first->spec;
     asked.clear_vm();
     asked.set_name(first->name());
+    if (asked.restarted_as() > 0 &&
+        Grant::differ_only_in_seal(asked.request_digest(), spec.request_digest())) {
+      asked.set_request_digest(spec.request_digest());
+    }
     const bool is_same = enrols ? asked.request_digest() == spec.request_digest() &&
                                       std::ranges::equal(asked.labels(), spec.labels())
                                 : MessageDifferencer::Equals(asked, spec);
@@ -253,6 +289,13 @@ Reply create(Model& model, const api::VmRequest& request) {
       return show(model, *first);
     }
     return refuse(Error::conflict, "there is already a VM '{}'", request.id());
+  }
+
+  // An old store may not know that it has been started already.
+  if (again && (!again->status->is_settled() || again->status->has_image ||
+                !(Observer::has_followed(*again) || model.cell->resynced))) {
+    return refuse(Error::unavailable,
+                  "a host may still have {}, and has yet to say that it has not", request.id());
   }
 
   const Host* host =
@@ -271,7 +314,25 @@ Reply create(Model& model, const api::VmRequest& request) {
     return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",
                   host->name(), why);
   }
-  for (const Vm* failed : earlier) model.edit(*failed).wish = Wish::kDelete;
+  if (again && !host->report->has_census()) {
+    return refuse(Error::impossible, "{} has an agent of 0.3: upgrade it, or delete the VM first",
+                  host->name());
+  }
+  for (const Vm* failed : earlier) {
+    if (failed != again) model.edit(*failed).wish = Wish::kDelete;
+  }
+  if (again) {
+    spec.set_vm(again->spec->vm());
+    spec.set_restarted_as(again->status->recorded.generation + 1);
+    const Grant grant{again->intent->grant_key, spec.restarted_as(), host->id};
+    spec.set_request_digest(grant.seal(spec.request_digest()));
+    Observer(model).expect_again(*again, spec, *host);
+    VmIntent& intent = model.edit(*again);
+    intent.wish = Wish::kCreate;
+    intent.workload = request.workload();
+    if (!request.labels().empty()) date_labels(model, *again);
+    return show(model, *again);
+  }
   spec.set_vm(model.random_id("g"));
   const Vm& vm = Observer(model).expect_guest(spec, *host);
   model.edit(vm) = {.wish = Wish::kCreate, .workload = request.workload()};
@@ -301,7 +362,7 @@ Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
       wire::change_labels(vm.spec->labels(), change.set(), change.remove());
   if (!labels) return refuse(Error::invalid, "{}", labels.error());
   Observer(model).relabel(vm, *labels);
-  model.edit(vm).relabelled_at = std::max(model.unix_time(), vm.intent->relabelled_at + 1e-3);
+  date_labels(model, vm);
   return show(model, vm);
 }
 

@@ -14,6 +14,7 @@
 #include "core/fleet/jobs/prospects.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/speed.h"
+#include "core/fleet/jobs/steps_aside.h"
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
@@ -21,6 +22,7 @@
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/planner/links.h"
 #include "core/fleet/planner/make_room.h"
+#include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/rehearsal.h"
 #include "core/fleet/planner/trial.h"
 #include "core/fleet/planner/waves.h"
@@ -124,16 +126,6 @@ bool was_patched_untried(const Job& job, const Host& host) {
   const std::string& level = job.request().patch_level();
   return host.attempt().stage == Attempt::kWatched &&
          (level.empty() || host.attempt().first_level != level);
-}
-
-bool awaits_freed_room(const Model& model, const Job& job) {
-  const auto lingers = [&](const Vm* vm) {
-    if (vm->status->other_images.empty() || vm->plan.stepped_aside.first != job.id) return false;
-    const api::VmInJob* moves = in_job(*vm, job.id);
-    return moves &&
-           model.unix_time() < moves->ended_at() + to_seconds(model.settings.stuck_prepare);
-  };
-  return job.is(api::JobRequest::evacuate) && std::ranges::any_of(job.status->moved, lingers);
 }
 
 // The planner's Layout, and the hosts, guests and jobs that its indices stand for.
@@ -255,6 +247,8 @@ class Survey {
          .bandwidth_mbit = request.bandwidth_mbit(),
          .fill = request.fill(),
          .rolling = job.is(api::JobRequest::rolling),
+         .precopies =
+             Treatment().mode(request).value_or(model_.settings.default_mode) == wire::HYBRID,
          .paused = !job.may_start_moves(),
          .urgent = request.urgent(),
          .awaits_freed_room = awaits_freed_room(model_, job)});
@@ -305,6 +299,9 @@ class Survey {
     layout.hosts.back().blocked = !host.status->blocker.empty();
     layout.hosts.back().put_off = job && !joins && is_put_off(model_, *job, host);
     layout.hosts.back().under_test = job && !proposed && is_under_test(*job, host);
+    layout.hosts.back().is_slow_source = is_slow_source(host);
+    layout.hosts.back().best_mbit = to_mbit(host.watch.best_rate);
+    layout.hosts.back().has_sent = host.watch.has_sent;
     rules_.add_host(*host.report);
     layout.hosts.back().kind =
         kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
@@ -353,12 +350,10 @@ class Survey {
     guest.under_notice = is_under_notice(model_, *jobs[job], vm);
     guest.movable &= !guest.under_notice;
     // Once for each job, so that no guest is pushed to and fro.
-    const auto& [for_job, generation] = vm.plan.stepped_aside;
-    const bool has_stepped_aside = !for_job.empty() && for_job == jobs[job]->id &&
-                                   generation != vm.status->recorded.generation;
-    guest.may_step_aside = !vm.status->is_sick() && !has_stepped_aside;
-    if (const auto* step = find(jobs[job]->watch.owed_steps, vm.id)) {
-      guest.owed_step = (*step)->index_in_plan;
+    guest.may_step_aside = !vm.status->is_sick() && !has_stepped_aside(*jobs[job], vm);
+    if (const Host* step = owed_step(model_, *jobs[job], vm);
+        step && !pace_of(layout, guest, step->index_in_plan).is_hopeless()) {
+      guest.owed_step = step->index_in_plan;
     }
     return guest;
   }
@@ -439,16 +434,23 @@ void load_trial_hosts(Model& model, Survey& survey, Index index) {
   job.watch.pinned_guests = 0;
   std::vector<TrialHost> hosts;
   for (const Host* host : job.status->hosts) {
+    host->watch.awaits_quick_source = false;
     if (!is_on_trial(job, *host) || !host->status->reachable || host->watch.is_set_aside) continue;
     if (host->report->hypervisor().probing()) return;
     const bool in_service = host->status->takes_guests || host->status->reopening;
-    hosts.push_back({.host = host->index_in_plan,
-                     .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
-                     .guests = guests_on_or_bound_for(*host)});
+    const auto is_quick = [](const Migration* move) { return !is_slow_source(*move->source); };
+    host->watch.awaits_quick_source =
+        is_speed_hidden(*host) && std::ranges::any_of(*host->migrations, is_quick);
+    hosts.push_back(
+        {.host = host->index_in_plan,
+         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
+         .guests = guests_on_or_bound_for(*host),
+         .needs_quick_source = is_speed_hidden(*host) && !host->watch.awaits_quick_source});
   }
   if (hosts.empty() || job.request().soak_s() == 0) return;
   const TrialPlan trial = plan_trial(survey.layout, index, hosts);
   job.watch.pinned_guests = trial.pinned_guests;
+  for (const Index host : trial.to_show_speed) survey.hosts[host]->watch.awaits_quick_source = true;
   for (const Index useless : trial.useless) {
     const Host& host = *survey.hosts[useless];
     if (host.status->takes_guests && host.attempt().before.abilities != abilities_of(host)) {
@@ -602,19 +604,16 @@ void release(Model& model, const Migration& migration) {
   model.edit(migration).released = true;
 }
 
-void note_owed_steps(const Survey& survey, Index job, const Moves& moves) {
-  Table<const Host*>& owed = survey.jobs[job]->watch.owed_steps;
-  const bool had_begun = !std::exchange(owed, {}).empty();
+std::map<const Vm*, PlannedStep> steps_of(const Survey& survey, Index job, const Moves& moves) {
+  std::map<const Vm*, PlannedStep> steps;
   for (Index index = 0; index < survey.guests.size(); ++index) {
     const Layout::Guest& guest = survey.layout.guests[index];
     if (guest.job != job || guest.destination == kNone) continue;
-    owed[survey.guests[index]->spec->vm()] = survey.hosts[guest.destination];
+    steps[survey.guests[index]] = {
+        survey.hosts[guest.destination],
+        std::ranges::count(moves.starts, index, &Moves::Start::guest) > 0};
   }
-  size_t taken = 0;
-  for (const Moves::Start& start : moves.starts) {
-    taken += owed.erase(survey.guests[start.guest]->spec->vm());
-  }
-  if (taken == 0 && !had_begun) owed.clear();
+  return steps;
 }
 
 }  // namespace
@@ -646,17 +645,23 @@ void dispatch(Model& model, Scope scope) {
 
   Moves moves = plan_moves(survey.layout);
   std::vector<bool> makes_room(survey.jobs.size());
+  std::optional<std::set<std::string_view>> owing;  // few plans need it
+  const auto owes_steps = [&](Index job) {
+    if (!owing) owing = jobs_owing_steps(model);
+    return owing->contains(survey.jobs[job]->id);
+  };
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const bool is_evacuation = survey.jobs[job]->is(api::JobRequest::evacuate);
     const bool is_stuck = is_evacuation ? fits_nowhere(survey.layout, job, moves) : stuck[job];
-    const bool goes_on = is_evacuation && !survey.jobs[job]->watch.owed_steps.empty() &&
-                         std::ranges::count(survey.layout.flows, job, &Layout::Flow::job) == 0;
+    const bool goes_on = is_evacuation &&
+                         std::ranges::count(survey.layout.flows, job, &Layout::Flow::job) == 0 &&
+                         owes_steps(job);
     if (!is_stuck && !goes_on) continue;
     makes_room[job] = survey.make_room(job, is_stuck);
     if (!makes_room[job]) continue;
     if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
     moves = plan_moves(survey.layout);
-    note_owed_steps(survey, job, moves);
+    keep_plan(model, *survey.jobs[job], steps_of(survey, job, moves));
     break;  // two plans would count on the same room
   }
   for (const Index index : moves.leaves) {
@@ -704,9 +709,8 @@ void dispatch(Model& model, Scope scope) {
     const Job& job = *survey.jobs[guest.job];
     vm.plan.wait = Wait::kNotPlanned;
     job.stuck_since.reset();
+    vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
-    if (makes_room[guest.job])
-      vm.plan.stepped_aside = {std::string(job.id), vm.status->recorded.generation};
     if (narrows_spread && job.request().destination().empty()) {
       model.edit(vm).gathered_in = survey.hosts[destination]->rack();
       model.save(vm);

@@ -230,7 +230,7 @@ void note_progress(Model& model, const Job& job) {
   const auto is_timed = [&](const Host* host) {
     const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
     return (is_patched && job.request().patch_deadline_s() > 0) ||
-           (host->is_soaking() && host->watch.soaking_since);
+           (host->is_soaking() && host->watch.soaking_since && !host->watch.awaits_quick_source);
   };
   const auto advances = [&](const Migration* migration) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;

@@ -178,6 +178,11 @@ void add_experience(const Model& model, Layout& layout) {
     entry.received_mbit = to_mbit(host.experience->receives.rate);
     entry.risk = std::max(risk_of_outages(host.outages->share_down(model.awake())),
                           host.experience->refusals.risk(model.awake()));
+    if (const auto uplink = cell.starved_uplinks.find(host.rack());
+        uplink != cell.starved_uplinks.end()) {
+      layout.racks[entry.rack].sent_mbit = to_mbit(uplink->second.out);
+      layout.racks[entry.rack].received_mbit = to_mbit(uplink->second.in);
+    }
   }
   for (const auto& [names, path] : cell.paths) {
     // A source that seems slow shows by another path whether it is.
@@ -229,7 +234,8 @@ std::optional<Doubt> doubt_about(const Model& model, const Layout& layout,
   if (!pace.is_slow()) return std::nullopt;
   double stay_s = left / from_mbit(pace.mbit);
   const PathExperience* path = find_path(model, migration);
-  if (migration.destination->experience->receives.rate == 0 && path->slow.source_showed == 0) {
+  if (migration.destination->experience->receives.rate == 0 && path &&
+      path->slow.source_showed == 0) {
     // The source may be the slow end, and would then have to send what it has sent all over again.
     if (model.awake() - path->slow.began_at < kTimeToTellEnds ||
         has_other_witness(model, migration)) {

@@ -151,5 +151,40 @@ TEST_F(GreyHosts, AHostThatIsAvoidedAsSlowAfterItsPatchHoldsTheRoll) {
   EXPECT_THAT(rig.job().held(), HasSubstr("r0h1 is much slower"));
 }
 
+class StarvedUplinks : public ::testing::Test {
+ protected:
+  StarvedUplinks() {
+    rig.hosts.precopies = true;
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.self.set_link_mbit(10'000);
+      host.self.set_rack_uplink_mbit(20'000);
+    }
+  }
+
+  size_t restarts_in_emptying(const std::string& hosts) {
+    rig.submit(fmt::format("hosts: '{}' mode: hybrid", hosts), hosts);
+    EXPECT_EQ(rig.finish(hosts).state(), api::Job::completed);
+    return rig.cell->migrations({.states = {"aborted"}}).size();
+  }
+
+  Rig rig{3, 4, 16384};
+};
+
+TEST_F(StarvedUplinks, NoPrecopyIsRestartedOverTheSameOne) {
+  rig.create("quick", "r1h0", 4096);
+  restarts_in_emptying("r1h0");
+  rig.hosts.uplink_slowdowns["r0"] = 30;
+  for (const char* host : {"r0h0", "r0h1", "r0h2", "r0h3"}) rig.create(host, host, 4096);
+  EXPECT_EQ(restarts_in_emptying("r0"), 0U);
+}
+
+TEST_F(StarvedUplinks, APrecopyLeavesTheRackBehindOneAndNotJustItsHost) {
+  rig.hosts.uplink_slowdowns["r1"] = 100;
+  for (const char* host : {"r0h1", "r0h2", "r0h3"}) rig.create(host, host, 16384);
+  for (const char* host : {"r2h0", "r2h1", "r2h2", "r2h3"}) rig.create(host, host, 12288);
+  for (const char* vm : {"a", "b", "c", "d"}) rig.create(vm, "r0h0", 4096);
+  EXPECT_LE(restarts_in_emptying("r0h0"), 2U);
+}
+
 }  // namespace
 }  // namespace ferry::fleet

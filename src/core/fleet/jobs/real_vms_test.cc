@@ -139,5 +139,229 @@ TEST_F(RealVms, OneThatShutsDownIsNoLossAndHoldsUpNoJob) {
   EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
 }
 
+TEST_F(RealVms, AShutdownThatTheStoreHasForgottenIsNoLoss) {
+  rig.create("web", "r0h0", 512, kMachine);
+  rig.run(1s);
+  const Store old_disks = rig.store;
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+  wire::Past::End& end = *host.past.add_ends();
+  end.set_vm(rig.vm("web").uid());
+  end.set_generation(1);
+  end.set_shut_down(true);
+  rig.hosts.kill_guest(host, "web");
+  host.self.mutable_outcomes(0)->set_shut_down(true);
+  rig.run(2s);
+  rig.store = old_disks;
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
+// The VM moves from r0h0 to r0h1, and shuts down there. Then the store forgets both.
+class ForgottenMove : public RealVms {
+ protected:
+  ForgottenMove() {
+    offer("r0h1");
+    rig.create("web", "r0h0", 512, kMachine);
+    rig.run(1s);
+    const Store old_disks = rig.store;
+    rig.submit(R"(kind: evacuate hosts: "r0h0")");
+    rig.finish();
+    ModelHosts::Host& host = rig.hosts["r0h1"];
+    wire::Past::End& end = *host.past.add_ends();
+    end.set_vm(rig.vm("web").uid());
+    end.set_generation(2);
+    end.set_shut_down(true);
+    end.set_arrived_by(host.images.at("web").guest.arrived_by());
+    rig.hosts.kill_guest(host, "web");
+    host.self.mutable_outcomes()->rbegin()->set_shut_down(true);
+    rig.run(2s);
+    rig.store = old_disks;
+  }
+
+  api::Vm relearn() {
+    rig.elect();
+    rig.run(10s);
+    return rig.vm("web");
+  }
+};
+
+TEST_F(ForgottenMove, IsNoLossAndTheVmCanStartAgain) {
+  const api::Vm vm = relearn();
+  EXPECT_EQ(vm.state(), api::Vm::shut_down);
+  EXPECT_EQ(vm.host(), "r0h1");
+  EXPECT_EQ(relearn().state(), api::Vm::shut_down);
+  EXPECT_FALSE(create(std::string(kMachine) + " uid: '" + vm.uid() + "'").has_error());
+  rig.run(2s);
+  EXPECT_EQ(relearn().state(), api::Vm::running);
+}
+
+TEST_F(ForgottenMove, IsNoLossAfterARestore) {
+  ++rig.store_id;
+  EXPECT_EQ(relearn().state(), api::Vm::shut_down);
+}
+
+TEST_F(ForgottenMove, IsNotBelievedOfAHostThatNoLeaderSentItTo) {
+  rig.hosts["r0h1"].past.mutable_ends(0)->set_arrived_by("m-0");
+  EXPECT_EQ(relearn().state(), api::Vm::lost);
+}
+
+// It was also started again, and the store has forgotten that too.
+class ForgottenStart : public ForgottenMove, public ::testing::WithParamInterface<bool> {
+ protected:
+  ForgottenStart() {
+    const Store old_disks = rig.store;
+    offer("r0h2");
+    create(std::string(kMachine) + " uid: '" + rig.vm("web").uid() + "' host: 'r0h2'");
+    rig.run(2s);
+    rig.store = old_disks;
+    rig.store_id += GetParam();
+  }
+};
+
+TEST_P(ForgottenStart, IsNotCalledOffOrStartedTwiceWhileItsHostIsUnheard) {
+  rig.hosts["r0h2"].cut = true;
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    const api::Vm vm = relearn();
+    EXPECT_NE(vm.state(), api::Vm::shut_down);
+    create(std::string(kMachine) + " uid: '" + vm.uid() + "' host: 'r0h1'");
+    rig.run(2s);
+    EXPECT_EQ(rig.hosts.running_copies("web"), 1);
+  }
+  rig.hosts["r0h2"].cut = false;
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+}
+
+TEST_P(ForgottenStart, ThatDiedIsLostWhicheverHostIsHeardLast) {
+  const Store old_disks = rig.store;
+  ModelHosts::Host& host = rig.hosts["r0h2"];
+  wire::Past::End& end = *host.past.add_ends();
+  end.set_vm(rig.vm("web").uid());
+  end.set_generation(host.images.at("web").guest.generation());
+  rig.hosts.kill_guest(host, "web");
+  rig.run(2s);
+  for (const char* last : {"r0h1", "r0h2"}) {
+    rig.store = old_disks;
+    rig.hosts[last].cut = true;
+    relearn();
+    rig.hosts[last].cut = false;
+    rig.run(10s);
+    EXPECT_EQ(rig.vm("web").state(), api::Vm::lost) << last;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OldDisksOrRestore, ForgottenStart, ::testing::Bool());
+
+class StoppedVm : public RealVms {
+ protected:
+  StoppedVm() {
+    offer("r0h1");
+    rig.create("web", "r0h0", 512, std::string(kMachine) + " labels: 'tier=front'");
+    rig.run(1s);
+    rig.hosts.kill_guest(rig.hosts["r0h0"], "web");
+    rig.hosts["r0h0"].self.mutable_outcomes(0)->set_shut_down(true);
+    shutdown = rig.hosts["r0h0"].self.outcomes(0);
+    rig.run(1s);
+    uid = rig.vm("web").uid();
+  }
+
+  api::Reply start_on(const std::string& host) {
+    return create(std::string(kMachine) + " uid: '" + uid + "' host: '" + host + "'");
+  }
+  bool becomes(api::Vm::State state) {
+    return rig.run_until([&] { return rig.vm("web").state() == state; });
+  }
+
+  std::string uid;
+  wire::Outcome shutdown;
+};
+
+TEST_F(StoppedVm, StartsAgainOnlyOnceAndOnlyByItsUid) {
+  EXPECT_EQ(create(kMachine).error().code(), api::Reply::Error::conflict);
+  for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(start_on("r0h1").vm().uid(), uid);
+  EXPECT_EQ(start_on("r0h0").error().code(), api::Reply::Error::conflict);
+  ASSERT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.hosts.running_copies("web"), 1);
+  rig.hosts.kill_guest(rig.hosts["r0h1"], "web");
+  ASSERT_TRUE(becomes(api::Vm::lost));
+  EXPECT_EQ(start_on("r0h1").error().code(), api::Reply::Error::conflict);
+}
+
+TEST_F(StoppedVm, KeepsItsUidAndLabelsThroughAStartThatFails) {
+  rig.hosts.power_off(rig.hosts["r0h1"]);
+  EXPECT_EQ(start_on("r0h1").vm().state(), api::Vm::creating);
+  rig.elect();
+  rig.hosts.power_on(rig.hosts["r0h1"]);
+  ASSERT_TRUE(becomes(api::Vm::failed));
+  rig.run(5s);
+  EXPECT_EQ(start_on("r0h0").vm().uid(), uid);
+  ASSERT_TRUE(becomes(api::Vm::running));
+  EXPECT_THAT(rig.vm("web").labels(), ::testing::ElementsAre("tier=front"));
+}
+
+TEST_F(StoppedVm, ABackupFromBeforeItsStartNeitherCallsItOffNorStartsASecondCopy) {
+  const Store backup = rig.store;
+  start_on("r0h1");
+  ASSERT_TRUE(becomes(api::Vm::running));
+  rig.hosts["r0h1"].cut = true;
+  rig.store = backup;
+  ++rig.store_id;
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    rig.elect();
+    rig.run(60s);
+    EXPECT_EQ(rig.vm("web").state(), api::Vm::unknown);
+    EXPECT_EQ(start_on("r0h0").error().code(), api::Reply::Error::unavailable);
+  }
+  rig.hosts["r0h1"].cut = false;
+  ASSERT_TRUE(becomes(api::Vm::running));
+  EXPECT_EQ(rig.vm("web").memory_mib(), 1024);
+}
+
+TEST_F(StoppedVm, IsOffAfterARestoreOnceEveryHostHasBeenHeard) {
+  ++rig.store_id;
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+  start_on("r0h0");
+  EXPECT_TRUE(becomes(api::Vm::running));
+}
+
+// Its first host was cut off before the receipt came, so it tells of the shutdown again.
+TEST_F(StoppedVm, AShutdownThatIsToldAgainStartsNoSecondCopyUnderAnOldStore) {
+  const Store backup = rig.store;
+  start_on("r0h1");
+  ASSERT_TRUE(becomes(api::Vm::running));
+  for (const bool is_restored : {false, true}) {
+    rig.hosts["r0h1"].cut = true;
+    *rig.hosts["r0h0"].self.add_outcomes() = shutdown;
+    rig.store = backup;
+    rig.store_id += is_restored;
+    rig.elect();
+    rig.run(60s);
+    EXPECT_TRUE(!is_restored || rig.vm("web").state() == api::Vm::unknown);
+    EXPECT_EQ(start_on("r0h0").error().code(), api::Reply::Error::unavailable);
+    rig.hosts["r0h1"].cut = false;
+    rig.run(10s);
+    EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+    ASSERT_EQ(rig.hosts.running_copies("web"), 1);
+  }
+}
+
+TEST_F(StoppedVm, AStartThatTheStoresDisksHaveForgottenIsNoConflict) {
+  const Store old_disks = rig.store;
+  start_on("r0h1");
+  ASSERT_TRUE(becomes(api::Vm::running));
+  const auto state_under_old_disks = [&] {
+    rig.store = old_disks;
+    rig.elect();
+    rig.run(10s);
+    return rig.vm("web").state();
+  };
+  EXPECT_EQ(state_under_old_disks(), api::Vm::running);
+  rig.hosts["r0h2"].images = std::exchange(rig.hosts["r0h1"].images, {});  // no leader chose this
+  EXPECT_EQ(state_under_old_disks(), api::Vm::conflict);
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing

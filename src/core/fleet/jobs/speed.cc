@@ -70,6 +70,7 @@ void weigh_rate(Model& model, const Host& host, const std::vector<const Host*>& 
 // Whether `rate`, which is that of all the source's moves, is about all that it has, and is so
 // little that even a sound host would seem slow with one of so many shares of it.
 bool explains(const Host& source, double rate, double shares, const Host& host) {
+  if (host.watch.presumed_slow.contains(&source)) return true;
   const double most = source.watch.slow_send_rate;
   return most > 0 && rate * kGrey >= most &&
          most / std::max(shares, 1.0) * kMuchSlower < kRatesVary * host.attempt().before.rate;
@@ -81,6 +82,7 @@ void forget_slow_sources(Model& model, const Host& host) {
     return explains(*find(model.hosts(), entry.first), watch.slow_rate, watch.slow_shares, host);
   };
   if (std::erase_if(watch.slow_with, was_the_cause) == 0) return;
+  watch.was_fed_slowly = true;
   if (watch.slow_with.empty() && was_never_quick(host)) watch.measured_for = {};
   judge(model, host);
 }
@@ -109,17 +111,23 @@ bool is_quick_on_its_kind(const Job& job, const Host& host) {
   return quick >= kQuickForEachOther * others;
 }
 
-// It may have no guest left to send, or the roll no unpatched host. If it has never been quick, and
-// the patch has been on nearly every host, then it is the likelier cause.
+// It may have no guest left to send, or only one too small to tell, or the roll no unpatched host.
+// If it was not quick in that test, or never has been, and the patch has been on nearly every host,
+// then it is the likelier cause.
 void judge_untested(const Model& model, const Job& job, const Host& source, const Host& host) {
+  Host::Watch& watch = source.watch;
   const auto is_test = [&](const Migration* move) { return is_untouched(job, *move->destination); };
-  if (model.awake() - source.watch.doubted_at < kTimeToShowSpeed || !is_under_test(job, source) ||
-      std::ranges::any_of(*source.migrations, is_test) || !is_quick_on_its_kind(job, host)) {
+  if (const auto test = std::ranges::find_if(*source.migrations, is_test);
+      test != source.migrations->end()) {
+    watch.test_rate = std::max(watch.test_rate, (*test)->progress->bytes_per_s);
     return;
   }
-  if (2 * source.watch.best_rate < host.attempt().before.rate) {
-    source.watch.slow_send_rate = source.watch.best_rate;
+  if (model.awake() - watch.doubted_at < kTimeToShowSpeed || !is_under_test(job, source) ||
+      !is_quick_on_its_kind(job, host)) {
+    return;
   }
+  const double most = watch.test_rate > 0 ? watch.test_rate : watch.best_rate;
+  if (2 * most < host.attempt().before.rate) host.watch.presumed_slow.insert(&source);
 }
 
 // The planner leaves a host that it knows to be slow, and then avoids it, so no move may show more.
@@ -165,6 +173,10 @@ bool is_under_test(const Job& job, const Host& source) {
          job.may_start_unless_held();
 }
 
+bool is_speed_hidden(const Host& host) {
+  return host.watch.was_fed_slowly && was_never_quick(host);
+}
+
 bool is_due_for_test(const Model& model, const Host& source) {
   return !source.watch.tested_at ||
          model.awake() - *source.watch.tested_at > model.settings.stuck_job;
@@ -182,8 +194,10 @@ void measure_speed(Model& model, const Host& host, Duration elapsed) {
     const double cap = progress.destination->bandwidth_mbit() * 1e6 / 8;
     if ((owner && owner->request().fill()) || (cap > 0 && progress.bytes_per_s > cap / 2)) return;
     const Host& source = *move->source;
-    if (&source != &host && explains(source, sent_by(source), shares_of(source, host), host))
+    if (&source != &host && explains(source, sent_by(source), shares_of(source, host), host)) {
+      host.watch.was_fed_slowly = true;
       continue;
+    }
     rate += progress.bytes_per_s;
     peers.push_back(move->source == &host ? move->destination : move->source);
   }

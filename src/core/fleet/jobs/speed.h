@@ -15,4 +15,8 @@ void weigh_sources(Model& model, const Job& job);
 bool is_under_test(const Job& job, const Host& source);
 bool is_due_for_test(const Model& model, const Host& source);  // it has yet to send that guest
 
+inline bool is_slow_source(const Host& host) { return host.watch.slow_send_rate > 0; }
+// Whether only such sources have fed this patched host, so that slow firmware could not have shown.
+bool is_speed_hidden(const Host& host);
+
 }  // namespace ferry::fleet

@@ -91,6 +91,22 @@ TEST(SlowSources, OneThatIsOnlyALittleSlowDoesNotClearSlowFirmware) {
   }
 }
 
+TEST(SlowSources, OneThatIsVerySlowDoesNotHideSlowFirmware) {
+  Rig rig(1, 7, 6144);
+  fill(rig);
+  rig.submit(kRoll + std::string("soak_s: 60 max_hosts_down: 1"));
+  const auto moves = [&] { return rig.cell->migrations({.active = true}); };
+  ASSERT_TRUE(rig.run_until([&] { return count_patched(rig) == 1 && !moves().empty(); }));
+  rig.after_step = [&, source = moves().front().source()] {
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.slowdown = has_patch(host) || name == source ? 20 : 1;
+    }
+  };
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().halted(); }, 900s));
+  EXPECT_THAT(rig.job().reason(), HasSubstr("is much slower than before"));
+  EXPECT_EQ(count_patched(rig), 1U);
+}
+
 TEST(SlowSources, OneThatHasRecoveredDoesNotClearSlowFirmware) {
   Rig rig(1, 7, 6144);
   fill(rig);
@@ -119,6 +135,88 @@ TEST(SlowSources, OneThatCannotBeTestedIsBlamedOnlyIfThePatchHasBeenQuickOnManyH
     rig.run_until([&] { return rig.job().halted() || rig.job().ended_at() > 0; }, 600s);
     EXPECT_EQ(rig.job().state(), hosts == 12 ? api::Job::completed : api::Job::paused);
   }
+}
+
+// It was quick once, and its last guest takes less time than a path needs to be called slow.
+TEST(SlowSources, OneWhoseTestIsTooShortIsBlamedIfThePatchHasBeenQuickOnManyHosts) {
+  Rig rig(1, 13, 1024);
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.set_link_mbit(kLinkMbit);
+    if (name != "r0h0") rig.create(name, name, name == "r0h1" ? 780 : 768);
+  }
+  rig.create("early", "r0h1", 200);
+  rig.create("tiny", "r0h1", 32);
+  rig.submit(kRoll + std::string("max_hosts_down: 1"));
+  rig.submit("kind: migrate vm: 'early' destination: 'r0h2'", "early");
+  rig.finish("early");
+  rig.hosts["r0h1"].slowdown = 20;
+  ASSERT_TRUE(rig.run_until([&] { return !rig.job().held().empty(); }));
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().held().empty(); }, 15s));
+}
+
+TEST(SlowSources, OneThatWasOnlyPresumedSlowDoesNotClearFirmwareThatSlowsFewHosts) {
+  Rig rig(2, 12, 3072);
+  rig.hosts.pages_per_step = kPagesPerStep;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.set_link_mbit(kLinkMbit);
+    rig.create(name, name, 900);
+    rig.create(name + "-s", name, 600);
+  }
+  std::set<std::string> patched;
+  rig.after_step = [&] {
+    for (auto& [name, host] : rig.hosts.hosts) {
+      if (has_patch(host) && patched.insert(name).second && patched.size() == 12)
+        host.slowdown = 20;
+    }
+  };
+  rig.submit(kRoll + std::string("max_hosts_down: 1"));
+  rig.run_until([&] { return rig.job().halted() || patched.size() == 24; }, 600s);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("is much slower than before"));
+}
+
+TEST(EndOfARoll, AHybridOneEmptiesMoreHostsAtOnceButClosesNoMore) {
+  for (const std::string mode : {"hybrid", "postcopy"}) {
+    Rig rig(2, 6, 4096);
+    rig.hosts.pages_per_step = kPagesPerStep;
+    for (auto& [name, host] : rig.hosts.hosts) rig.create(name, name, 1024);
+    size_t most_emptying = 0;
+    rig.after_step = [&] {
+      const std::vector<api::Host> hosts = rig.cell->hosts();
+      const size_t emptying = std::ranges::count(hosts, api::draining, &api::Host::state);
+      const size_t down = std::ranges::count(hosts, api::patching, &api::Host::state);
+      const size_t sending = std::ranges::count_if(hosts, [](const api::Host& host) {
+        return host.state() == api::draining && host.vms() > 0;
+      });
+      most_emptying = std::max(most_emptying, sending);
+      ASSERT_LE(down, 2U);
+      ASSERT_LE(emptying + down, 4U);
+      ASSERT_LE(sending, count_patched(rig) < 6 ? 2U : 4U);
+    };
+    rig.submit(
+        "kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 0 max_hosts_down: 2 mode: " +
+        mode);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(most_emptying > 2, mode == "hybrid");
+  }
+}
+
+// The slow host is also the heaviest, so nothing else would keep it from being last.
+TEST(EndOfARoll, ASlowHostIsFoundAndBegunBeforeItsTurn) {
+  Rig rig(4, 13, 4096);
+  rig.hosts.pages_per_step = kPagesPerStep;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.set_link_mbit(kLinkMbit);
+    rig.create(name + "-small", name, 64);
+    rig.create(name, name, name == "r3h12" ? 320 : 256);
+  }
+  rig.hosts["r3h12"].slowdown = 8;
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 0 max_hosts_down: 2");
+  ASSERT_TRUE(rig.run_until([&] { return rig.host("r3h12").state() == api::draining; }));
+  EXPECT_LE(count_patched(rig), 44U);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_LE(rig.cell->migrations().size(), 2 * 52 + 4U);  // only the first wave's guests move twice
 }
 
 // A switch is down for 25 s in every 120, one host is slow, one pair is cut, and one guest dies.

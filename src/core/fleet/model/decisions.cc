@@ -13,6 +13,7 @@ constexpr Rule kRules[] = {
   {kAny,            kDeletionAsked,                Life::DELETING},
   {kAny,            kContested,                    Life::CONFLICT},
   {kAny,            kRuns,                         Life::ALIVE},
+  {kAny,            kStartAsked,                   Life::CREATING},
   {Life::DELETING,  0,                             Life::DELETING},
   {kAny,            kHasBothHalves,                Life::ALIVE},
   {Life::CREATING,  kNothingLeft | kAccountedFor,  Life::FAILED},

@@ -21,7 +21,8 @@ enum Fact : Facts {
   kCannotRun = 1 << 4,      // its host has answered, and no image of it runs or ever can
   kAccountedFor = 1 << 5,   // it can't have gone to a host that we don't know of
   kHasBothHalves =
-      1 << 6,  // it was handed over, and both ends of that move still have their images
+      1 << 6,            // it was handed over, and both ends of that move still have their images
+  kStartAsked = 1 << 7,  // of this leader, since it shut down
 };
 
 constexpr Facts when(bool holds, Fact fact) { return holds ? fact : Facts{0}; }

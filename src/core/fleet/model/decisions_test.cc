@@ -14,8 +14,8 @@ namespace {
 // In the order of their enums.
 constexpr std::array kLives{"alive",    "creating", "failed", "lost",
                             "deleting", "conflict", "deleted"};
-constexpr std::array kFacts{"deletion asked", "contested",     "runs",       "nothing left",
-                            "cannot run",     "accounted for", "both halves"};
+constexpr std::array kFacts{"deletion asked", "contested",     "runs",        "nothing left",
+                            "cannot run",     "accounted for", "both halves", "start asked"};
 
 struct Case {
   const char* story;
@@ -36,6 +36,7 @@ constexpr Case kCases[] = {
     {"a stored deletion destroys nothing that runs", Life::DELETING, kRuns, Life::ALIVE},
     {"a host was wrongly called dead", Life::LOST, kRuns, Life::ALIVE},
     {"a kept image is yet to be freed", Life::DELETING, kCannotRun | kAccountedFor, Life::DELETING},
+    {"its owner starts it again", Life::LOST, kStartAsked, Life::CREATING},
     {"it never ran", Life::CREATING, kNoTrace, Life::FAILED},
     {"a failed creation is not a loss", Life::FAILED, kNoTrace, Life::FAILED},
     {"it ran, since it left an image", Life::CREATING, kCannotRun | kAccountedFor, Life::LOST},

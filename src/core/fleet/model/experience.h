@@ -80,6 +80,9 @@ struct SlowSpell {
   // The best rate of a move that each end has made since with another host, if it was clearly more.
   double source_showed = 0;
   double destination_showed = 0;
+  // Whether such a move has since left the source's rack, and whether one has entered the other.
+  bool way_out_showed = false;
+  bool way_in_showed = false;
 };
 
 struct PathExperience {
@@ -89,13 +92,20 @@ struct PathExperience {
   Setbacks failures;
 };
 
+// The rates of a rack's uplink, if slow moves have been pinned on it; otherwise 0.
+struct StarvedUplink {
+  double out = 0;
+  double in = 0;
+};
+
 struct CellExperience {
   // By the names of source and destination. Only paths that have disappointed are listed.
   std::map<std::pair<std::string_view, std::string_view>, PathExperience> paths;
   std::vector<const Host*> slow_hosts;
-  double best_rate = 0;                // of any move
-  const Host* first_source = nullptr;  // whose move was measured
-  bool has_second_source = false;      // so `best_rate` tells what this fleet can do
+  std::map<std::string, StarvedUplink> starved_uplinks;  // by rack
+  double best_rate = 0;                                  // of any move
+  const Host* first_source = nullptr;                    // whose move was measured
+  bool has_second_source = false;  // so `best_rate` tells what this fleet can do
 };
 
 // One move's speed, over the last half second or more in which pages came.

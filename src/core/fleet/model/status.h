@@ -83,6 +83,7 @@ struct VmStatus {
     bool is_confirmed = false;  // an operator has said that it is on `host`
     bool is_sought = false;  // it is DELETING, but may be on a host that no leader has heard since
     bool awaits_domain = false;  // it is enrolled, and no leader has heard that its VM has come
+    bool is_proven = false;  // it is LOST on no operator's word, so a restore leaves it in no doubt
 
     bool operator==(const Recorded&) const = default;
   };

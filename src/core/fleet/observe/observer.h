@@ -34,12 +34,16 @@ class Observer {
   void declare_dead(const Host& host);
   void lift_quarantine(const Host& host);
   static bool knows_labels(const Vm& vm);  // after a restore, its host may have newer ones
+  // This leader has seen it, so it can have gone nowhere unnoticed.
+  static bool has_followed(const Vm& vm);
   void relabel(const Vm& vm, const wire::Labels& labels);
   // Notes the silences, asks for probes, and measures the links.
   void tick();
 
   // Notes what this leader is about to order, so that the hosts' reports of it are believed.
   const Vm& expect_guest(const wire::VmSpec& spec, const Host& host);
+  // For one that has shut down, and has no image or move left.
+  void expect_again(const Vm& vm, const wire::VmSpec& spec, const Host& host);
   const Migration& expect_migration(const wire::MigrationSpec& spec);
 
   // observer_claims.cc
@@ -61,6 +65,7 @@ class Observer {
   const Migration& add_migration(const wire::MigrationSpec& spec, bool has_guest);
   void note_boot(const Host& host, const wire::Report& report);
   void note_death(const Host& host, Liveness death);
+  void touch_guests_in_doubt();
   void touch_with_guests(const Host& host);
   void note_resync();
   void measure_links();
@@ -74,9 +79,11 @@ class Observer {
   void absorb_image(const Host& host, int index);
   static void put(const Vm& vm, Place place);
   void note_started(const Vm& vm, Place place);
+  void note_death(const Vm& vm, const Host& host, uint64_t generation);
   static bool was_settled(const Vm& vm, const Host& loser);
   bool has_granted_place(const Vm& vm) const;
   void relearn_labels(const Vm& vm);
+  void relearn_start(const Vm& vm, const wire::VmSpec& started);
   void set_labels(const Vm& vm, const wire::Labels& labels);
   void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);

@@ -191,6 +191,11 @@ void Observer::absorb_image(const Host& host, int index) {
   VmObserved& seen = observed(vm);
   const Place here{&host, observed(host).incarnation, copy.generation, 0,
                    host.report->guests(index).arrived_by()};
+  // The end that this leader has heard of may be that of an earlier run.
+  if (vm.spec->has_machine() && !seen.death.empty() && !has_followed(vm) &&
+      host.report->guests(index).spec().restarted_as() > seen.place.generation) {
+    seen.is_tracked = false;
+  }
   if (believes(host, vm)) {
     const bool takes_it = copy.is_live || copy.generation > seen.place.generation;
     if (takes_it && !is_party(host, vm)) seen.is_vouched_for = false;
@@ -199,6 +204,7 @@ void Observer::absorb_image(const Host& host, int index) {
     note_started(vm, here);
     if (copy.state != Guest::SPLIT) seen.note_whole(copy.generation);
     if (runs(copy.state) && seen.is_at_its_place(copy)) {
+      if (!seen.is_tracked) relearn_start(vm, host.report->guests(index).spec());
       if (!seen.is_tracked) relearn_labels(vm);
       seen.is_tracked = true;
       seen.shut_down = false;
@@ -226,6 +232,7 @@ void Observer::note_started(const Vm& vm, Place place) {
     if (copy == nullptr || !has_started(copy->state)) place.learned_at = model_.ask(*place.host);
     seen.place = std::move(place);
     seen.death.clear();
+    seen.shut_down = false;
   } else if (place.generation == seen.place.generation && !place.arrived_by.empty()) {
     seen.place.arrived_by = std::move(place.arrived_by);
   }
@@ -266,8 +273,14 @@ bool Observer::has_granted_place(const Vm& vm) const {
                           (move->destination == place.host && next == place.generation);
     return is_there && shows(move->id, next, *move->destination);
   };
+  const auto was_started_there = [&](const Copy& copy) {
+    if (!observed(vm).is_at_its_place(copy)) return false;
+    const uint64_t digest = copy.host->report->guests(copy.index).spec().request_digest();
+    return Grant{key, place.generation, place.host->id}.seal(digest) == digest;
+  };
   return place.generation > observed(vm).sure_place.generation &&
-         (shows(place.arrived_by, place.generation, *place.host) ||
+         ((place.arrived_by.empty() ? std::ranges::any_of(observed(vm).copies, was_started_there)
+                                    : shows(place.arrived_by, place.generation, *place.host)) ||
           std::ranges::any_of(*vm.migrations, has_an_end_there));
 }
 
@@ -320,9 +333,22 @@ bool Observer::settle(const Vm& vm, const Host& host) {
       observed(*move).is_void |= move->source == &loser || move->destination == &loser;
     }
   }
-  if (seen.latest_copy()) relearn_labels(vm);
+  if (const Copy* copy = seen.latest_copy()) {
+    relearn_start(vm, host.report->guests(copy->index).spec());
+    relearn_labels(vm);
+  }
   model_.touch(vm);
   return true;
+}
+
+// A VM that shut down may have been started again and have died, and the store know of neither.
+void Observer::note_death(const Vm& vm, const Host& host, uint64_t generation) {
+  VmObserved& seen = observed(vm);
+  seen.died_in = std::max(seen.died_in, generation);
+  if (seen.is_tracked || !seen.shut_down || generation <= seen.place.generation) return;
+  seen.shut_down = false;
+  seen.death = host.name() + " says: it died";
+  model_.touch(vm);
 }
 
 void Observer::absorb(const Host& host, const Outcome& outcome) {
@@ -354,7 +380,21 @@ void Observer::absorb(const Host& host, const wire::Past::End& end) {
   const Vm* vm = find(model_.vms(), end.vm());
   if (vm == nullptr) return;
   VmObserved& seen = observed(*vm);
-  if (!seen.is_from_backup || seen.is_tracked || end.generation() < seen.place.generation) return;
+  if (seen.is_tracked || end.generation() < seen.place.generation) return;
+  if (end.shut_down() && end.generation() < seen.died_in) return;
+  if (!end.shut_down() && !end.deleted()) note_death(*vm, host, end.generation());
+  const Grant grant{vm->intent->loaded_key, end.generation(), host.id};
+  const bool was_sent_there =
+      grant.key != 0 && (grant.is_shown_by(end.arrived_by()) ||
+                         grant.seal(end.request_digest()) == end.request_digest());
+  if (end.shut_down() && end.generation() > seen.place.generation && was_sent_there) {
+    seen.place = {&host, observed(host).incarnation, end.generation(), 0, end.arrived_by()};
+    seen.sure_place = seen.place;
+    seen.whole_generation = end.generation();
+    seen.death.clear();
+  }
+  // A record may be old without showing it: disks go back, and a leader rewrites a backup's.
+  if (!seen.is_from_backup && !(end.shut_down() && seen.place.host == &host)) return;
   model_.touch(*vm);
   // A shutdown pages nobody, so only the guest's own host is believed about one.
   if (end.deleted() || (end.shut_down() && seen.place.host != &host)) {

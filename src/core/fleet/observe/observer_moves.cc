@@ -121,6 +121,7 @@ void Observer::note_last_trace(const Host& host, const Outcome& outcome, bool is
           : outcome.result() == Outcome::DIED && is_sound(guest) && guest.vm() == outcome.vm();
   if (!is_sound_trace || model_.deletions->contains(guest.vm())) return;
   if (const Vm* known = find(model_.vms(), guest.vm())) {
+    if (is_loss) note_death(*known, host, outcome.generation());
     // It may have come to this host since the backup. If it lives, this decides nothing.
     VmObserved& seen = observed(*known);
     if (is_loss && seen.is_from_backup && !seen.is_tracked &&

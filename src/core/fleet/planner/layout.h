@@ -38,6 +38,9 @@ struct Layout {
   struct Rack {
     uint32_t uplink_mbit = 0;   // 0 = unknown
     uint32_t uplink_flows = 2;  // how many it is thought to serve, if its speed is unknown
+    // The speed of a move over it each way, if it has proved slow; otherwise 0.
+    double sent_mbit = 0;
+    double received_mbit = 0;
   };
 
   // One that has lately been slow, or has failed.
@@ -72,13 +75,16 @@ struct Layout {
     bool suspect = false;      // its patch is in doubt, so only a rescue may use it at all
     Index hardware = 0;  // while it waits: which of its job's `hosts_to_begin` it counts against
     bool would_be_canary = false;
-    bool is_canary = false;    // patched, and no host of its kind has passed
-    bool is_soaking = false;   // so it may pass
-    bool kept_closed = false;  // no roll opens it, even once it is patched
-    bool blocked = false;      // it may have VMs that Ferry can't move, so no roll begins on it
-    bool put_off = false;      // its roll does not begin on it for now, and waits for that
-    wire::NodeRoom nodes;      // less what is on its way here
-    bool under_test = false;   // it may send though its job is held (jobs/speed.h)
+    bool is_canary = false;       // patched, and no host of its kind has passed
+    bool is_soaking = false;      // so it may pass
+    bool kept_closed = false;     // no roll opens it, even once it is patched
+    bool blocked = false;         // it may have VMs that Ferry can't move, so no roll begins on it
+    bool put_off = false;         // its roll does not begin on it for now, and waits for that
+    wire::NodeRoom nodes;         // less what is on its way here
+    bool under_test = false;      // it may send though its job is held (jobs/speed.h)
+    bool is_slow_source = false;  // as such a test has shown
+    double best_mbit = 0;         // of its moves in its roll; 0 if none was measured
+    bool has_sent = false;        // in its roll
   };
 
   // A guest that a job has yet to move.
@@ -141,6 +147,7 @@ struct Layout {
     uint32_t bandwidth_mbit = 0;
     bool fill = false;
     bool rolling = false;
+    bool precopies = false;  // its mode is hybrid
     bool paused = false;
     bool urgent = false;  // its guests go before all others
     bool awaits_freed_room =

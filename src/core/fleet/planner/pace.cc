@@ -30,6 +30,10 @@ Pace pace_of(const Layout& layout, Index source, Index destination, Index job) {
   pace.best_mbit = slower(slower(layout.mbit_of(from), from.sent_mbit), cap);
   pace.sound_mbit = slower(pace.best_mbit, layout.mbit_of(to));
   pace.mbit = slower(pace.sound_mbit, to.received_mbit);
+  if (from.rack != to.rack) {
+    pace.mbit = slower(
+        pace.mbit, slower(layout.racks[from.rack].sent_mbit, layout.racks[to.rack].received_mbit));
+  }
   for (const Layout::Path& path : from.paths) {
     if (path.destination != destination) continue;
     pace.mbit = slower(pace.mbit, path.mbit);

@@ -139,19 +139,25 @@ TEST(MakingRoomInPart, AGuestThatSuitsOneHostGetsItsRoomBeforeItsEquals) {
 }
 
 // In each scene, no fresh plan can empty r0h0 once a certain one of the steps has been taken.
+using Scene = std::vector<std::vector<uint32_t>>;
+const std::vector<Scene> kScenes = {{{6, 5}, {7, 3, 2}, {9, 4}, {9, 3}},
+                                    {{6, 5}, {9, 4}, {7, 3, 2}, {9, 3}},
+                                    {{8, 5}, {8, 1, 1, 2}, {8, 3, 1, 2}, {8, 5}, {9, 2, 1}}};
+
+void populate(Rig& rig, const Scene& scene) {
+  for (size_t index = 0, guests = 0; index < scene.size(); ++index) {
+    const std::string host = "r0h" + std::to_string(index);
+    for (const uint32_t size : scene[index]) {
+      rig.create("g" + std::to_string(guests++), host, size * 256, "labels: 'at=" + host + "'");
+    }
+  }
+}
+
 TEST(MakingRoomInPart, APlanIsFinishedThoughANoticeOrACeilingHoldsUpSomeOfItsSteps) {
-  using Scene = std::vector<std::vector<uint32_t>>;
-  for (const Scene& scene :
-       {Scene{{6, 5}, {7, 3, 2}, {9, 4}, {9, 3}}, Scene{{6, 5}, {9, 4}, {7, 3, 2}, {9, 3}},
-        Scene{{8, 5}, {8, 1, 1, 2}, {8, 3, 1, 2}, {8, 5}, {9, 2, 1}}}) {
+  for (const Scene& scene : kScenes) {
     for (const bool has_notice : {true, false}) {
       Rig rig(1, static_cast<int>(scene.size()), 16 * 256);
-      for (size_t index = 0, guests = 0; index < scene.size(); ++index) {
-        const std::string host = "r0h" + std::to_string(index);
-        for (const uint32_t size : scene[index]) {
-          rig.create("g" + std::to_string(guests++), host, size * 256, "labels: 'at=" + host + "'");
-        }
-      }
+      populate(rig, scene);
       set_policy(rig, [&](auto& policy) {
         policy.set_selector("at=r0h1");
         policy.set_notice_s(has_notice ? 20 : 0);
@@ -163,6 +169,21 @@ TEST(MakingRoomInPart, APlanIsFinishedThoughANoticeOrACeilingHoldsUpSomeOfItsSte
       rig.submit(request);
       EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
       EXPECT_EQ(rig.cell->migrations().size(), plan.moves_size());
+    }
+  }
+}
+
+// The same scenes, with an election at each moment of the plan's first two steps.
+TEST(MakingRoomInPart, APlanIsFinishedByTheNextLeader) {
+  for (const Scene& scene : {kScenes.front(), kScenes.back()}) {
+    for (Duration delay = 0s; delay < 1500ms; delay += Rig::kStep) {
+      Rig rig(1, static_cast<int>(scene.size()), 16 * 256);
+      populate(rig, scene);
+      rig.run(1s);
+      rig.submit("kind: evacuate hosts: 'r0h0' max_in_flight: 1");
+      rig.run(delay);
+      rig.elect();
+      EXPECT_EQ(rig.finish().state(), api::Job::completed) << to_seconds(delay);
     }
   }
 }

@@ -24,7 +24,8 @@ bool can_run_elsewhere(const Layout& layout, const Guest& guest) {
 
 // Those that could start for the canary now, in the order in which they should. A guest that the
 // canary has refused comes last, since refusals count against a host only if their guests differ.
-// Otherwise the least loaded host is emptied first, as the next wave would.
+// A slow source would hide slow firmware. Otherwise the least loaded host is emptied first, as the
+// next wave would.
 std::vector<Guest*> line_up(const Layout& layout, std::vector<Guest*> guests, Index canary) {
   std::vector<uint64_t> load(layout.hosts.size());
   for (const Guest* guest : guests) load[guest->host] += guest->pages;
@@ -33,8 +34,8 @@ std::vector<Guest*> line_up(const Layout& layout, std::vector<Guest*> guests, In
            contains(guest->barred, canary) || !layout.can_run_on(*guest, canary);
   });
   std::ranges::stable_sort(guests, {}, [&](const Guest* guest) {
-    return std::tuple(guest->risk_at(canary).tries, load[guest->host], guest->host,
-                      UINT64_MAX - guest->pages);
+    return std::tuple(guest->risk_at(canary).tries, layout.hosts[guest->host].is_slow_source,
+                      load[guest->host], guest->host, UINT64_MAX - guest->pages);
   });
   return guests;
 }
@@ -75,7 +76,8 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
       trial.avoided.push_back(canary.host);
     }
     size_t has = canary.guests;
-    if (has >= share) continue;
+    const size_t wanted = canary.needs_quick_source ? has + 1 : share;
+    if (has >= wanted) continue;
     std::vector<Guest*> line = line_up(layout, guests, canary.host);
     std::erase_if(line, avoids);
     std::ranges::stable_partition(
@@ -83,13 +85,16 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
     for (Guest* guest : line) {
       // A group's spread narrows only for a canary that would otherwise stay empty.
       if (spread.narrows(*guest, canary.host) && (has > 0 || guest->keeps_spread)) continue;
+      const bool is_slow = layout.hosts[guest->host].is_slow_source;
+      if (is_slow && has >= share) continue;
       if (!room.fits(*guest, canary.host) || room.clashes(guest->label, canary.host)) {
         continue;
       }
       guest->destination = canary.host;
       room.place(*guest, canary.host);
       spread.place(*guest, canary.host);
-      if (++has == share) break;
+      if (canary.needs_quick_source && !is_slow) trial.to_show_speed.push_back(canary.host);
+      if (++has == wanted) break;
     }
   }
   return trial;

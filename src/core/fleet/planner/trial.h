@@ -11,14 +11,16 @@ namespace ferry::fleet {
 // A canary that is back from its patch.
 struct TrialHost {
   Index host = 0;
-  uint64_t memory_pages = 0;  // 0 if it is out of service
-  uint32_t guests = 0;        // that it runs, or that are on their way to it
+  uint64_t memory_pages = 0;        // 0 if it is out of service
+  uint32_t guests = 0;              // that it runs, or that are on their way to it
+  bool needs_quick_source = false;  // to show its own speed, however many guests it has
 };
 
 struct TrialPlan {
-  std::vector<Index> useless;  // empty canaries that can take none of the guests
-  std::vector<Index> avoided;  // and those that can take only guests which avoid canaries
-  uint32_t pinned_guests = 0;  // of the job, which avoid canaries or can run on no other host
+  std::vector<Index> useless;        // empty canaries that can take none of the guests
+  std::vector<Index> avoided;        // and those that can take only guests which avoid canaries
+  std::vector<Index> to_show_speed;  // canaries that need a quick source, and are to get one
+  uint32_t pinned_guests = 0;        // of the job, which avoid canaries or can run on no other host
 };
 
 // Makes a canary the destination of some of the job's guests, until it has as many as the job's

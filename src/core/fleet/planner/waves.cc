@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/packing.h"
 
 namespace ferry::fleet {
@@ -13,6 +14,8 @@ using Reach = Packing::Reach;
 
 // Bounds the work of one call; hosts that are passed over are tried again as room appears.
 constexpr int kMaxMisfits = 16;
+// A smaller roll is unlikely to have a slow host among its last few.
+constexpr uint32_t kHostsWorthScouting = 50;
 
 uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
 
@@ -37,6 +40,9 @@ class WavePlanner {
       if (wave_.give_back == kNone && !under_way_) {
         candidates_ = all;
         choose(Reach::kNarrowing);
+      }
+      if (is_time_to_scout()) {
+        for (const Index host : all) scout(host);
       }
     }
     wave_.awaits_canary = wave_.stuck && is_room_kept_for_canary();
@@ -71,6 +77,8 @@ class WavePlanner {
       }
       ++begun_;
       ++rack_begun_[host.rack];
+      done_ += host.stage == Stage::kSettled;
+      down_ += host.stage == Stage::kDown;
       under_way_ |= host.stage == Stage::kDown;
       // A silent or blocked host doesn't hold up the others.
       if (host.stage != Stage::kEmptying || !host.steady || host.blocked) continue;
@@ -113,22 +121,72 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
+  bool is_half_done() const { return 2 * done_ >= hosts_; }
+
+  // An outage freezes no guest in its pre-copy, so such moves cost no stall for being many at once.
+  bool is_hurrying() const { return layout_.jobs[job_].precopies && is_half_done(); }
+
+  // A roll closes twice as many hosts as may be down. Until it hurries, only half of those send.
+  uint32_t most_emptying() const {
+    const uint32_t width = layout_.jobs[job_].max_hosts_down;
+    return is_hurrying() ? 2 * width - std::min(down_, width) : width;
+  }
+
+  // The hosts that send at one time are spread over the racks, so one switch freezes few guests.
+  uint32_t most_senders_in_a_rack() const {
+    const Layout::Job& job = layout_.jobs[job_];
+    return job.fill ? 0 : divide_up(job.max_hosts_down, racks_) * (is_hurrying() ? 2 : 1);
+  }
+
+  // How long the host will take to empty, if that is a reason to begin it early; otherwise 0.
+  // Until the last two waves, a heavy host waits, since light ones add more to the patched room.
+  double head_start(Index index) const {
+    const Layout::Host& host = layout_.hosts[index];
+    const double usual_mbit = layout_.mbit_of(host);
+    const bool is_slow = host.best_mbit > 0 && host.best_mbit * kGrey <= usual_mbit;
+    const bool is_near_end = is_hurrying() && hosts_ - begun_ <= 2 * first_wave();
+    if (!is_near_end && !(is_slow && is_half_done())) return 0;
+    return Pace{.mbit = is_slow ? host.best_mbit : usual_mbit}.seconds(load_[index]);
+  }
+
+  bool is_time_to_scout() const {
+    return under_way_ && !layout_.jobs[job_].fill && hosts_ >= kHostsWorthScouting &&
+           is_half_done() && 4 * (hosts_ - begun_) <= hosts_;
+  }
+
+  // Nothing shows that a host is slow until it sends. Its smallest guest must move anyway, and
+  // fills a gap that the hosts being emptied don't need.
+  void scout(Index index) {
+    const Layout::Host& host = layout_.hosts[index];
+    if (host.has_sent || host.best_mbit > 0 || host.put_off || host.would_be_canary ||
+        load_[index] == 0 || contains(wave_.begin, index)) {
+      return;
+    }
+    const Layout::Guest& guest = *std::ranges::min(
+        guests_[index], {},
+        [](const Layout::Guest* one) { return std::pair(!one->movable, one->pages); });
+    const Index destination = guest.movable ? packing_.find(guest, Reach::kPatched) : kNone;
+    if (destination == kNone || layout_.hosts[destination].last_resort) return;
+    packing_.place(guest, destination);
+    wave_.scouts.emplace_back(&guest - layout_.guests.data(), destination);
+  }
+
   // The host with the least rank is emptied next. A canary should be open to guests.
-  // Otherwise, first come empty hosts; then those whose guests can stay in their rack; then those
-  // of idle racks; then lightly loaded ones, which add most to the patched room.
+  // Otherwise, first come empty hosts; then those that need a head start; then those whose guests
+  // can stay in their rack; then those of idle racks; then lightly loaded ones, which add most to
+  // the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
     const bool closed_canary = layout_.hosts[host].would_be_canary && !layout_.hosts[host].open;
-    return std::tuple(closed_canary, load_[host] > 0, load_[host] > packing_.patched_room(rack),
-                      rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
-                      load_[host]);
+    return std::tuple(closed_canary, load_[host] > 0, -head_start(host),
+                      load_[host] > packing_.patched_room(rack), rack_sending_[rack],
+                      begun_ < first_wave() ? rack_begun_[rack] : 0, load_[host]);
   }
 
   // Only a host that nothing else can get under way is emptied as far as `utmost`.
   void choose(Reach utmost) {
     const Layout::Job& job = layout_.jobs[job_];
-    // The hosts that send at one time are spread over the racks, so one switch freezes few guests.
-    const uint32_t per_rack = job.fill ? 0 : divide_up(job.max_hosts_down, racks_);
+    const uint32_t per_rack = most_senders_in_a_rack();
     const bool any_waits = !candidates_.empty();
     std::vector<uint32_t> allowed = job.hosts_to_begin;
     const auto is_held_back = [&](Index host) {
@@ -142,7 +200,7 @@ class WavePlanner {
 
     for (int misfits = 0; misfits < kMaxMisfits || !under_way_;) {
       any_held_back |= std::erase_if(candidates_, is_held_back) > 0;
-      if (!below(emptying_.size(), job.max_hosts_down)) break;
+      if (!below(emptying_.size(), most_emptying())) break;
       const bool onto_unpatched = begun_ < first_wave() || !under_way_;
       std::erase_if(candidates_, [&](Index host) {
         const bool crowded = !below(rack_sending_[layout_.hosts[host].rack], per_rack);
@@ -190,6 +248,8 @@ class WavePlanner {
   uint32_t hosts_ = 0;
   uint32_t racks_ = 0;
   uint32_t begun_ = 0;
+  uint32_t down_ = 0;
+  uint32_t done_ = 0;
   bool under_way_ = false;  // something is happening that will change what fits
   Wave wave_;
 };
@@ -203,6 +263,7 @@ void apply(const Wave& wave, Layout& layout) {
     layout.hosts[index].stage = Stage::kEmptying;
     layout.hosts[index].open = false;
   }
+  for (const auto& [guest, host] : wave.scouts) layout.guests[guest].destination = host;
   if (wave.give_back == kNone) return;
   layout.hosts[wave.give_back].stage = Stage::kWaiting;
   layout.hosts[wave.give_back].open = !layout.hosts[wave.give_back].kept_closed;

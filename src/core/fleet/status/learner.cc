@@ -101,6 +101,7 @@ void Learner::tick() {
   note_contrasts(read);
   forget_old_paths();
   blame_hosts();
+  blame_uplinks();
 }
 
 void Learner::count_bytes(const Migration& move) {
@@ -201,19 +202,25 @@ void Learner::weigh_speed(const Migration& move, const Traffic& traffic) {
 void Learner::note_contrasts(const std::vector<const Migration*>& moves) {
   if (cell_.paths.empty() || moves.empty()) return;
   std::unordered_map<const Host*, double> sent, received;
+  std::unordered_map<std::string_view, double> left, entered;  // by rack
   for (const Migration* move : moves) {
-    sent[move->source] = std::max(sent[move->source], move->speedometer->sure_rate);
-    received[move->destination] =
-        std::max(received[move->destination], move->speedometer->sure_rate);
+    const auto raise = [&](double& best) { best = std::max(best, move->speedometer->sure_rate); };
+    raise(sent[move->source]);
+    raise(received[move->destination]);
+    if (move->source->rack() == move->destination->rack()) continue;
+    raise(left[move->source->rack()]);
+    raise(entered[move->destination->rack()]);
   }
   for (auto& [names, path] : cell_.paths) {
     SlowSpell& spell = path.slow;
     if (spell.rate == 0) continue;
     const double enough = rate_that_clears(model_, path);
-    const auto quick_rate = [&](const auto& rates, const Host* host) {
-      const auto found = rates.find(host);
+    const auto quick_rate = [&](const auto& rates, const auto& place) {
+      const auto found = rates.find(place);
       return found != rates.end() && found->second >= enough ? found->second : 0;
     };
+    spell.way_out_showed |= quick_rate(left, path.source->rack()) > 0;
+    spell.way_in_showed |= quick_rate(entered, path.destination->rack()) > 0;
     const double from = quick_rate(sent, path.source);
     const double to = quick_rate(received, path.destination);
     if (from + to == 0) continue;
@@ -288,6 +295,31 @@ void Learner::blame_hosts() {
     if (!is_repeat && slow.source_showed == 0) continue;
     blame(*destination, &HostExperience::receives, slow.rate,
           is_repeat ? expected_rate(model_, *source, *destination) : slow.source_showed);
+  }
+}
+
+// Slow paths to two hosts are put down to an uplink that both cross, until a quick move crosses it.
+// That clears no host, since firmware may slow every host of a rack.
+void Learner::blame_uplinks() {
+  cell_.starved_uplinks.clear();
+  using FirstPaths = std::unordered_map<std::string_view, const PathExperience*>;
+  FirstPaths leaving, entering;
+  for (const auto& entry : cell_.paths) {
+    const PathExperience& path = entry.second;
+    const auto& [source, destination, slow, failures] = path;
+    if (slow.rate == 0 || source->rack() == destination->rack() ||
+        source->experience->sends.rate > 0) {
+      continue;
+    }
+    const auto suspect = [&](const std::string& rack, FirstPaths& firsts,
+                             double StarvedUplink::* way) {
+      const PathExperience& first = *firsts.try_emplace(rack, &path).first->second;
+      if (first.destination == path.destination) return;
+      double& rate = cell_.starved_uplinks[rack].*way;
+      rate = std::max({rate, first.slow.rate, path.slow.rate});
+    };
+    if (!slow.way_out_showed) suspect(source->rack(), leaving, &StarvedUplink::out);
+    if (!slow.way_in_showed) suspect(destination->rack(), entering, &StarvedUplink::in);
   }
 }
 

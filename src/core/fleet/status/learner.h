@@ -28,6 +28,7 @@ class Learner {
   void note_contrasts(const std::vector<const Migration*>& moves);
   void forget_old_paths();
   void blame_hosts();
+  void blame_uplinks();
   PathExperience& path_of(const Migration& move);
 
   Model& model_;

@@ -471,6 +471,15 @@ class Restored : public Verdicts {
     std::erase_if(rig.store, [](const auto& entry) { return !entry.first.starts_with("host/"); });
     restore(rig.store);
   }
+  // How a lost guest is shown after a restore, while a host that it never met is silent.
+  api::Vm::State loss_after_a_restore() {
+    EXPECT_TRUE(becomes(api::Vm::lost));
+    rig.run(1s);
+    rig.hosts["r0h2"].cut = true;
+    restore(rig.store);
+    rig.run(10s);
+    return rig.vm("vm").state();
+  }
   bool is_told(const std::string& state) const {
     return std::ranges::any_of(rig.events, [&](const api::Event& event) {
       return event.kind() == "vm" && event.state() == state;
@@ -592,10 +601,49 @@ TEST_F(Restored, ADeletedGuestWhoseHostIsDeadIsNotCalledLost) {
   EXPECT_FALSE(is_told("lost"));
 }
 
+TEST_F(Restored, ALossThatItsHostReportedStaysALoss) {
+  rig.hosts.kill_guest(source, "vm");
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::lost);
+  EXPECT_FALSE(is_told("presumed_lost"));
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::lost);
+}
+
+TEST_F(Restored, ALossThatThePowerProbeShowedStaysALoss) {
+  move_until(Guest::SPLIT);
+  rig.hosts.power_off(destination);
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::lost);
+}
+
+TEST_F(Restored, ALossThatAResyncShowedStaysALoss) {
+  rig.depose();
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  rig.elect();
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::lost);
+}
+
+TEST_F(Restored, ALossOnAnOperatorsWordIsInDoubt) {
+  source.cut = true;
+  rig.run(10s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::presumed_lost);
+}
+
+TEST_F(Restored, ALossIsInDoubtIfTheGuestMayHaveMovedToAHostThatWasDeclaredDead) {
+  rig.depose();
+  rig.hosts.power_off(source);
+  destination.cut = true;
+  rig.elect();
+  rig.run(10s);
+  rig.command("declare_dead { host: 'r0h1' }");
+  EXPECT_EQ(loss_after_a_restore(), api::Vm::presumed_lost);
+}
+
 TEST_F(Restored, ALossInTheBackupIsInDoubtOnlyUntilEveryHostIsHeard) {
   rig.hosts.kill_guest(source, "vm");
   ASSERT_TRUE(becomes(api::Vm::lost));
   rig.run(1s);
+  record_of(rig.store, "vm")->clear_is_proven();  // as 0.2 and 0.3 wrote it
   destination.cut = true;
   restore(rig.store);
   rig.run(10s);

@@ -106,31 +106,6 @@ void count_recorded_guests(const Host& host, api::Host& view) {
   view.set_used_mib(to_mib(pages));
 }
 
-// While most of a cell's guests wait, it is quicker to walk the index of names than to sort them.
-std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
-  std::vector<const Vm*> guests;
-  const double waiting = job.status->waiting_guests;
-  if (static_cast<double>(page.limit) * static_cast<double>(model.vms().size()) <
-      waiting * waiting) {
-    const auto& names = model.vms_by_name();
-    for (auto entry = names.upper_bound(page.after);
-         entry != names.end() && guests.size() < page.limit; ++entry) {
-      std::ranges::copy_if(entry->second, std::back_inserter(guests), [&](const Vm* vm) {
-        const HostStatus& host = *vm->host().status;
-        return host.job == &job && host.waiting_guests > 0 && vm->status->can_be_planned();
-      });
-    }
-    return guests;
-  }
-  guests = waiting_guests(model, job);
-  std::erase_if(guests, [&](const Vm* vm) { return vm->name() <= page.after; });
-  if (guests.size() > page.limit) {
-    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
-    guests.resize(page.limit);
-  }
-  return guests;
-}
-
 std::string why_waiting(const Job& job, const Vm& vm) {
   const api::Job& view = job.record->view();
   if (view.state() != api::Job::running) return "its job is " + state_name(view);
@@ -193,6 +168,34 @@ std::vector<const Vm*> waiting_guests(const Model& model, const Job& job) {
     if (host->status->waiting_guests == 0) continue;
     std::ranges::copy_if(*host->vms, std::back_inserter(guests),
                          [](const Vm* vm) { return vm->status->can_be_planned(); });
+  }
+  return guests;
+}
+
+// While most of a cell's guests wait, it is quicker to walk the index of names than to sort them.
+std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page) {
+  std::vector<const Vm*> guests;
+  const double waiting = job.status->waiting_guests;
+  if (static_cast<double>(page.limit) * static_cast<double>(model.vms().size()) <
+      waiting * waiting) {
+    const auto& names = model.vms_by_name();
+    for (auto entry = names.upper_bound(page.after);
+         entry != names.end() && guests.size() < page.limit && !page.ends_before(entry->first);
+         ++entry) {
+      std::ranges::copy_if(entry->second, std::back_inserter(guests), [&](const Vm* vm) {
+        const HostStatus& host = *vm->host().status;
+        return host.job == &job && host.waiting_guests > 0 && vm->status->can_be_planned();
+      });
+    }
+    return guests;
+  }
+  guests = waiting_guests(model, job);
+  std::erase_if(guests, [&](const Vm* vm) {
+    return vm->name() <= page.after || page.ends_before(vm->name());
+  });
+  if (guests.size() > page.limit) {
+    std::ranges::nth_element(guests, guests.begin() + page.limit, {}, &Vm::name);
+    guests.resize(page.limit);
   }
   return guests;
 }

@@ -24,5 +24,6 @@ api::CellStatus status_of(const Model& model);  // cell_status.cc
 
 // The guests that a job has yet to start moving.
 std::vector<const Vm*> waiting_guests(const Model& model, const Job& job);
+std::vector<const Vm*> page_of_waiting(const Model& model, const Job& job, const Query& page);
 
 }  // namespace ferry::fleet

@@ -90,7 +90,7 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     ++creations[name_of(create.spec())];
     Guest& guest = host.images[name_of(create.spec())].guest;
     *guest.mutable_spec() = create.spec();
-    guest.set_generation(1);
+    guest.set_generation(std::max<uint64_t>(create.spec().restarted_as(), 1));
   }
   for (const wire::Orders::Delete& remove : orders.remove()) {
     std::erase_if(host.images,
@@ -183,6 +183,13 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
   }
   if (out == nullptr) return end_inbound(host, image);
 
+  uint64_t slowdown = std::max(host.slowdown, source.slowdown);
+  if (host.self.rack() != source.self.rack()) {
+    slowdown = std::max(
+        {slowdown, uplink_slowdowns[host.self.rack()], uplink_slowdowns[source.self.rack()]});
+  }
+  const uint64_t arrived =
+      std::min(in.data_pages(), in.data_pages_arrived() + pages_per_step / slowdown);
   if (in.state() == wire::REFUSING) {
     wire::set_reason(
         conclude(source, *origin, Outcome::ABORTED, std::exchange(origin->outbound, {})), refusal);
@@ -193,6 +200,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     source.images.erase(vm);
   } else if (!out->committed()) {
     if (!origin->allowed) return;
+    if (precopies && arrived < in.data_pages()) return in.set_data_pages_arrived(arrived);
     out->set_committed(true);
     out->set_state(wire::HANDOVER);
     origin->guest.set_state(Guest::FROZEN);
@@ -201,8 +209,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     *image.guest.mutable_proofs() = origin->guest.proofs();
   } else {
     in.set_committed(true);
-    const uint64_t pages = pages_per_step / std::max(host.slowdown, source.slowdown);
-    in.set_data_pages_arrived(std::min(in.data_pages(), in.data_pages_arrived() + pages));
+    in.set_data_pages_arrived(arrived);
     const bool whole = in.data_pages_arrived() == in.data_pages();
     in.set_state(whole ? wire::FINISHING : wire::TRANSFERRING);
     image.guest.set_state(whole ? Guest::RUNNING : Guest::SPLIT);

@@ -54,6 +54,8 @@ class ModelHosts {
   std::map<std::string, Host> hosts;
   std::map<std::string, int> creations;
   uint64_t pages_per_step = 16384;
+  bool precopies = false;  // all but the last step's pages go before the handover
+  std::map<std::string, uint64_t> uplink_slowdowns;  // by rack
   wire::Reason refusal{wire::REFUSED,
                        "the destination refused: no room"};  // as its source tells it
   bool lanes_are_cut = false;                                // no host reaches another

@@ -62,7 +62,8 @@ std::string forecast_text(const forecast::Forecast& forecast) {
                             bytes_text(forecast.bytes_moved()))},
       {"Stall", fmt::format("{} a guest, p99 {}, at worst {}", duration_text(stall.mean()),
                             duration_text(stall.p99()), duration_text(stall.max()))},
-      {"Split", fmt::format("{:.2f} guest-hours", forecast.split_guest_hours())},
+      {"Split", fmt::format("{:.2f} guest-hours; {:.0f}% of the moves are handed over whole",
+                            forecast.split_guest_hours(), forecast.whole_percent())},
       {"Peaks", fmt::format("{} in flight, {} down", forecast.peak_in_flight(),
                             counted(forecast.peak_hosts_down(), "host"))},
       {"Faults", fmt::format("{:.1f} switch reboots froze {:.1f} guests, at most {} at once; "

@@ -32,7 +32,9 @@ constexpr rlim_t kEnoughOpenFiles = 16384;
 constexpr rlim_t kEnoughTasks = 4096;
 constexpr std::chrono::days kRenewalNotice(30);
 constexpr Duration kTimeToRestart = 3s;
-constexpr Duration kTimeToProbe = 30s;
+constexpr Duration kTimeBetweenLooks = 200ms;
+// A host's first probe waits while libvirt tries the emulator out, which is slow on a busy host.
+constexpr int64_t kLooksAtAProbe = 3min / kTimeBetweenLooks;
 constexpr double kTolerableSkewSeconds = 5;
 
 // The options of the file system mounted last on the longest prefix of `folder`.
@@ -89,13 +91,14 @@ std::optional<Result<Json>> hypervisor_of_agent(const ConfigFile& agent) {
   const std::filesystem::path run_dir =
       agent.text("run-dir").empty() ? "/run/ferry" : agent.text("run-dir");
   if (::access(run_dir.c_str(), X_OK) != 0) return std::nullopt;
-  for (const Time start = now();; std::this_thread::sleep_for(200ms)) {
+  const Time start = now();
+  for (int64_t looks = 0;; ++looks, std::this_thread::sleep_for(kTimeBetweenLooks)) {
     const Json report = report_of_agent(run_dir / "agent.sock");
     if (report.is_null() && now() < start + kTimeToRestart) continue;
     if (report.is_null()) return std::nullopt;
     const Json& found = field(report, "hypervisor");
     if (found.is_null()) return Result<Json>(fail("the agent runs without vm-folders: restart it"));
-    if (!flag(found, "probing") || now() > start + kTimeToProbe) return Result<Json>(found);
+    if (!flag(found, "probing") || looks >= kLooksAtAProbe) return Result<Json>(found);
   }
 }
 

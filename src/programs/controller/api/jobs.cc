@@ -22,7 +22,7 @@ void find_job(const CallPtr& call, OnParts on_parts) {
   question.set_job(call->id);
   question.mutable_waiting()->set_after(call->parameter("after"));
   question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
-  call->parts.leaders.ask_all(question, [=](const std::vector<Answer>& answers) {
+  call->parts.leaders.ask_for_page(question, [=](const std::vector<Answer>& answers) {
     const std::vector<api::Job> parts = job_parts_in(answers);
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
     if (!whole && call->failed(answers)) return;

@@ -134,6 +134,7 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   if (auto checked = refuse_zeros(*object, {"vcpus"}); !checked) return fail(checked.error());
   const api::VmRequest& request = vm.request;
   if (!is_valid_name(request.id())) return not_a_name("id");
+  if (object->contains("uid") && !is_valid_name(request.uid())) return not_a_name("uid");
   if (!request.host().empty() && !is_valid_name(request.host())) return not_a_name("host");
   if (request.anti_affinity().size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
   if (auto checked = check_plain("anti_affinity", request.anti_affinity()); !checked) {

@@ -142,8 +142,11 @@ class Submission : public std::enable_shared_from_this<Submission> {
     for (const Answer& answer : answers) plans.push_back(answer.plan());
     api::Plan plan = join_plans(plans);
     if (whole_.request().dry_run()) {
+      const uint32_t whole_ms = whole_.request().has_whole_handover_ms()
+                                    ? whole_.request().whole_handover_ms()
+                                    : call_->parts.services.options.whole_handover_ms;
       for (const api::Mode mode : {api::postcopy, api::hybrid}) {
-        *plan.add_forecasts() = forecast::Figures().forecast(plan, mode);
+        *plan.add_forecasts() = forecast::Figures().forecast(plan, mode, whole_ms * 1ms);
       }
       return call_->respond(200, to_json(plan));
     }

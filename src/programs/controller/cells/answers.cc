@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/fleet/jobs/fence.h"
+#include "programs/controller/cells/pages.h"
 #include "programs/controller/jobs/job_parts.h"
 #include "wire/labels.h"
 
@@ -22,7 +23,8 @@ fleet::Query to_query(const Question::List& list) {
           .job = list.job(),
           .vm = list.vm(),
           .selector = list.selector(),
-          .or_not_over = list.or_not_over()};
+          .or_not_over = list.or_not_over(),
+          .up_to = list.up_to()};
 }
 
 template <typename Item>
@@ -155,6 +157,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       break;
     case Question::kClaimBudgets:
     case Question::kSettleBudgets:
+    case Question::kSample:
     case Question::kCommand:
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");
@@ -163,6 +166,15 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     return unavailable("the new leader of cell " + question.cell() + " is waiting for its hosts");
   }
   return answer;
+}
+
+Answer sample_names(const fleet::Cell& cell, Question question) {
+  fleet::Query query = to_query(page_in(question));
+  query.limit = names_to_sample(page_in(question));
+  if (question.has_hosts()) return sample_of(cell.host_names(query));
+  if (question.has_vms()) return sample_of(cell.vm_names(query));
+  if (question.has_migrations()) return sample_of(cell.migration_ids(query));
+  return sample_of(cell.waiting_names(JobId(question.job()), query));
 }
 
 Answer to_answer(api::Reply reply) {

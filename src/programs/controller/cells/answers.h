@@ -13,6 +13,8 @@ using OnAnswer = std::function<void(Answer)>;
 
 // Answers a question that changes nothing in the cell.
 Answer look_up(const fleet::Cell& cell, const Question& question);
+// See pages.h.
+Answer sample_names(const fleet::Cell& cell, Question question);
 
 Answer to_answer(api::Reply reply);
 

@@ -30,6 +30,9 @@ class Leaders {
   // Likewise, but gives the answers in the order of their coming, as soon as one is enough.
   void ask_until(const Question& question, std::function<bool(const Answer&)> is_enough,
                  OnAnswers on_answers);
+  // Like ask_all(), for a page of hosts, guests, migrations or a job's waiting guests. The answers
+  // have every item of the page, but a cell may leave out those that come too late for it.
+  void ask_for_page(Question question, OnAnswers on_answers);
   // Looks for one host, guest or migration. Gives the first answer that has it. If none has, gives
   // an error if any cell failed, and otherwise an empty answer.
   void find(const Question& question, OnAnswer on_answer);
@@ -45,6 +48,7 @@ class Leaders {
   };
 
   void ask_by_its_clock(const std::string& cell, Question question, OnAnswer on_answer);
+  void ask_up_to(const std::string& name, Question question, OnAnswers on_answers);
   std::vector<Question> for_each_cell(const Question& question) const;
   Result<net::ChannelPtr> channel_to(const std::string& address);
   void on_close(const std::string& address, const std::string& reason);

@@ -29,7 +29,7 @@ void Notes::add(const std::vector<api::Event>& events) {
 
 Notes::Changes Notes::take(Batch& batch) {
   batch = std::exchange(unwritten_, {});
-  Changes changes;
+  Changes changes = take_erasures();
   for (const auto& [key, note] : batch) changes.push_back({key, note.SerializeAsString()});
   return changes;
 }

@@ -29,7 +29,7 @@ class Notes : public std::enable_shared_from_this<Notes> {
   // Adds a note to those for the next write.
   void add(Note note);
   void add(const std::vector<api::Event>& events);
-  // Moves those notes to `batch`, and returns them as changes.
+  // Moves those notes to `batch`, and returns them as changes, with the erasures that are due.
   Changes take(Batch& batch);
   Changes take_erasures();
 

@@ -88,21 +88,15 @@ class EventLogs : public ::testing::Test {
     return all;
   }
 
-  // A log lasts as long as its process, and so must its store.
-  template <typename Thing, typename... Arguments>
-  static Thing& lasting(Arguments&&... arguments) {
-    static auto& all = *new std::deque<Thing>;
-    return all.emplace_back(std::forward<Arguments>(arguments)...);
-  }
-
   const EventLog& another() {
-    const EventLog& one = lasting<EventLog>(store, "c1", kKept);
+    const EventLog& one = others.emplace_back(store, "c1", kKept);
     while (!one.is_loaded()) std::this_thread::sleep_for(1ms);
     return one;
   }
 
-  StoreInMemory& store = lasting<StoreInMemory>();
-  EventLog& log = lasting<EventLog>(store, "c0", kKept);
+  StoreInMemory store;
+  EventLog log{store, "c0", kKept};
+  std::deque<EventLog> others;
   uint64_t added = 0;
 };
 

@@ -57,14 +57,12 @@ void PatchLocks::lock(HostId host, OnLocked on_locked, const std::string& headin
 
 bool PatchLocks::is_held(const HostId& host) const {
   const MutexLock lock(mutex_);
-  return held_.contains(host);
+  return held_->contains(host.value);
 }
 
-std::set<std::string> PatchLocks::held() const {
+std::shared_ptr<const PatchLocks::Hosts> PatchLocks::held() const {
   const MutexLock lock(mutex_);
-  std::set<std::string> hosts;
-  for (const HostId& host : held_) hosts.insert(host.value);
-  return hosts;
+  return held_;
 }
 
 bool PatchLocks::has_looked_since(Time time) const {
@@ -170,12 +168,13 @@ Result<> PatchLocks::take_turn() {
   }
   const Result<> shared =
       prefix_ == store::keys::kPatches ? share_runs(*entries, claims) : Result<>();
+  const auto hosts = std::make_shared<Hosts>();
+  for (const auto& [host, sighting] : keys_) hosts->insert(host.value);
+  for (const auto& [host, waiter] : waiting_) hosts->insert(host.value);
   {
     const MutexLock lock(mutex_);
     looked_at_ = start;
-    held_.clear();
-    for (const auto& [host, sighting] : keys_) held_.insert(host);
-    for (const auto& [host, waiter] : waiting_) held_.insert(host);
+    held_ = hosts;
   }
   if (!shared) return shared;
 
@@ -251,6 +250,7 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   const auto committed = store_.commit(transaction);
   if (!committed) return fail(committed.error());
   if (!committed->succeeded) return fail("another controller wrote first");
+  const auto still_held = std::make_shared<Hosts>(*held());
   for (const Claim& claim : claims) {
     if (displaced_.contains(claim.host)) continue;
     if (const auto waiter = waiting_.extract(claim.host)) {
@@ -258,10 +258,11 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
       keys_[claim.host] = {.first_seen = now(), .is_ours = true, .value = waiter.mapped().value};
       waiter.mapped().on_locked(claim.lock);
     } else {
-      const MutexLock lock(mutex_);
-      held_.erase(claim.host);
+      still_held->erase(claim.host.value);
     }
   }
+  const MutexLock lock(mutex_);
+  held_ = still_held;
   return {};
 }
 

@@ -39,7 +39,8 @@ class PatchLocks {
   void lock(HostId host, OnLocked on_locked, const std::string& heading = "");
   // Whether a run may be going on, here or elsewhere. It stays true for a moment after the run.
   bool is_held(const HostId& host) const;
-  std::set<std::string> held() const;  // all such hosts
+  using Hosts = std::set<std::string>;
+  std::shared_ptr<const Hosts> held() const;  // all such hosts, at a new address after each change
   // That is only as new as the last look at the store, which may be long ago, or never.
   bool has_looked_since(Time time) const;
   void look_soon();
@@ -91,7 +92,7 @@ class PatchLocks {
   std::map<store::Revision, Time> failures_seen_at_;
   mutable Mutex mutex_;
   std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
-  std::set<HostId> held_ FERRY_GUARDED_BY(mutex_);
+  std::shared_ptr<const Hosts> held_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Hosts>();
   Time looked_at_ FERRY_GUARDED_BY(mutex_) = Time::min();
 };
 

@@ -9,13 +9,12 @@
 
 #include "base/units.h"
 #include "programs/qemu/domain_xml.h"
-#include "programs/qemu/source_facts.h"
 #include "wire/regions.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
 
-constexpr auto kQualifiedVersions = std::to_array<std::string_view>({"7.2"});
+constexpr auto kQualifiedVersions = std::to_array<std::string_view>({"7.2", "10.0"});
 
 constexpr uint64_t kSamplesOfARange = 4;
 constexpr int kTriesAtASample = 8;
@@ -111,21 +110,21 @@ Result<> compare(Qmp& monitor, pid_t qemu, const Mapped& range, uint64_t address
   return {};
 }
 
-// Zero if the guest sees no part of it.
+// Zero if QEMU does not list its address, and the guest sees no part of it.
 Result<uint64_t> locate(Qmp& monitor, pid_t qemu, const std::vector<Mapped>& view,
-                        const std::string& block, uint64_t bytes) {
-  uint64_t start = 0;
+                        const RamBlock& block) {
+  uint64_t start = block.address;
   for (const Mapped& range : view) {
-    if (range.region != region_of(block)) continue;
+    if (range.region != region_of(block.name)) continue;
     const auto text = monitor.ask_in_words(fmt::format("gpa2hva {:#x}", range.guest_address));
     if (!text) return fail(text.error());
     const std::string words = fmt::format("({}) is ", range.region);
     const size_t at = text->find(words);
     const uint64_t address =
         at == std::string::npos ? 0 : std::strtoull(&(*text)[at + words.size()], nullptr, 16);
-    if (address == 0 || range.offset + range.bytes > bytes ||
+    if (address == 0 || range.offset + range.bytes > block.bytes ||
         (start != 0 && start != address - range.offset)) {
-      return fail(fmt::format("QEMU's monitor does not say where '{}' is", block));
+      return fail(fmt::format("QEMU's monitor does not say where '{}' is", block.name));
     }
     start = address - range.offset;
     if (Result<> same = compare(monitor, qemu, range, address); !same) return fail(same.error());
@@ -179,8 +178,11 @@ Result<> check_version(Qmp& monitor) {
       version, fmt::join(kQualifiedVersions, " or ")));
 }
 
-Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_xml) {
-  const Result<std::string> views = monitor.ask_in_words("info mtree -f");
+Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_xml, Check check) {
+  const std::vector<RamBlock> all = list_ram_blocks(monitor);
+  const bool is_trusted = check == Check::kUnlisted && std::ranges::all_of(all, &RamBlock::address);
+  const Result<std::string> views =
+      is_trusted ? std::string() : monitor.ask_in_words("info mtree -f");
   if (!views) return fail(views.error());
   const std::vector<Mapped> view = read_system_view(*views);
   const Result<Json> listed = monitor.call("query-memdev");
@@ -191,23 +193,28 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
 
   Blocks blocks;
   blocks.qemu_ = qemu;
-  const SourceFacts facts = SourceFacts::gather(monitor);
   std::set<std::string> regions;
   std::vector<memory::ForeignLayout::Part> found(backends.size());
-  for (const auto& [name, bytes] : facts.blocks) {
+  for (const RamBlock& block : all) {
     // A card's ROM is mapped only while it is read, and several cards may have one of that name.
-    if (is_rom(name)) continue;
-    if (!regions.insert(region_of(name)).second) {
-      return fail(fmt::format("two of its devices call their memory '{}'", region_of(name)));
+    if (is_rom(block.name)) {
+      if (block.address != 0) blocks.others_.push_back(block);
+      continue;
     }
-    const Result<uint64_t> address = locate(monitor, qemu, view, name, bytes);
+    const std::string region = region_of(block.name);
+    if (!regions.insert(region).second) {
+      return fail(fmt::format("two of its devices call their memory '{}'", region));
+    }
+    const Result<uint64_t> address = locate(monitor, qemu, view, block);
     if (!address) return fail(address.error());
-    if (*address == 0) return fail(fmt::format("the guest has not mapped its memory '{}'", name));
-    const auto backend = std::ranges::find(backends, region_of(name));
+    if (*address == 0) {
+      return fail(fmt::format("the guest has not mapped its memory '{}'", block.name));
+    }
+    const auto backend = std::ranges::find(backends, region);
     if (backend == backends.end()) {
-      blocks.others_.push_back({name, *address, bytes});
+      blocks.others_.push_back({.name = block.name, .bytes = block.bytes, .address = *address});
     } else {
-      found.at(backend - backends.begin()) = {*address, bytes};
+      found.at(backend - backends.begin()) = {*address, block.bytes};
     }
   }
   const Result<memory::ForeignLayout::Parts> parts = pad(found);
@@ -221,7 +228,7 @@ Result<std::string> Blocks::ram_section() const {
   std::string pages;
   uint64_t total = 0;
   const std::string zeros(kPageBytes, 0);
-  for (const Block& block : others_) {
+  for (const RamBlock& block : others_) {
     std::string bytes(block.bytes, 0);
     if (!memory::read_memory_of(qemu_, block.address, std::as_writable_bytes(std::span(bytes)))) {
       return fail_with_errno("can't read " + block.name);

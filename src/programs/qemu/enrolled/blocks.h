@@ -2,6 +2,7 @@
 
 #include "io/memory/foreign_ram.h"
 #include "programs/qemu/qmp.h"
+#include "programs/qemu/source_facts.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -12,13 +13,16 @@ Result<> check_version(Qmp& monitor);
 // QEMU's RAM blocks, as its monitor places them. The backends stand for the image. The others, such
 // as firmware and video memory, travel with the devices' state.
 //
-// The monitor can place only what the guest has mapped. So the cards' ROMs and the tables that
-// firmware reads are left out, and the destination keeps its own. Any other unmapped block fails.
+// QEMU 7.2 can place only what the guest has mapped. So there the cards' ROMs and the tables that
+// firmware reads are left out, and the destination keeps its own. Any other unplaced block fails.
 class Blocks {
  public:
-  // It also has QEMU read from each mapped range, and fails unless we read the same.
+  // To check a block, QEMU reads from each of its mapped ranges, and we must read the same. That
+  // takes about 80 commands, so a list that has passed once need not be checked again.
+  enum class Check { kAll, kUnlisted };
+
   // `local_xml` is from libvirt::local_xml().
-  static Result<Blocks> find(Qmp& monitor, pid_t qemu, const std::string& local_xml);
+  static Result<Blocks> find(Qmp& monitor, pid_t qemu, const std::string& local_xml, Check check);
 
   const memory::ForeignLayout::Parts& backends() const { return backends_; }
 
@@ -27,16 +31,11 @@ class Blocks {
   Result<std::string> make_stream(std::string_view machine, std::string_view devices) const;
 
  private:
-  struct Block {
-    std::string name;
-    uint64_t address;
-    uint64_t bytes;
-  };
   Result<std::string> ram_section() const;
 
   pid_t qemu_ = 0;
   memory::ForeignLayout::Parts backends_{};
-  std::vector<Block> others_;
+  std::vector<RamBlock> others_;
 };
 
 }  // namespace ferry::qemu::enrolled

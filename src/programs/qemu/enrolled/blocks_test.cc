@@ -39,7 +39,9 @@ class BlocksTest : public testing::Test {
     return fail("unknown command");
   }
 
-  Result<Blocks> find() { return Blocks::find(monitor, ::getpid(), "<domain/>"); }
+  Result<Blocks> find(Blocks::Check check = Blocks::Check::kAll) {
+    return Blocks::find(monitor, ::getpid(), "<domain/>", check);
+  }
 
   std::vector<uint64_t> ram = std::vector<uint64_t>(2 * kMiB / sizeof(uint64_t), 7);
   boost::json::object answers;
@@ -48,8 +50,8 @@ class BlocksTest : public testing::Test {
 
 TEST_F(BlocksTest, RefusesAVersionThatIsNotQualified) {
   EXPECT_TRUE(check_version(monitor));
-  answers["query-version"] = {{"qemu", {{"major", 10}, {"minor", 0}}}};
-  EXPECT_THAT(check_version(monitor).error(), HasSubstr("QEMU 10.0"));
+  answers["query-version"] = {{"qemu", {{"major", 10}, {"minor", 1}}}};
+  EXPECT_THAT(check_version(monitor).error(), HasSubstr("QEMU 10.1"));
 }
 
 TEST_F(BlocksTest, BelievesAnAddressOnlyIfQemuReadsTheSameThere) {
@@ -57,6 +59,38 @@ TEST_F(BlocksTest, BelievesAnAddressOnlyIfQemuReadsTheSameThere) {
   const std::vector<uint64_t> zeros(ram.size());
   place_at(zeros.data());
   EXPECT_THAT(find().error(), HasSubstr("is not where"));
+}
+
+TEST_F(BlocksTest, BelievesAListedAddressOnlyIfTheGuestSeesThatBlockThere) {
+  const auto list_at = [&](const void* address) {
+    answers["info ramblock"] = fmt::format("pc.ram 4 KiB 0x0 0x200000 0x200000 {} rw\r\n", address);
+  };
+  list_at(ram.data());
+  EXPECT_TRUE(find());
+  const std::vector<uint64_t> twin = ram;
+  list_at(twin.data());
+  EXPECT_THAT(find().error(), HasSubstr("does not say where"));
+}
+
+TEST_F(BlocksTest, AnOfferSearchesOnlyForAddressesThatAreNotListed) {
+  for (const char* command : {"info mtree", "gpa2hva", "xp"}) answers.erase(command);
+  EXPECT_FALSE(find(Blocks::Check::kUnlisted));
+  answers["info ramblock"] =
+      fmt::format("pc.ram 4 KiB 0x0 0x200000 0x200000 {} rw", fmt::ptr(ram.data()));
+  EXPECT_EQ(find(Blocks::Check::kUnlisted).value().backends()[0].address,
+            reinterpret_cast<uint64_t>(ram.data()));
+}
+
+TEST_F(BlocksTest, CarriesUnmappedBlocksWhoseAddressesAreListed) {
+  const std::string tables(kPageBytes, 't');
+  const std::string video(kPageBytes, 'v');
+  for (const auto& [name, bytes] :
+       {std::pair("/rom@etc/acpi/tables", &tables), std::pair("0000:00:02.0/vga.vram", &video)}) {
+    answers["info ramblock"].as_string() +=
+        fmt::format("{} 4 KiB 0x0 0x1000 0x2000 {} rw\r\n", name, fmt::ptr(bytes->data()));
+  }
+  EXPECT_THAT(find().value().make_stream("q35", "the devices").value(),
+              testing::AllOf(HasSubstr(tables), HasSubstr(video)));
 }
 
 TEST_F(BlocksTest, LeavesOutAnUnmappedRomButNoOtherBlock) {

@@ -127,7 +127,8 @@ Result<std::string> EnrolledVm::describe() {
   Result<Description> description = domain_.offer(qemu_.pid(), opened_);
   if (!description) return fail(description.error());
   const Result<std::string> local = local_xml_of(domain_);
-  Result<Blocks> blocks = local ? Blocks::find(monitor_, qemu_.pid(), *local) : fail(local.error());
+  if (!local) return fail(local.error());
+  Result<Blocks> blocks = Blocks::find(monitor_, qemu_.pid(), *local, Blocks::Check::kUnlisted);
   if (!blocks) return fail(blocks.error());
   if (blocks->backends() != qemu_.ram().layout().parts) {
     return fail("its memory has changed since it was enrolled");
@@ -138,7 +139,7 @@ Result<std::string> EnrolledVm::describe() {
   return offer_->text;
 }
 
-Result<Fd> EnrolledVm::stop() {
+Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
   if (has_shut_down()) return fail(kShutDown);
   if (!saved_state_) {
     if (notes_.stage != Stage::kFree) return fail(kInterrupted);

@@ -21,7 +21,7 @@ class EnrolledVm final : public Driver {
              Notes notes, guest::Record record);
 
   Result<std::string> describe() override;
-  Result<Fd> stop() override;
+  Result<Fd> stop(const wire::GuestCommand::Stop& command) override;
   Result<> run() override;
   Result<> track(const wire::GuestCommand::Track& command) override;
   Result<Duration> tend() override;

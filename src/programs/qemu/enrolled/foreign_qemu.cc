@@ -74,7 +74,7 @@ Result<memory::ForeignLayout> ForeignQemu::enrol(Qmp& monitor, uint64_t pages,
   if (find_descriptor(pid, pidfd.get(), leads_to_lock_manager) >= 0) {
     return fail("a lock manager has its leases: enrol it by `virsh migrate`");
   }
-  const Result<Blocks> blocks = Blocks::find(monitor, pid, local_xml);
+  const Result<Blocks> blocks = Blocks::find(monitor, pid, local_xml, Blocks::Check::kAll);
   if (!blocks) return fail(blocks.error());
   uint64_t bytes = 0;
   for (const memory::ForeignLayout::Part& part : blocks->backends()) bytes += part.bytes;

@@ -25,6 +25,7 @@ void Life::on_event(const Json& event) {
     notes_.powers_off_by = now() + kTimeToPowerOff;
   } else if (name == kMissedRebootEvent) {
     may_reboot_until_ = now() - number_at(event, "/data/ago_ms") * 1ms + kTimeToPowerOff;
+    may_reboot_again_until_ = now() + kTimeToPowerOff;
   } else if (name == "RESET") {
     if (now() >= rebooted_at_ + kResetsOfOneReboot) {
       rebooted_at_ = now();
@@ -33,7 +34,7 @@ void Life::on_event(const Json& event) {
     reset_at_ = now();
     has_booted_ = false;
     notes_.powers_off_by = {};
-    may_reboot_until_ = {};
+    may_reboot_until_ = may_reboot_again_until_ = {};
     shutdown_cause_.clear();
   } else if (name == "SHUTDOWN" && shutdown_cause_.empty()) {
     shutdown_cause_ = text_at(event, "/data/reason");
@@ -75,11 +76,18 @@ Result<> Life::look() {
   if (now() < notes_.powers_off_by) {
     return fail("its power button was pressed, and it has yet to power off");
   }
-  if (now() < may_reboot_until_) {
+  if (now() < may_reboot_until_ ||
+      (now() < may_reboot_again_until_ && may_have_heard_its_button())) {
     return fail(
         "it may be obeying a `virsh reboot` that Ferry missed, so it waits up to 5 minutes");
   }
   return may_be_in_firmware() ? fail("it has yet to boot") : Result<>();
+}
+
+// A guest hears of its power button by ACPI's interrupt, and QEMU lists those that it has raised.
+bool Life::may_have_heard_its_button() {
+  const std::string raised = monitor_.ask_in_words("info irq").value_or("");
+  return !raised.starts_with("IRQ statistics") || raised.find("\n 9: ") != std::string::npos;
 }
 
 // Firmware must not read one part of a ROM or of the ACPI tables here, and the rest on a

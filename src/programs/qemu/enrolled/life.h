@@ -30,6 +30,7 @@ class Life {
   Result<std::string> judge_end(const std::function<Result<libvirt::Handle>()>& find_domain);
 
  private:
+  bool may_have_heard_its_button();
   bool may_be_in_firmware();
 
   Qmp& monitor_;
@@ -41,7 +42,8 @@ class Life {
   bool has_booted_ = false;
   bool is_disturbed_ = false;
   Time rebooted_at_;
-  Time may_reboot_until_;  // for a command that came while no events were heard
+  Time may_reboot_until_;        // for a command that came while no events were heard
+  Time may_reboot_again_until_;  // for a second one, of which libvirt makes no note
   std::string shutdown_cause_;
   std::optional<int64_t> libvirts_ending_;
 };

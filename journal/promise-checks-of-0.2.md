@@ -1,6 +1,6 @@
 # What held at 1594943
 
-This is a record of version 0.2, and says nothing of today's code. [The list](README.md) has each row's promise. The scripts that are named are in [tests/bugs](../bugs/README.md).
+This is a record of version 0.2, and says nothing of today's code. [The list](../tests/promises/README.md) has each row's promise. The scripts that are named are in [tests/bugs](../tests/bugs/README.md).
 
 Unless a row says otherwise, its result comes from the check as it then was, with none of its `--with` options:
 52 runs (28 post-copy, 24 hybrid), 273 minutes, at a load average of 30 to 160 on 32 cores. They had 533,976 requests, 50,706 acknowledged writes,
@@ -91,3 +91,17 @@ A majority of the store's disks was always intact. Guests were models of 8 to 32
 | P80 | known broken: V1. Not checked |
 | P81 | known broken: R1, H1 |
 | P82 | held: with a blocked log, a full log, a hung or full data folder, or a hung `tls-dir`, 5 of 5 split guests finished within 1.4 s of a reset, losses were reported, and no host was silent in 200 looks. Known broken: H4 |
+
+## Where tests/audit excuses, or never asks for, what is promised
+This was so at `1594943`. The check's rules make none of these excuses, but for [those that it lists](../tests/promises/README.md#what-the-check-lets-pass).
+
+| the audit | the promise |
+| --- | --- |
+| "A request with no answer may take effect for 20 s more." | No document says so. A controller waits 30 s for a request, and `ferry` exits with 0 while its first copy is still on its way (P23, P45). |
+| Once a DELETE has been *sent*, the guest may be listed or not, and may end up `running` or `lost`. | A deletion is carried out, and stays so (P27, P28). |
+| It sends no `cordon` and no `job change`, and reads an `uncordon` only as an excuse for other things. | P45, P46, P47, P57 |
+| A roll is `completed` if each host had its patch. | Each is also taken back (P72). |
+| An audit entry of a controller's last second "need only be in that controller's log", however it was killed. | Only a crash may lose it (P38). |
+| After the store is lost, "lists may lack a host until it reports", and dead guests may be forgotten. | A node catches up before it answers (P14), and a loss is reported (P6). The documents admit only that *jobs* are forgotten. |
+| A failed host may be in service as soon as `retry` has been sent. | `retry` patches it again first (P66, P73; R9). |
+| It has a few unfinished jobs at a time. | A key gives one job, with any number (P23, P53). |

@@ -1,16 +1,16 @@
-# Results of the check
+# Every run of the check of the promises
 
-Every run of [the check](README.md) on 0.3 and 0.4, oldest first, under the commit whose programs it ran. The check was written independently of those programs. The machine had 32 cores, and was busy with other tests.
+Every run of [the check](../tests/promises/README.md) on 0.3 and 0.4, oldest first, under the commit whose programs it ran. The check was written independently of those programs. The machine had 32 cores, and was busy with other tests.
 Two trials of under a minute, with no faults, are left out, and so is one run that could not start.
 
-[The runs from seed 38000](#the-runs-from-seed-38000), [those from 39000](#the-runs-from-seed-39000), [those from 43000](#the-runs-from-seed-43000) and [those of 0.4](#the-runs-from-seed-44000) have sections of their own. **At `0e0c298`, the last commit before them, only P18 was broken:** [a job's count of moved guests can fall](../../journal/bugs/jobs-moved-count.md). That is no proof of the other rows. Runs of some minutes miss most of
-the bugs that [scenes of their own](../bugs/README.md) show, and a row that [an open bug](../../journal/bugs/README.md) breaks is broken whatever these runs saw.
+[The runs from seed 38000](#the-runs-from-seed-38000), [those from 39000](#the-runs-from-seed-39000), [those from 43000](#the-runs-from-seed-43000) and [those of 0.4](#the-runs-from-seed-44000) have sections of their own. **At `0e0c298`, the last commit before them, only P18 was broken:** [a job's count of moved guests can fall](bugs/jobs-moved-count.md). That is no proof of the other rows. Runs of some minutes miss most of
+the bugs that [scenes of their own](../tests/bugs/README.md) show, and a row that [an open bug](bugs/README.md) breaks is broken whatever these runs saw.
 
 | broken | the bug | how that is known |
 | --- | --- | --- |
-| P18 | [jobs-moved-count](../../journal/bugs/jobs-moved-count.md), which is new | a reproducer |
-| P85, with seed 36007 | [jobs-halt-in-one-cell](../../journal/bugs/jobs-halt-in-one-cell.md), which is new | a reproducer |
-| P7 | [status-lost-move-count](../../journal/bugs/status-lost-move-count.md), which is new | a reproducer |
+| P18 | [jobs-moved-count](bugs/jobs-moved-count.md), which is new | a reproducer |
+| P85, with seed 36007 | [jobs-halt-in-one-cell](bugs/jobs-halt-in-one-cell.md), which is new | a reproducer |
+| P7 | [status-lost-move-count](bugs/status-lost-move-count.md), which is new | a reproducer |
 | P24, P44 to P47, P55, P57 and P85, in runs with late requests | B3, though B16, B37 and the halt's bug may have a share | by the symptom |
 | P27, P40 | B15 | by the symptom |
 | P14, P38 | B17 | by the symptom |
@@ -20,7 +20,7 @@ the bugs that [scenes of their own](../bugs/README.md) show, and a row that [an 
 Until seed 36042 a late request came on a new connection, as through a proxy, which B3's first fix did not stop. Since then it comes on the connection that it was sent on, or on either if it carries the CLI's stamp.
 
 The rules were ported while these runs went on. Where one objected to something that 0.3 documents, or that a lost store explains, it was corrected, and each such excuse is in
-[the list of what the check lets pass](README.md#what-the-check-lets-pass) or in its row. Every record was then judged again, and the tables give that verdict. No run was repeated.
+[the list of what the check lets pass](../tests/promises/README.md#what-the-check-lets-pass) or in its row. Every record was then judged again, and the tables give that verdict. No run was repeated.
 `--tamper` showed that each rule can fail but three, for which no lie was caught in the records that were tried: those of P32 and P61, and P53's for jobs that stay open.
 
 ## The runs
@@ -109,7 +109,7 @@ The rules were ported while these runs went on. Where one objected to something 
 | 36087 | hybrid | 236 | 7,044 | 657 | 88 | 9 | 74 | 26 late requests, 210 open jobs | P18 |
 
 ## The runs from seed 38000
-Somebody who wrote neither the programs nor the check made these 20 runs: 192,802 requests, 19,453 confirmed writes, 2,528 handovers and 1,927 faults.
+A model that wrote neither the programs nor the check made these 20 runs: 192,802 requests, 19,453 confirmed writes, 2,528 handovers and 1,927 faults.
 Each `--with` option was used in each mode. No run was repeated or left out.
 
 **No run broke a row, but two scenes that came from reading the code did:**
@@ -123,7 +123,7 @@ With seed 38014 the rule of P22 objected to a job that was cancelled with no can
 It now looks at all of them, and the table gives the verdict after that change. The rules of P115 and P117 are new, and the records that are older than they were judged again.
 
 A second set of checks, written apart from the rules, read every record too. It looked for a 404 or a loss of a guest that ran, for runs that overlapped, and for planned reboots that hit a process.
-All that it found had a documented cause or is in [the list of what the check lets pass](README.md#what-the-check-lets-pass). One of those excuses cost guests: with seed 38016 a host that had rebooted in one second
+All that it found had a documented cause or is in [the list of what the check lets pass](../tests/promises/README.md#what-the-check-lets-pass). One of those excuses cost guests: with seed 38016 a host that had rebooted in one second
 was still called safe for its boot before, and a second reboot on that answer killed two guests that the roll had sent there meanwhile.
 
 `b78d7c1`, "Bring the known issues and the index of bugs up to date"
@@ -194,24 +194,24 @@ and this one showed only in the text of a 409. The rule has since been mended, a
 | 38110 | hybrid | 125 | 2,910 | 308 | 32 | 3 | 32 | 3 lost stores, `old_store`, `wrong_cell` | none |
 | 38111 | postcopy | 104 | 3,122 | 321 | 26 | 2 | 38 | 10 late requests, 2 moves of real VMs | P40, P58 |
 
-Both have been fixed since: [P58](../../journal/bugs/guest-old-process-outlives-an-evacuation.md), and [P40](../../journal/bugs/api-create-denies-a-start.md).
+Both have been fixed since: [P58](bugs/guest-old-process-outlives-an-evacuation.md), and [P40](bugs/api-create-denies-a-start.md).
 - **P58.** A move completed, and its evacuation 10 ms later. The guest's stopped process was seen on the source 20 ms after that, and was gone within 70 ms.
 - **P40.** Bad firmware froze a guest 0.3 s after its start, while the controllers were down. `ferry vm create` exited with 1 and said that it "did not start (the guest does not answer its agent)". It had started.
 
 ## The runs from seed 39000
-Somebody who wrote none of the programs made these 28 runs, on a very busy machine: 207,690 requests, 21,188 confirmed writes, 2,817 handovers and 2,019 faults.
+A model that wrote none of the programs made these 28 runs, on a very busy machine: 207,690 requests, 21,188 confirmed writes, 2,817 handovers and 2,019 faults.
 Each `--with` option was used in each mode. No run was repeated or left out.
 
-**Up to `dd451ee`, no run showed a bug, but three scenes that came from reading the code did,** at `8d6063c`. [The index of bugs](../../journal/bugs/README.md) says which are fixed.
+**Up to `dd451ee`, no run showed a bug, but three scenes that came from reading the code did,** at `8d6063c`. [The index of bugs](bugs/README.md) says which are fixed.
 
 | broken | what happened |
 | --- | --- |
 | P66, P67 | A controller that had just begun to lead accepted an uncordon or a "patched" while the patch command still ran. The host took a guest, and the patch's reboot killed it. The scene passed at `dd451ee`. |
-| P40, P60, P72, P88, P104 | [A leader died between two transactions of one large write](../../journal/bugs/store-half-stored-decision.md). An evacuation then completed with 125 lost guests uncounted, and a roll without one of its hosts. Both scenes passed at `fda6c73`. |
+| P40, P60, P72, P88, P104 | [A leader died between two transactions of one large write](bugs/store-half-stored-decision.md). An evacuation then completed with 125 lost guests uncounted, and a roll without one of its hosts. Both scenes passed at `fda6c73`. |
 | P84 | A roll was held because a roll of the same patch had halted in another cell. Its controller restarted, and it patched a host. The scene passed at `dd451ee`. |
 
 With seed 39005 the rule of P30 objected that a lost guest became `presumed_lost`. Its host had lost power and then an older backup was restored, so no record of the loss was left anywhere. The rule now allows just that.
-The rule of P72 was mended too, and P69 lost its excuse for a change of leader. [All three changes are listed](../../journal/replaced-checks.md), and the records from before them were judged again.
+The rule of P72 was mended too, and P69 lost its excuse for a change of leader. [All three changes are listed](replaced-checks.md), and the records from before them were judged again.
 
 Two other checks ran at `8d6063c`, and found nothing. One killed, froze or restarted agents about 550 times around the steps of about 300 moves, and then verified every guest.
 The other made about 4,000 confirmed writes and 27,000 reads at all three controllers, while those and the store were frozen, cut off and restarted, and looked for a read that went back.
@@ -275,7 +275,7 @@ The other made about 4,000 confirmed writes and 27,000 reads at all three contro
 | 39061 | postcopy | 96 | 3,004 | 335 | 32 | 0 | 34 | 9 late requests | none |
 
 ## The runs from seed 39500
-Somebody who wrote none of the programs made these six runs side by side: 20,650 requests and 2,145 confirmed writes. No run was repeated or left out, and none broke a row.
+A model that wrote none of the programs made these six runs side by side: 20,650 requests and 2,145 confirmed writes. No run was repeated or left out, and none broke a row.
 They were short and had no real VMs, and only two patched a host. So they say little of the latest fixes, which are mostly to rolls and real VMs.
 
 `d8ff24c`, "Record what the last runs of the suite showed, and list the new bugs"
@@ -290,10 +290,10 @@ They were short and had no real VMs, and only two patched a host. So they say li
 | 39505 | postcopy | 141 | 3,493 | 356 | 37 | 0 | 41 | `many_jobs`, `wrong_cell` | none |
 
 ## The runs from seed 40000
-Somebody who wrote none of the programs made these 23 runs, on a very busy machine: 180,350 requests, 17,757 confirmed writes, 2,503 handovers (119 of real VMs) and 1,814 faults.
+A model that wrote none of the programs made these 23 runs, on a very busy machine: 180,350 requests, 17,757 confirmed writes, 2,503 handovers (119 of real VMs) and 1,814 faults.
 Each `--with` option was used in each mode. No run was repeated or left out.
 
-**No run showed a bug, but two rules objected wrongly,** as the programs' logs showed. [Both changes are listed](../../journal/replaced-checks.md), and all 23 records pass the new rules.
+**No run showed a bug, but two rules objected wrongly,** as the programs' logs showed. [Both changes are listed](replaced-checks.md), and all 23 records pass the new rules.
 
 - **P69, seed 40005.** A backup brought back a halted roll that had been cancelled. The rule blamed it for the patches of a later roll, which that backup lacked.
 - **P34, seed 40027.** Two moves were aborted, and each guest later went to the same host while the store was being emptied. The rule took those arrivals for the aborted moves'.
@@ -301,7 +301,7 @@ Each `--with` option was used in each mode. No run was repeated or left out.
 Three other checks ran, at commits from `130396f` to `ba46d31`:
 
 - 1,760 moves were each held at one step, and met 3 to 12 random events, such as crashes, cuts, wrong declarations of death, deletions, full folders and restores.
-  **That found [one bug](../../journal/bugs/returned-guests-move-stays-lost.md), which broke P34:** a guest came back after it had been deleted as lost, and its move stayed `lost`. `c1f0c2f` fixed it, and 112 scenes that were aimed at it then passed.
+  **That found [one bug](bugs/returned-guests-move-stays-lost.md), which broke P34:** a guest came back after it had been deleted as lost, and its move stayed `lost`. `c1f0c2f` fixed it, and 112 scenes that were aimed at it then passed.
 - 84 such scenes moved a Linux VM, and also killed libvirtd and froze `ferry-qemu`. Its client read every key back after each.
 - About 2,900 confirmed writes and 5,400 reads at three controllers met 28 faults of those and of the store, at `54d9846`. No read went back.
 
@@ -368,12 +368,12 @@ Two short runs followed, with the new rules. Neither patched a host.
 | 40041 | postcopy | 104 | 3,246 | 367 | 61 | 0 | 31 | 12 late requests | none |
 
 ## The runs from seed 41000
-Somebody who wrote none of the programs made these eight short runs side by side, on the round's final code. Each `--with` option was used. A first start failed at once on a wrong path to the programs. No run was repeated or left out.
+A model that wrote none of the programs made these eight short runs side by side, on the round's final code. Each `--with` option was used. A first start failed at once on a wrong path to the programs. No run was repeated or left out.
 
 **With seed 41004 two rules objected. The rule of P32 has been changed since, and the bug fixed.**
 
 - **P32.** The rule is wrong. The frozen process was an incoming copy that never ran. The guest moved to another host under the same generation, ran there, and was rightly shown as `running`.
-- **P69.** A guest on a patched host was shown as unresponsive at 98 s, and the roll was held. The hung guests woke at 108.8 s, and the roll patched another host at 109.0 s. The row counts as broken, and that is [a bug that has since been fixed](../../journal/bugs/jobs-guests-that-hang-together.md).
+- **P69.** A guest on a patched host was shown as unresponsive at 98 s, and the roll was held. The hung guests woke at 108.8 s, and the roll patched another host at 109.0 s. The row counts as broken, and that is [a bug that has since been fixed](bugs/jobs-guests-that-hang-together.md).
 
 `779c513`, "Keep closed hosts closed in a roll's rehearsal, and drop a backup's move that ended in another cell"
 
@@ -389,17 +389,17 @@ Somebody who wrote none of the programs made these eight short runs side by side
 | 41007 | postcopy | 91 | 2,482 | 257 | 48 | 9 | 17 | `crowd` | none |
 
 ## The runs from seed 42000
-Somebody who wrote none of the programs made these 26 runs, on a very busy machine: 202,127 requests, 20,355 confirmed writes, 2,777 handovers (93 of real VMs) and 2,019 faults.
+A model that wrote none of the programs made these 26 runs, on a very busy machine: 202,127 requests, 20,355 confirmed writes, 2,777 handovers (93 of real VMs) and 2,019 faults.
 Each `--with` option was used in each mode. No run was repeated or left out. The list gained P125 to P138.
 A run with "more faults" used a changed recorder, which is not kept. It also corrupted packets, made black holes and lossy links, crashed agents several times in a second, left agents and controllers
 short of descriptors, and hung copies that had yet to run.
 
 **Two bugs showed.** Both have been fixed, and the scripts that first showed them pass at `718fcbfa`.
 
-- **P30, seed 42004.** A backup had a guest as `creating`. It ran and was lost, and after the restore [it was `failed`](../../journal/bugs/status-backup-says-never-started.md), as if it had never started.
-- **P16, seeds 42007 and 42013.** [A controller that was short of descriptors aborted](../../journal/bugs/controller-short-of-descriptors.md). The recorder did not start it again in seed 42007, which broke P17.
+- **P30, seed 42004.** A backup had a guest as `creating`. It ran and was lost, and after the restore [it was `failed`](bugs/status-backup-says-never-started.md), as if it had never started.
+- **P16, seeds 42007 and 42013.** [A controller that was short of descriptors aborted](bugs/controller-short-of-descriptors.md). The recorder did not start it again in seed 42007, which broke P17.
 
-**Two rules objected wrongly, and [were changed](../../journal/replaced-checks.md).**
+**Two rules objected wrongly, and [were changed](replaced-checks.md).**
 
 - **P32.** The record of seed 41004 was not kept, but its scene came again with seeds 42002, 42005 and 42011. The old rule objects to all three, though another process really ran the guest. The tables give the new rule's verdict.
 - **P69, seed 42002.** It blamed a roll for guests that were shown as lost 7 s before that roll was asked for. The record passes the new rule.
@@ -407,7 +407,7 @@ short of descriptors, and hung copies that had yet to run.
 **Two more objected, and have not been changed,** so they will do so again.
 
 - **P30, seeds 42004 and 42032.** A guest was lost after a backup. After the restore it was `unknown` for up to 2 s, while a host was silent, and then `presumed_lost`. No node remembered the loss,
-  and [fleet.md](../../docs/internals/fleet.md#evidence) gives that order, but the check lets only `presumed_lost` pass.
+  and [fleet.md](../docs/internals/fleet.md#evidence) gives that order, but the check lets only `presumed_lost` pass.
 - **P34, seed 42023.** A move was aborted, and 18 s later another took the guest to the same host, as the agents' logs show. The store was lost before any client had listed the second, so the rule took that arrival for the first's.
 
 Three other checks found nothing:
@@ -464,7 +464,7 @@ Three other checks found nothing:
 | 42047 | postcopy | 151 | 4,844 | 443 | 55 | 6 | 75 | more faults | none |
 
 ## The runs from seed 43000
-Somebody who wrote none of the programs made these seven runs after the round's main fixes, on a very busy machine. The first six ran side by side. Each `--with` option was used, and no run was left out. **No rule objected.**
+A model that wrote none of the programs made these seven runs after the round's main fixes, on a very busy machine. The first six ran side by side. Each `--with` option was used, and no run was left out. **No rule objected.**
 A few later fixes were not in these programs.
 
 - **Seed 43003 exited with 2.** One of the recorder's streams of faults failed, since `ss --kill` did, for a reason that it did not give. Its record was still judged. Seed 43007 was added with the same options.
@@ -486,7 +486,7 @@ A few later fixes were not in these programs.
 These 12 runs are of 0.4. They ran three at a time on a busy machine. Each `--with` option was used, and no run was left out. **No rule objected.**
 
 - The rules are those of 0.3, so what 0.4 added to the list is left to the tests that each row names.
-- From seed 44011 on, the programs have mends to events and concerns that were written by whoever made these runs.
+- From seed 44011 on, the programs have mends to events and concerns that were written by the model that made these runs.
 - In the runs with no patches, the recorder's operator patches by hand, and no patch command runs.
 - Any fix after the last commit that is named here was not in these programs.
 
@@ -532,9 +532,9 @@ These four ran side by side on a very busy machine, at "Record what the digests 
 | 8103 | hybrid | 329 | 11,839 | 1,142 | 220 | 27 | 117 | 18 moves of real VMs | P45 |
 | 8104 | hybrid | 328 | 10,976 | 1,097 | 164 | 26 | 124 | `defaults` | P27 |
 
-- **P27** was [a bug](../../journal/bugs/status-deleted-guest-is-presumed-lost.md), which is fixed. This run was not repeated. The deletion was carried out, but the guest was shown as `presumed_lost` meanwhile.
+- **P27** was [a bug](bugs/status-deleted-guest-is-presumed-lost.md), which is fixed. This run was not repeated. The deletion was carried out, but the guest was shown as `presumed_lost` meanwhile.
 - **P45** objected to two reads. In each the host was cordoned, and its `reason` began with the cordon's. It went on to say that libvirt still listed a VM whose move had ended there within the last 0.3 s.
-  [The guide](../../docs/guides/hypervisor.md#domains-that-ferry-does-not-know) has a host show such a doubt, but the rule accepts only the cordon's exact words. No cordon was lost. The rule is unchanged, so this record still fails it.
+  [The guide](../docs/guides/hypervisor.md#domains-that-ferry-does-not-know) has a host show such a doubt, but the rule accepts only the cordon's exact words. No cordon was lost. The rule is unchanged, so this record still fails it.
 - In the run with `defaults`, only two connections were forwarded, so it says little about forwarding.
 
 ## The runs from seed 18201
@@ -552,17 +552,126 @@ The first five were at "Commit no VM whose QEMU is being ended, even if its ferr
 | 18217 | hybrid | 262 | 6,095 | 558 | 84 | 0 | 64 | `defaults`, 4 lost stores, `old_store`, `wrong_cell`, `crowd` | none |
 | 18218 | postcopy | 208 | 6,594 | 634 | 96 | 0 | 72 | `defaults`; each controller and agent changed between 0.3 and 0.4 whenever it was started | none |
 
-- **P30** is [an open bug](../../journal/bugs/status-restore-doubts-a-loss.md). After a restore, a lost guest was `presumed_lost` for about 3 s.
+- **P30** is [an open bug](bugs/status-restore-doubts-a-loss.md). After a restore, a lost guest was `presumed_lost` for about 3 s.
 - The check has no option for a mixed fleet, so a script chose each machine's program. In seed 18214 it let a controller of 0.3 get a flag of 0.4, so that run failed and left no record.
 
+## The runs from seed 51704
+The check gained grey hosts, mixed fleets and the rules for what 0.4 added while these ran. The first three records lack the facts that those rules need.
+The runs before seed 51740 were at `202b616e`, and the rest at "Complete a move only once the destination has the VM's TPM, UEFI variables and definition on disk".
+
+| seed | mode | requests | confirmed writes | handovers | patches | faults | `--with` | objections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 51704 | hybrid | 9,488 | 902 | 120 | 18 | 106 | `defaults,real_vms` | none |
+| 51706 | postcopy | 9,828 | 967 | 143 | 14 | 89 | `defaults,late_request,long_hang` | none |
+| 51707 | hybrid | 8,860 | 846 | 127 | 19 | 94 | `defaults,crowd,lost_store` | none |
+| 51711 | hybrid | 6,247 | 493 | 59 | 0 | 57 | `defaults,grey,policies,detour,dead_source,dead_pair` | none |
+| 51716 | hybrid | 7,261 | 714 | 77 | 8 | 80 | `defaults,mixed` | none |
+| 51728 | postcopy | 6,723 | 721 | 123 | 9 | 69 | `defaults,mixed,lost_store,lone_image` | none |
+| 51729 | hybrid | 6,871 | 566 | 95 | 13 | 55 | `defaults,policies,dead_pair,lost_store` | P34 |
+| 51736 | hybrid | 6,768 | 644 | 79 | 7 | 71 | `defaults,mixed,real_vms` | none |
+| 51737 | hybrid | 7,644 | 741 | 71 | 8 | 80 | `defaults,grey,real_vms,policies` | none |
+| 51739 | postcopy | 6,365 | 660 | 66 | 18 | 77 | `defaults,grey,policies,detour,dead_source` | P72 |
+| 51740 | hybrid | 5,723 | 495 | 48 | 5 | 43 | `defaults,policies,dead_pair,lost_store,late_request` | none |
+| 51741 | postcopy | 6,547 | 660 | 118 | 3 | 61 | `real_vms,lone_image,dead_source,long_hang,crowd` | none |
+| 51747 | hybrid | 5,979 | 579 | 50 | 12 | 78 | `defaults,grey,mixed` | none |
+| 51748 | hybrid | 4,283 | 414 | 65 | 6 | 45 | `defaults,old_store,wrong_cell,lost_store,detour` | none |
+
+- **P34's objection was wrong.** The aborted move's own copy never ran. The guest came by a second move, which no client had listed when the store was emptied 3 s later. The rule is unchanged, so this record still fails it. A client now asks for a guest's moves as each copy appears.
+- **P72's was wrong too.** A new leader repeated a patch, as the row allows. The cell had been handed to a controller 5.7 s after that one's restart, and the rule expected a new leader only within 5 s of a fault. It now also goes by the terms that clients were shown.
+- Seed 51725 left no record, since the recorder tried to read a guest's file as that was being renamed. That is mended.
+- A move between two hosts that could not connect was given up after 10.0 to 10.1 s. A split guest of up to 32 MiB went round a cut in 4 to 7 s, over links of 150 Mbit/s.
+- Counting each rule's cases showed that 10 to 23 of about 90 rules judge nothing in any one run of three minutes. So the whole check now has fifteen runs, with scenes for the rarer rules.
+
+## The runs from seed 60063
+These are `whole_check.sh 13`, at "Add a script that runs the check of the promises with every scene". They took 13 minutes on a busy machine.
+
+| seed | mode | requests | confirmed writes | handovers | patches | faults | `--with` | objections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60063 | hybrid | 5,551 | 567 | 95 | 10 | 43 | `defaults,real_vms,long_hang` | none |
+| 60064 | postcopy | 5,490 | 642 | 94 | 13 | 63 | `real_vms,late_request` | none |
+| 60065 | hybrid | 4,684 | 505 | 70 | 3 | 50 | `defaults,grey,policies,detour` | none |
+| 60066 | postcopy | 4,770 | 519 | 93 | 8 | 44 | `defaults,grey,policies,crowd` | none |
+| 60067 | hybrid | 4,748 | 426 | 69 | 7 | 55 | `defaults,mixed,real_vms` | none |
+| 60068 | postcopy | 5,263 | 540 | 91 | 12 | 57 | `defaults,mixed,lost_store` | none |
+| 60069 | hybrid | 6,733 | 634 | 67 | 12 | 79 | `defaults,grey,mixed` | none |
+| 60070 | hybrid | 3,744 | 350 | 55 | 11 | 28 | `defaults,policies,dead_pair,dead_source --without declare_dead` | none |
+| 60071 | postcopy | 2,796 | 272 | 31 | 0 | 29 | `defaults,old_store,wrong_cell,lost_store` | none |
+| 60074 | hybrid | 4,722 | 556 | 78 | 5 | 35 | `defaults,lost_store,late_request` | none |
+| 60075 | postcopy | 6,606 | 643 | 106 | 11 | 78 | `lone_image,dead_source --without declare_dead` | none |
+| 60076 | hybrid | 4,514 | 518 | 74 | 9 | 34 | `many_jobs,long_hang` | none |
+| 60077 | postcopy | 5,594 | 515 | 87 | 18 | 48 | `defaults,lost_store,detour --without declare_dead` | P169 |
+| 60078 | hybrid | 6,627 | 588 | 104 | 25 | 63 | `defaults,policies --without bad_firmware,failed_patch,declare_dead` | none |
+| 60079 | hybrid | 7,271 | 682 | 89 | 16 | 81 | `defaults,grey,real_vms,lost_store` | P169 |
+
+**P169's objections were mistakes of that new rule.** After a restore it gave the runs of a later roll to the roll that the backup had brought back. It now judges each run under the store that began it, and both records pass.
+Only P155's rule judged nothing in any run, so a further run now has its scene.
+
+## The runs from seed 64683
+These are `whole_check.sh 14`, at "Judge each run of a patch command under the store that began it". Other work kept the load average at 460 to 600, on 32 cores. Seven runs had ended after 15 minutes, and the rest were then stopped or never begun.
+
+| seed | mode | requests | confirmed writes | handovers | patches | faults | `--with` | objections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 64683 | hybrid | 3,718 | 246 | 48 | 0 | 31 | `defaults,real_vms,long_hang` | P3, P10 |
+| 64684 | postcopy | 3,809 | 144 | 36 | 1 | 23 | `real_vms,late_request` | P3, P10, P17 |
+| 64685 | hybrid | 2,865 | 258 | 42 | 2 | 41 | `defaults,grey,policies,detour` | none |
+| 64686 | postcopy | 3,429 | 198 | 48 | 3 | 25 | `defaults,grey,policies,crowd` | P17, P29 |
+| 64688 | postcopy | 6,435 | 299 | 66 | 5 | 38 | `defaults,mixed,lost_store` | P17 |
+| 64690 | hybrid | 2,852 | 165 | 14 | 0 | 23 | `defaults,policies,dead_pair,dead_source --without declare_dead` | P17, P158 |
+| 64691 | postcopy | 1,764 | 201 | 30 | 0 | 24 | `defaults,old_store,wrong_cell,lost_store` | none |
+
+**Five runs failed, each by a time limit.** No page, key or answer was wrong.
+- P17: the store took over 60 s to be whole, and twice the API did not return in 45 s.
+- P3 and P10: the clients of three real VMs did not read their keys back in 60 s. Those VMs were running, but their memory was not verified.
+- P158: a move between hosts that were cut apart lasted 15.05 s. The store missed its deadlines meanwhile, with no fault.
+- P29: every list of guests at the end got 503, so the rule had no list to compare.
+
+The likely cause is the lack of CPU, since the store's and the controllers' code was that of the fifteen runs before. That was not proved, and no limit was changed.
+
 ## The earlier findings
-Each of R1 to R16, H1 to H4, S1 to S6, V1 and V2 has [a file in the journal](../../journal/bugs/README.md) that names its test. Those tests passed at `5c80d75`, but for V1's, which is newer and passed 6 runs of 6.
+Each of R1 to R16, H1 to H4, S1 to S6, V1 and V2 has [a file in the journal](bugs/README.md) that names its test. Those tests passed at `5c80d75`, but for V1's, which is newer and passed 6 runs of 6.
 The 17 scripts that first showed R1 to R11, H1 to H4, S1 and S2 all exited with 0 at `14e2698`. Five more findings were about the checks themselves:
 
 | | what was found at `1594943` | now |
 | --- | --- | --- |
-| C1 | three planted bugs passed the unit tests and the simulator | each is [a mutant](../mutants/README.md): `earlier-proof`, `leaderless-budget` and `vcpu-not-woken`. The tests for the first two passed; the mutants were not run for this |
+| C1 | three planted bugs passed the unit tests and the simulator | each is [a mutant](../tests/mutants/README.md): `earlier-proof`, `leaderless-budget` and `vcpu-not-woken`. The tests for the first two passed; the mutants were not run for this |
 | C2 | scenarios were skipped when time ran short, none ran in hybrid mode, and `one-hang` allowed a block of 2.7 s | with 16 cores none is skipped for time, each that has faults runs in both modes, and that limit is 1.5 s |
-| C3 | two tests had been weakened with no review | both are in [the list of replaced checks](../../journal/replaced-checks.md), and their old forms are back |
+| C3 | two tests had been weakened with no review | both are in [the list of replaced checks](replaced-checks.md), and their old forms are back |
 | C4 | stall is a mean over vCPUs, so a late cut costs half as much as an early one | unchanged, and no test holds it. The glossary says that it is a mean |
 | C5 | the README's stall for hybrid mode left out lost work | it gives both |
+
+## The page of the latest check, before the final one
+./dev build programs && tests/promises/whole_check.sh NUMBER FOLDER
+
+makes fifteen runs of [the check](../tests/promises/README.md), and takes about 13 minutes on ten cores. They use both modes, real VMs, grey hosts, fleets that mix 0.3 and 0.4, lost stores and late requests.
+Each number gives other seeds. [The journal](promise-checks.md#the-runs-from-seed-60063) has every run.
+
+| number | the machine | result |
+| --- | --- | --- |
+| 13 | 32 cores, busy with other work | No row was broken. Two objections were mistakes of a new rule, which is corrected. Every rule had a case but that of P155, which had cases in earlier runs. |
+| 14 | the same, at a load average of 460 to 600 | Five of the seven runs that ended missed time limits (P3, P10, P17, P29 and P158), and the rest were stopped. No page or answer was wrong. The lack of CPU is the likely cause, but that was not proved. |
+
+Both checks came before the last changes of 0.4.
+
+## The final check of 0.4
+*2027-01-08* `tests/promises/whole_check.sh 15` ran at `2a3bc30c`, after the last change to a program, beside other tests. None of the time-outs of the overloaded check came back, but these are other seeds.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 69303 | `hybrid defaults,real_vms,long_hang` | 8,527 | 116 | 71 | held |
+| 69304 | `postcopy real_vms,late_request` | 7,367 | 106 | 90 | held |
+| 69305 | `hybrid defaults,grey,policies,detour` | 6,202 | 57 | 62 | held |
+| 69306 | `postcopy defaults,grey,policies,crowd` | 6,971 | 87 | 72 | held |
+| 69307 | `hybrid defaults,mixed,real_vms` | 7,481 | 100 | 67 | held |
+| 69308 | `postcopy defaults,mixed,lost_store` | 7,168 | 85 | 71 | held |
+| 69309 | `hybrid defaults,grey,mixed` | 7,222 | 47 | 85 | held |
+| 69310 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 6,326 | 90 | 49 | held |
+| 69311 | `postcopy defaults,old_store,wrong_cell,lost_store` | 6,663 | 76 | 72 | held |
+| 69314 | `hybrid defaults,lost_store,late_request,dead_source` | 7,479 | 87 | 67 | **P30 objected** |
+| 69315 | `postcopy lone_image,dead_source --without declare_dead` | 6,680 | 134 | 81 | held |
+| 69316 | `hybrid many_jobs,long_hang` | 8,060 | 115 | 64 | held |
+| 69317 | `postcopy defaults,lost_store,detour --without declare_dead` | 7,154 | 69 | 54 | held |
+| 69318 | `hybrid defaults,policies --without bad_firmware,failed_patch,declare_dead` | 7,478 | 101 | 76 | held |
+| 69319 | `hybrid defaults,grey,real_vms,lost_store` | 7,589 | 65 | 91 | held |
+
+In 69314, vm61's host lost power, and the guest was shown as `lost`. Ten seconds later every disk of the store was lost, and a backup was restored. The guest was then `unknown` in one answer, and `presumed_lost` a second later, because "only a restored backup names it".
+That reason shows that the backup had it as alive. The rule lets `presumed_lost` pass there, but not the `unknown` that every guest has until its host is heard. No leader could have said `lost`, since no record of the loss was left. The rule was not changed, and the run was not repeated.
