@@ -22,6 +22,8 @@
 namespace {
 
 std::atomic<uint64_t> most_bytes_walked;  // by one call
+// Scans with these flags leave out the last range that they found, as if it had no page table.
+std::atomic<uint64_t> flags_of_skipping_scans = UINT64_MAX;
 
 }  // namespace
 
@@ -36,7 +38,10 @@ extern "C" int ioctl(int fd, unsigned long request, ...) noexcept {
     const uint64_t bytes = static_cast<const uffdio_range*>(argument)->len;
     most_bytes_walked = std::max(most_bytes_walked.load(), bytes);
   }
-  return static_cast<int>(::syscall(SYS_ioctl, fd, request, argument));
+  const int result = static_cast<int>(::syscall(SYS_ioctl, fd, request, argument));
+  const bool skips = _IOC_TYPE(request) == 'f' && _IOC_NR(request) == 16 && result > 0 &&
+                     static_cast<const uint64_t*>(argument)[1] == flags_of_skipping_scans;
+  return skips ? result - 1 : result;
 }
 
 namespace ferry::memory {
@@ -102,6 +107,21 @@ TEST(WriteTrackerKernel, AnEarlierReleaseIsRefusedThoughItHasTheCalls) {
   const Result<> checked = WriteTracker::check_kernel();
   ::personality(usual);
   EXPECT_FALSE(checked);
+}
+
+TEST_F(WriteTrackerTest, AKernelWhoseScanSkipsADiscardedRangeIsRefused) {
+  EXPECT_TRUE(WriteTracker::check_kernel());
+  for (const uint64_t flags : {2, 3}) {  // the last scan, and one that protects
+    flags_of_skipping_scans = flags;
+    const Result<> checked = WriteTracker::check_kernel();
+    const Result<WriteTracker> of_a_vm = WriteTracker::for_process(
+        Fd(static_cast<int>(::syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY))),
+        Fd(::open("/proc/self/pagemap", O_RDONLY)), reinterpret_cast<uint64_t>(page(0)), kPages);
+    flags_of_skipping_scans = UINT64_MAX;
+    ASSERT_FALSE(checked || of_a_vm);
+    EXPECT_THAT(checked.error(), testing::HasSubstr("misses writes"));
+    EXPECT_EQ(of_a_vm.error(), checked.error());
+  }
 }
 
 TEST_F(WriteTrackerTest, SeesWritesToHolesAndByTheKernelButNoReads) {
