@@ -96,7 +96,7 @@ BUGS = [
     Bug(
         "whole-guest-needs-its-source",
         "a guest that has arrived whole is refused because its source has died",
-        [core("destination.cc", "if (loading() && gate_.held().missing() == 0) return;", "")],
+        [core("destination.cc", "if (loads_with_all_pages()) return;", "")],
     ),
     Bug(
         "early-finish",

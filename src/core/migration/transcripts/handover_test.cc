@@ -202,6 +202,22 @@ TEST_F(Handover, ALoadIsOverdueOnlyWhileItIsNotWaitingForPages) {
   EXPECT_TRUE(pair.runs_on_source);
 }
 
+TEST_F(Handover, AGuestThatGotEveryPageWhileItLoadedIsNotGivenBackToADeadSource) {
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.run(1s);
+  pair.source.reset();
+  pair.packets.clear();
+  pair.dials_connect = false;
+  pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kOverdue});
+  pair.destination->on_verdict(verdict(Verdict::ABORT));
+  pair.run(10s);
+  pair.guests_answer = true;
+  rest();
+  EXPECT_TRUE(pair.runs_on_destination);
+  EXPECT_TRUE(pair.destination_has_it_all());
+}
+
 TEST_F(Handover, ALargeStateCarriesOnFromWhereItsChannelBroke) {
   for (int number = 0; pair.state.size() < 3 * kMiB; ++number) pair.state += std::to_string(number);
   skip_to([](const auto& packet) { return packet.message.start().offset() == kMiB; });

@@ -173,6 +173,38 @@ TEST_F(WholeHandover, AGuestStartsThoughItsSourceDiesAndItsAgentRestartsWhileItL
   EXPECT_EQ(pair.destination_outcome.value().result(), wire::Outcome::COMPLETED);
 }
 
+TEST_F(WholeHandover, AnOverdueLoadIsNotGivenBackToASourceThatHasDiedUnnoticed) {
+  skip_to_the_residue();
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.deliver();
+  pair.source.reset();
+  pair.packets.clear();
+  pair.dials_connect = false;
+  for (int times = 0; times < 3; ++times) {
+    pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kOverdue});
+    pair.run(5s);
+  }
+  pair.guests_answer = true;
+  rest();
+  EXPECT_TRUE(pair.runs_on_destination);
+}
+
+TEST_F(WholeHandover, AnOverdueLoadIsGivenBackOnceItsSourceIsHeardAgain) {
+  skip_to_the_residue();
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.deliver();
+  lose_the_channel();
+  pair.dials_connect = false;
+  pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kOverdue});
+  pair.run(10s);
+  EXPECT_EQ(pair.destination_record.phase, DestinationPhase::kPrepared);
+  pair.dials_connect = true;
+  pair.run(2s);
+  EXPECT_TRUE(pair.runs_on_source);
+}
+
 TEST_F(WholeHandover, AStateThatWontLoadGivesTheGuestBack) {
   skip_to_the_residue();
   skip_to(is(Message::kStart));
