@@ -246,7 +246,7 @@ CASES = {
             "0.3-hybrid hybrid",
             "blackout_ms.p50 lost_time_s.mean page_faults job_s",
             scenario="big-guest",
-            fleet={"host_memory_mib": 524_288},
+            fleet={"host_memory_mib": 524_288, "overcommit": True},
             guest=_GIANT,
             tracks_holes=True,
         ),

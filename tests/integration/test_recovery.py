@@ -18,6 +18,7 @@ from tests.integration.rigs.agents import (
 )
 
 GIANT = {"mib": 512 * 1024, "huge_pages": False, "zero_percent": 99.95, "accesses_per_s": 200}
+GIANT |= {"flags": {"overcommit": "true"}}
 
 
 def resume_after_a_cut(bed, move):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -47,6 +48,18 @@ def with_small_tmpfs(**more):
     return bed, folder
 
 
+def refusal_to_create_like(vm, host):
+    spec = vm.spec | {"vm": f"like-{vm.name}"}
+    host.ask({"create": [{"spec": spec, "workload": json.dumps(vm.workload)}]})
+    ends = lambda: [end for end in host.ask()["outcomes"] if end["vm"] == spec["vm"]]
+    return until(ends, "the refusal to create it")[0]["reason"]
+
+
+def allocated_bytes(host):
+    [folder] = host.images()
+    return (folder / "ferry-image").stat().st_blocks * 512
+
+
 @sandboxed
 def test_no_guest_comes_that_would_overflow_the_agents_cgroup(cgroup):
     bed = Agents(link_mbit=0)
@@ -58,10 +71,7 @@ def test_no_guest_comes_that_would_overflow_the_agents_cgroup(cgroup):
             move = bed.move(vm, mode=mode)
             move.aborts(f"{cgroup.name} can spare")
             assert move.outcome(bed.a)["cause"] == "NO_MEMORY"
-        spec = vm.spec | {"vm": f"like-{vm.name}"}
-        bed.b.ask({"create": [{"spec": spec, "workload": json.dumps(vm.workload)}]})
-        ends = lambda: [end for end in bed.b.ask()["outcomes"] if end["vm"] == spec["vm"]]
-        assert "out of memory" in until(ends, "the refusal to create it")[0]["reason"]
+        assert "out of memory" in refusal_to_create_like(vm, bed.b)
     bed.move(bed.boot(16, accesses_per_s=200)).completes()
     resident.verify()
 
@@ -69,7 +79,7 @@ def test_no_guest_comes_that_would_overflow_the_agents_cgroup(cgroup):
 @both_modes
 @sandboxed
 def test_a_sparse_guest_is_refused_unless_its_data_fits(mode):
-    bed, _ = with_small_tmpfs()
+    bed, _ = with_small_tmpfs(overcommit=True)
     bed.move(bed.boot(32, huge_pages=False), mode=mode).aborts("its tmpfs can spare")
     mostly_empty = bed.boot(1024, huge_pages=False, zero_percent=99.5, pattern="idle")
     bed.move(mostly_empty, mode=mode).completes()
@@ -77,7 +87,7 @@ def test_a_sparse_guest_is_refused_unless_its_data_fits(mode):
 
 @sandboxed
 def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash():
-    bed, folder = with_small_tmpfs(hold=["half"])
+    bed, folder = with_small_tmpfs(hold=["half"], overcommit=True)
     move = bed.move(bed.boot(64, huge_pages=False, zero_percent=75, pattern="idle"))
     bed.reach("half")
     crash = bed.fault("crash", bed.b.name)
@@ -92,7 +102,7 @@ def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash()
 
 @sandboxed
 def test_a_sparse_guest_that_outgrows_its_room_stays_on_its_source():
-    bed, _ = with_small_tmpfs(hold=["half"])
+    bed, _ = with_small_tmpfs(hold=["half"], overcommit=True)
     vm = bed.boot(64, huge_pages=False, zero_percent=75, pattern="idle")
     move = bed.move(vm, mode="HYBRID")
     bed.reach("half")
@@ -101,6 +111,46 @@ def test_a_sparse_guest_that_outgrows_its_room_stays_on_its_source():
     system.run("fallocate", "--length=64M", image / "ferry-image")
     bed.release()
     move.aborts("its tmpfs can spare")
+
+
+@pytest.mark.parametrize("origin", ["created", "moved"])
+@sandboxed
+def test_room_is_kept_for_a_sparse_guest_to_grow_even_by_a_new_agent(origin):
+    bed, _ = with_small_tmpfs()
+    empty = {"huge_pages": False, "zero_percent": 99, "pattern": "idle"}
+    resident = bed.boot(16, on=bed.b if origin == "created" else bed.a, **empty)
+    if origin == "moved":
+        bed.move(resident).completes()
+
+    def is_kept():
+        vm = bed.boot(12, **empty)
+        assert "its tmpfs can spare" in refusal_to_create_like(vm, bed.b)
+        bed.move(vm).aborts("its tmpfs can spare")
+
+    is_kept()
+    [(_, _, pid)] = bed.b.guests()
+    os.kill(pid, signal.SIGSTOP)  # so that it does not answer the next agent
+    bed.heal(bed.fault("crash", bed.b.name))
+    until(bed.b.ask, "the next agent")
+    is_kept()
+    os.kill(pid, signal.SIGCONT)
+    until(lambda: resident.state(bed.b) == "RUNNING", "its adoption")
+    is_kept()
+    bed.move(resident, bed.c).completes()
+    bed.move(bed.boot(12, **empty)).completes()
+
+
+@both_modes
+@sandboxed
+def test_a_sparse_guest_arrives_with_memory_for_the_zeros_that_it_had_touched(mode):
+    bed, _ = with_small_tmpfs()
+    vm = bed.boot(16, huge_pages=False, zero_percent=75, pattern="idle")
+    [folder] = bed.a.images()
+    with open(folder / "ferry-image", "r+b", buffering=0) as image:  # as if it had read half
+        os.pwrite(image.fileno(), image.read(8 << 20), 0)
+    touched = allocated_bytes(bed.a)
+    bed.move(vm, mode=mode).completes()
+    assert 8 << 20 <= allocated_bytes(bed.b) == touched < 16 << 20
 
 
 @with_linux

@@ -18,7 +18,8 @@ struct Install {
   bool provisional = false;
   std::vector<Copy> copies;
   PageRanges zeros;
-  PageRanges good;  // provisional copies that become held as they are
+  PageRanges touched;  // any of `zeros` that are among these are given memory, and are no holes
+  PageRanges good;     // provisional copies that become held as they are
   uint64_t duplicates = 0;
   uint64_t first_arrivals = 0;  // copies of pages that had no provisional copy
 };

@@ -29,7 +29,12 @@ const CgroupFiles kVersion1{"sys/fs/cgroup/memory",
                             "memory.usage_in_bytes",
                             {"total_inactive_file", "total_active_file"}};
 
-std::string text_of(const fs::path& file) { return read_file(file).value_or(""); }
+// Empty if there is no such file, as for a cgroup that has no controller of memory.
+Result<std::string> read_if_present(const fs::path& file) {
+  Result<std::string> text = read_file(file);
+  if (std::error_code error; !text && !fs::exists(file, error) && !error) return "";
+  return text;
+}
 
 std::optional<uint64_t> first_number(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
@@ -45,32 +50,41 @@ std::optional<uint64_t> value_of(const std::string& key, const std::string& line
   return first_number(std::string_view(lines).substr(at + key.size()));
 }
 
-void add_cgroup(const fs::path& root, const CgroupFiles& files, const fs::path& group,
-                uint64_t machine_bytes, std::vector<Limit>& limits) {
+Result<> add_cgroup(const fs::path& root, const CgroupFiles& files, const fs::path& group,
+                    uint64_t machine_bytes, std::vector<Limit>& limits) {
   const fs::path folder = root / files.mount / group.relative_path();
   uint64_t total = machine_bytes;
   for (const char* name : files.limits) {
-    total = std::min(total, first_number(text_of(folder / name)).value_or(total));
+    const Result<std::string> limit = read_if_present(folder / name);
+    if (!limit) return fail(limit.error());
+    total = std::min(total, first_number(*limit).value_or(total));
   }
-  if (total == machine_bytes) return;
-  uint64_t used = first_number(text_of(folder / files.usage)).value_or(0);
-  const std::string stat = text_of(folder / "memory.stat");
-  for (const char* key : files.reclaimable) used -= std::min(used, value_of(key, stat).value_or(0));
+  if (total == machine_bytes) return {};
+  const Result<std::string> usage = read_file(folder / files.usage);
+  if (!usage) return fail(usage.error());
+  const Result<std::string> stat = read_if_present(folder / "memory.stat");
+  if (!stat) return fail(stat.error());
+  uint64_t used = first_number(*usage).value_or(total);
+  for (const char* key : files.reclaimable)
+    used -= std::min(used, value_of(key, *stat).value_or(0));
   limits.push_back({"the cgroup " + group.string(), total, total - std::min(total, used)});
+  return {};
 }
 
 }  // namespace
 
-std::vector<Limit> read_limits(const fs::path& root) {
-  std::vector<Limit> limits;
-  const std::string meminfo = text_of(root / "proc/meminfo");
-  const std::optional<uint64_t> total_kib = value_of("MemTotal:", meminfo);
-  const std::optional<uint64_t> free_kib = value_of("MemAvailable:", meminfo);
-  if (!total_kib || !free_kib) return limits;
-  limits.push_back({"the machine", *total_kib * kKiB, *free_kib * kKiB});
+Result<std::vector<Limit>> read_limits(const fs::path& root) {
+  const Result<std::string> meminfo = read_file(root / "proc/meminfo");
+  if (!meminfo) return fail(meminfo.error());
+  const std::optional<uint64_t> total_kib = value_of("MemTotal:", *meminfo);
+  const std::optional<uint64_t> free_kib = value_of("MemAvailable:", *meminfo);
+  if (!total_kib || !free_kib) return fail("/proc/meminfo lacks MemTotal or MemAvailable");
+  std::vector<Limit> limits{{"the machine", *total_kib * kKiB, *free_kib * kKiB}};
 
+  const Result<std::string> groups = read_if_present(root / "proc/self/cgroup");
+  if (!groups) return fail(groups.error());
   // Each line is "NUMBER:CONTROLLERS:GROUP", and version 2 names no controller.
-  std::istringstream lines(text_of(root / "proc/self/cgroup"));
+  std::istringstream lines(*groups);
   for (std::string number, controllers, path; std::getline(lines, number, ':') &&
                                               std::getline(lines, controllers, ':') &&
                                               std::getline(lines, path);) {
@@ -78,7 +92,8 @@ std::vector<Limit> read_limits(const fs::path& root) {
     const CgroupFiles& files = controllers.empty() ? kVersion2 : kVersion1;
     // In a container, the mount's root is the container's own group.
     for (fs::path group = path;; group = group.parent_path()) {
-      add_cgroup(root, files, group, *total_kib * kKiB, limits);
+      const Result<> added = add_cgroup(root, files, group, *total_kib * kKiB, limits);
+      if (!added) return fail(added.error());
       if (!group.has_relative_path()) break;
     }
   }
@@ -86,7 +101,7 @@ std::vector<Limit> read_limits(const fs::path& root) {
 }
 
 uint64_t count_oom_kills(const fs::path& root) {
-  return value_of("oom_kill", text_of(root / "proc/vmstat")).value_or(0);
+  return value_of("oom_kill", read_file(root / "proc/vmstat").value_or("")).value_or(0);
 }
 
 }  // namespace ferry::memory

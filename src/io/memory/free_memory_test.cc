@@ -35,8 +35,9 @@ TEST_F(FreeMemory, EveryLimitedCgroupAboveUsCountsAndItsPageCacheIsFree) {
   put("sys/fs/cgroup/a/memory.current", "8000\n");
   put("sys/fs/cgroup/a/memory.stat",
       "file 7000\nshmem 4000\ninactive_file 2000\nactive_file 1000\n");
-  EXPECT_THAT(read_limits(root), ElementsAre(machine(), FieldsAre("the cgroup /a/b", 500, 0),
-                                             FieldsAre("the cgroup /a", 9000, 4000)));
+  EXPECT_THAT(read_limits(root).value(),
+              ElementsAre(machine(), FieldsAre("the cgroup /a/b", 500, 0),
+                          FieldsAre("the cgroup /a", 9000, 4000)));
 }
 
 TEST_F(FreeMemory, AContainersLimitOfVersionOneIsAtTheRootOfItsMount) {
@@ -44,9 +45,25 @@ TEST_F(FreeMemory, AContainersLimitOfVersionOneIsAtTheRootOfItsMount) {
   put("sys/fs/cgroup/memory/memory.limit_in_bytes", "9000\n");
   put("sys/fs/cgroup/memory/memory.usage_in_bytes", "8000\n");
   put("sys/fs/cgroup/memory/memory.stat", "inactive_file 1\ntotal_inactive_file 2000\n");
-  EXPECT_THAT(read_limits(root), ElementsAre(machine(), FieldsAre("the cgroup /", 9000, 3000)));
+  EXPECT_THAT(read_limits(root).value(),
+              ElementsAre(machine(), FieldsAre("the cgroup /", 9000, 3000)));
   put("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
-  EXPECT_THAT(read_limits(root), ElementsAre(machine()));
+  EXPECT_THAT(read_limits(root).value(), ElementsAre(machine()));
+}
+
+TEST_F(FreeMemory, AFileThatCannotBeReadIsNotTakenForPlenty) {
+  put("proc/self/cgroup", "0::/\n");
+  put("sys/fs/cgroup/memory.max", "9000\n");
+  put("sys/fs/cgroup/memory.current", "8000\n");
+  for (const char* file : {"proc/meminfo", "proc/self/cgroup", "sys/fs/cgroup/memory.max",
+                           "sys/fs/cgroup/memory.current"}) {
+    ASSERT_TRUE(read_limits(root));
+    std::filesystem::rename(root / file, root / "aside");
+    std::filesystem::create_directory(root / file);
+    EXPECT_FALSE(read_limits(root)) << file;
+    std::filesystem::remove(root / file);
+    std::filesystem::rename(root / "aside", root / file);
+  }
 }
 
 TEST_F(FreeMemory, KillsAreCounted) {

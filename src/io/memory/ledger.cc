@@ -39,6 +39,10 @@ Result<> check_fit(uint64_t needed_bytes, uint64_t spare_bytes, std::string_view
       (needed_bytes + kMiB - 1) / kMiB, where, spare_bytes / kMiB));
 }
 
+Failure fail_for_unknown_room(const std::string& reason) {
+  return fail("the host can't tell how much memory it has free: " + reason);
+}
+
 }  // namespace
 
 Ledger& Ledger::of_this_process() {
@@ -49,20 +53,24 @@ Ledger& Ledger::of_this_process() {
 
 Result<> Ledger::Account::promise(uint64_t pages) {
   const MutexLock lock(ledger_.mutex_);
-  std::map<int, uint64_t>& promises = ledger_.promised_pages_;
-  if (const auto own = promises.find(fd_); own != promises.end() && own->second >= pages) return {};
-  promises.erase(fd_);
+  auto& promises = ledger_.promised_pages_;
+  credit_pages_ = 0;
+  if (const auto own = promises.find(this); own != promises.end() && own->second >= pages)
+    return {};
   // The debts are read before the limits, so a page that is taken in between is never overlooked.
   const uint64_t needed = less(pages, count_allocated_pages(fd_));
+  const dev_t own_tmpfs = filesystem_of(fd_);
   uint64_t owed = 0;
   uint64_t owed_on_this_tmpfs = 0;
-  for (auto other = promises.begin(); other != promises.end();) {
-    const uint64_t debt = less(other->second, count_allocated_pages(other->first));
-    owed += debt;
-    if (filesystem_of(other->first) == filesystem_of(fd_)) owed_on_this_tmpfs += debt;
-    other = debt == 0 ? promises.erase(other) : std::next(other);
+  for (const auto& [other, promised] : promises) {
+    if (other == this) continue;
+    const uint64_t rest = less(promised, count_allocated_pages(other->fd_));
+    owed += rest;
+    if (other->fd_ == kNoFile || filesystem_of(other->fd_) == own_tmpfs) owed_on_this_tmpfs += rest;
   }
-  for (const Limit& limit : ledger_.read_limits_()) {
+  const Result<std::vector<Limit>> limits = ledger_.read_limits_();
+  if (!limits) return fail_for_unknown_room(limits.error());
+  for (const Limit& limit : *limits) {
     const uint64_t spare = less(limit.free_bytes, margin_of(limit) + bytes_to_hold(owed));
     // Even a guest with no pages needs the margin, for its process.
     const uint64_t bytes = bytes_to_hold(pages == 0 ? 1 : needed);
@@ -73,36 +81,42 @@ Result<> Ledger::Account::promise(uint64_t pages) {
     const uint64_t spare = less(tmpfs.f_bavail * tmpfs.f_bsize, owed_on_this_tmpfs * kPageBytes);
     if (Result<> fits = check_fit(needed * kPageBytes, spare, "its tmpfs"); !fits) return fits;
   }
-  promises[fd_] = pages;
-  credit_pages_ = 0;
+  promises[this] = pages;
   return {};
+}
+
+void Ledger::Account::owe(uint64_t pages) {
+  const MutexLock lock(ledger_.mutex_);
+  ledger_.promised_pages_[this] = pages;
 }
 
 void Ledger::Account::withdraw() {
   const MutexLock lock(ledger_.mutex_);
-  ledger_.promised_pages_.erase(fd_);
+  ledger_.promised_pages_.erase(this);
+}
+
+uint64_t Ledger::Account::debt() const {
+  const MutexLock lock(ledger_.mutex_);
+  const auto own = ledger_.promised_pages_.find(this);
+  return own == ledger_.promised_pages_.end() ? 0 : less(own->second, count_allocated_pages(fd_));
 }
 
 // Half of the margin may be used, so that a promise which just fitted is kept. A full tmpfs needs
 // no check: it fails the allocation, and harms nobody.
-Result<> Ledger::Account::draw(uint64_t pages) {
+Result<> Ledger::Account::draw_on(std::atomic<int64_t>& credit_pages, uint64_t pages,
+                                  bool needs_all) {
   const auto cost = static_cast<int64_t>(pages);
-  if (credit_pages_.fetch_sub(cost) >= cost) return {};
-  const std::vector<Limit> limits = ledger_.read_limits_();
-  uint64_t needed = pages;
-  {
-    const MutexLock lock(ledger_.mutex_);
-    if (const auto own = ledger_.promised_pages_.find(fd_); own != ledger_.promised_pages_.end()) {
-      needed = std::max(needed, less(own->second, count_allocated_pages(fd_)));
-    }
-  }
+  if (credit_pages.fetch_sub(cost) >= cost) return {};
+  const Result<std::vector<Limit>> limits = ledger_.read_limits_();
+  if (!limits) return fail_for_unknown_room(limits.error());
+  const uint64_t needed = std::max(pages, needs_all ? debt() : 0);
   uint64_t credit = kMostCreditBytes;
-  for (const Limit& limit : limits) {
+  for (const Limit& limit : *limits) {
     const uint64_t spare = less(limit.free_bytes, margin_of(limit) / 2);
     if (Result<> fits = check_fit(bytes_to_hold(needed), spare, limit.name); !fits) return fits;
     credit = std::min(credit, spare / kCreditsInFreeMemory);
   }
-  credit_pages_ = static_cast<int64_t>(credit / kPageBytes);
+  credit_pages = static_cast<int64_t>(credit / kPageBytes);
   return {};
 }
 

@@ -116,6 +116,37 @@ TEST_F(ShortHost, ANewAgentFindsTheSparePagesWhateverItsRecordSaysHasArrived) {
   }
 }
 
+TEST_F(ShortHost, ASparseImageHoldsJustItsReservationWhateverBecomesOfItsPages) {
+  const Image& image = add_image(8, /*dense=*/false);
+  ASSERT_TRUE(image.reserve(100, {}, always));
+  ASSERT_TRUE(write(image, 1) && write(image, 2) && write(image, 60));
+  ASSERT_TRUE(image.write({.zeros = {{0, 50}}, .touched = {{2, 40}, {59, 62}}}, {}));
+  EXPECT_EQ(pages_of(image), 100);
+  image.spare_pages()->fill_hole([&] { return ::pwrite(image.fd(), "", 1, 45 * kPageBytes) == 1; });
+  EXPECT_EQ(pages_of(image), 100);
+  image.free_spare_pages();
+  EXPECT_EQ(image.find_touched({{0, 60}}, 256), (migration::PageRanges{{2, 40}, {45, 46}}));
+  EXPECT_EQ(image.find_touched({{0, 60}}, 3), (migration::PageRanges{{2, 5}}));
+  EXPECT_EQ(image.bytes({2, 3}).back(), std::byte{0});
+  EXPECT_EQ(image.bytes({60, 61}).back(), std::byte{1});  // it was not claimed as zeros
+}
+
+TEST_F(ShortHost, APromiseOutlastsTheSparePagesThatOnceMadeItGood) {
+  const Image& first = add_image(30, /*dense=*/false);
+  ASSERT_TRUE(first.promise(first.pages()) && first.reserve(first.pages(), {}, always));
+  const Image& second = add_image(30);
+  EXPECT_FALSE(second.promise(second.pages()));
+  first.free_spare_pages();
+  EXPECT_FALSE(second.promise(second.pages()));
+}
+
+TEST_F(ShortHost, AGuestThatRunsIsOwedItsPagesThoughTheyDoNotFitAndGetsThoseThatDo) {
+  const Image& giant = add_image(1024, /*dense=*/false);
+  giant.owe_all_pages();
+  EXPECT_FALSE(add_image(1).promise(1));
+  EXPECT_TRUE(write(giant, 0));
+}
+
 TEST_F(ShortHost, ASparsePageThatWasNotReservedWaitsForRoom) {
   const Image& image = add_image(8, /*dense=*/false);
   free_mib = 1;

@@ -66,23 +66,51 @@ Result<> SparePages::write(uint64_t first_page, std::span<const std::byte> bytes
   const uint64_t pages = bytes.size() / kPageBytes;
   const MutexLock lock(mutex_);
   if (count_ < pages) {
-    if (Result<> room = account_.draw(pages - count_); !room) return room;
+    if (Result<> room = account_.draw_only(pages - count_); !room) return room;
   }
-  const uint64_t before = count_allocated_pages(fd_);
-  for (off_t at = bytes_in(first_page); !bytes.empty();) {
-    if (const ssize_t written = ::pwrite(fd_, bytes.data(), bytes.size(), at); written > 0) {
+  off_t at = bytes_in(first_page);
+  const auto write_rest = [&] {
+    while (!bytes.empty()) {
+      const ssize_t written = ::pwrite(fd_, bytes.data(), bytes.size(), at);
+      if (written <= 0) return false;
       at += written;
       bytes = bytes.subspan(written);
-    } else if (errno == ENOSPC && count_ > 0) {
-      free(pages);
-    } else {
-      return fail(kNoRoom);
     }
+    return true;
+  };
+  if (!exchange(pages, write_rest)) return fail(kNoRoom);
+  return {};
+}
+
+Result<> SparePages::make_hole(uint64_t first_page, uint64_t pages) {
+  const MutexLock lock(mutex_);
+  const uint64_t before = count_allocated_pages(fd_);
+  if (::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, bytes_in(first_page),
+                  bytes_in(pages)) != 0) {
+    return fail_with_errno("can't make a hole");
+  }
+  if (const uint64_t after = count_allocated_pages(fd_); after < before) {
+    std::ignore = allocate(before - after);
+  }
+  return {};
+}
+
+void SparePages::fill_hole(const Take& take_page) {
+  const MutexLock lock(mutex_);
+  exchange(1, take_page);
+}
+
+// Spare pages are freed first only if there is no other room, since anybody could take theirs.
+bool SparePages::exchange(uint64_t most_pages, const Take& take) {
+  const uint64_t before = count_allocated_pages(fd_);
+  while (!take()) {
+    if ((errno != ENOSPC && errno != ENOMEM) || count_ == 0) return false;
+    free(most_pages);
   }
   // A page that replaces an earlier copy of itself takes no more room.
   const uint64_t after = count_allocated_pages(fd_);
-  if (count_ > 0 && after > before) free(std::min(pages, after - before));
-  return {};
+  if (count_ > 0 && after > before) free(std::min(most_pages, after - before));
+  return true;
 }
 
 }  // namespace ferry::memory

@@ -6,9 +6,10 @@
 
 namespace ferry::memory {
 
-// The memory that is reserved for a sparse image's data. Its destination knows how many pages will
-// come, but not which. So it allocates as many beyond the end of the file, and frees one for each
-// that arrives. They outlast the agent, and go with the image. Thread-safe.
+// The memory that is reserved for a sparse image. Its destination knows how many pages will come,
+// but not which. So it allocates as many beyond the end of the file. Each page that the image gains
+// frees one of them, and each that it loses adds one, so the file holds just what was reserved.
+// They outlast the agent, and go with the image. Thread-safe.
 class SparePages {
  public:
   SparePages(int fd, uint64_t image_pages, Ledger::Account& account)
@@ -17,11 +18,17 @@ class SparePages {
   Result<> add(uint64_t pages);
   // An earlier agent has left about so many.
   void recall(uint64_t pages);
+  // Call it before the guest can fill its own holes, which it could not do with these.
   void free_all();
   // Writes whole pages into the image, in exchange for spare ones.
   Result<> write(uint64_t first_page, std::span<const std::byte> bytes);
+  Result<> make_hole(uint64_t first_page, uint64_t pages);
+  // A system call that gives the image memory. It sets errno if it returns false.
+  using Take = std::function<bool()>;
+  void fill_hole(const Take& take_page);
 
  private:
+  bool exchange(uint64_t most_pages, const Take& take) FERRY_REQUIRES(mutex_);
   Result<> allocate(uint64_t pages) FERRY_REQUIRES(mutex_);
   void free(uint64_t pages) FERRY_REQUIRES(mutex_);
 

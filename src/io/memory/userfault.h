@@ -5,6 +5,7 @@
 
 #include "base/fd.h"
 #include "core/migration/page_range.h"
+#include "io/memory/spare_pages.h"
 
 namespace ferry::memory {
 
@@ -29,8 +30,9 @@ class Userfault {
   // cleared O_NONBLOCK, this sets it again and gives nothing, after a fraction of a millisecond at
   // most. The descriptor may then poll as ready for ever, so leave it alone for a while.
   std::optional<std::vector<Fault>> read_faults() const;
-  // Maps pages that the install gate holds, and wakes the vCPUs that wait for them.
-  void map(const migration::PageRanges& ranges) const;
+  // Maps pages that the install gate holds, and wakes the vCPUs that wait for them. A hole takes
+  // memory as it is mapped, and that comes from `spare` if the image has any.
+  void map(const migration::PageRanges& ranges, SparePages* spare = nullptr) const;
   // Wakes every blocked vCPU so that it faults again. A restarted agent needs this, because the
   // faults that its predecessor had read are not delivered twice.
   void repeat_faults() const;
@@ -39,7 +41,7 @@ class Userfault {
   void release() const;
 
  private:
-  void map(migration::PageRange range, bool wakes) const;
+  void map(migration::PageRange range, bool wakes, SparePages* spare) const;
   void wake(migration::PageRange range) const;
 
   Fd fd_;

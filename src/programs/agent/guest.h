@@ -64,6 +64,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   host::MigrationPtr make_outbound() override;
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
+  void owe_room_until_attached();
   void set_memory(std::unique_ptr<memory::GuestMemory> memory);
   void make_link(wire::GuestStatus status);
   void reserve_holes();
@@ -97,9 +98,10 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   // guest that was refused for lack of room has only the control block.
   std::shared_ptr<memory::GuestMemory> memory_;
   std::shared_ptr<const memory::ControlBlock> block_;
-  std::optional<memory::Userfault> faults_;  // until the destination takes it
-  std::shared_ptr<GuestLink> link_;          // once it has attached
-  bool will_attach_ = false;                 // attach_without_answer() is due
+  std::optional<memory::Ledger::Account> early_debt_;  // stands for its image's until then
+  std::optional<memory::Userfault> faults_;            // until the destination takes it
+  std::shared_ptr<GuestLink> link_;                    // once it has attached
+  bool will_attach_ = false;                           // attach_without_answer() is due
   bool reserved_ = false;   // its image has all of its memory, or is being given it
   int fatal_signal_ = 0;    // of its last process, if known
   bool truncated_ = false;  // it truncated its image, and has been killed

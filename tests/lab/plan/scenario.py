@@ -75,6 +75,7 @@ class Fleet:
     racks: int = key(whole(1, 4000))
     hosts_per_rack: int = key(whole(1, MAX_HOSTS_PER_RACK))
     host_memory_mib: int = key(whole(1))
+    overcommit: bool = key(flag, False)  # for sparse guests that are larger than the machine
     host_link_mbit: float = key(number(), 0)
     rack_uplink_mbit: float = key(number(), 0)
     queue_ms: float = key(duration, 5)

@@ -63,7 +63,9 @@ std::vector<Finding> examine(Client& client, const Json& given) {
 
   std::vector findings{check_userfaultfd(), check_huge_pages(agent.text("huge-dir")),
                        check_open_files(), check_tasks()};
-  if (!agent.text("memory-mib").empty()) findings.push_back(check_memory(agent.text("memory-mib")));
+  if (!agent.text("memory-mib").empty() && agent.text("overcommit") != "true") {
+    findings.push_back(check_memory(agent.text("memory-mib")));
+  }
   if (!agent.list("vm-folders").empty()) findings.push_back(check_real_vms(agent));
   if (!agent.text("tls-dir").empty()) tls_dirs.push_back(agent.text("tls-dir"));
   for (const auto& folder : tls_dirs) findings.push_back(check_certificate(folder));
