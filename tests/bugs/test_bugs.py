@@ -1,4 +1,4 @@
-"""Runs each case of cases.toml. README.md describes them."""
+"""Runs each case in cases/. README.md describes them."""
 
 import os
 import re
@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.integration.rigs import previous_release
 from tests.lab.linux import image
 
 HERE = Path(__file__).parent
@@ -17,7 +18,8 @@ FAULT_IS_THERE = 1
 
 
 def cases():
-    for bug, listed in tomllib.loads((HERE / "cases.toml").read_text()).items():
+    lists = "\n".join(path.read_text() for path in sorted(HERE.glob("cases/*.toml")))
+    for bug, listed in tomllib.loads(lists).items():
         for line, case in listed.items():
             for mode in ("postcopy", "hybrid") if case["mode"] == "both" else (case["mode"],):
                 name = "-".join([bug, *line.split(), mode])
@@ -50,6 +52,8 @@ def test_bug(line, mode, case):
         pytest.skip(reason)
     if case.get("root") and os.geteuid() != 0:
         pytest.skip("only root can set this scene")
+    if case.get("previous") and not previous_release.PROGRAMS.exists():
+        pytest.skip("release 0.3 is not built: python3 -m tests.integration.rigs.previous_release")
     done = run(line, mode)
     print(done.stderr, done.stdout, sep="\n")
     # Python also exits with 1 if an import fails, but then prints nothing to standard output.

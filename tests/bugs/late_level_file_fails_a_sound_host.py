@@ -1,0 +1,37 @@
+"""A roll halts for a sound host, if the host's level file is written 2 s after its agent has started.
+
+The patch command reboots the host, waits until the file has the level, and exits with 0.
+With `control` the file is written before the agent starts.
+"""
+
+import time
+
+import roll_scenes
+from fleet import main
+from promise_scenes import CONTROL
+from roll_scenes import PATCH, RolledFleet
+
+
+class LateFleet(RolledFleet):
+    def flash(self, host, level):
+        file = self.hosts[host].patch_level_file
+        file.unlink()  # it is under /run
+        killed = self.reboot(host, level if CONTROL else None)
+        time.sleep(2)
+        file.write_text(level + "\n")
+        time.sleep(3)
+        return killed
+
+
+def check():
+    roll_scenes.PATCH = PATCH.replace('echo "ferry: no reboot is pending"', "")
+    fleet = LateFleet(racks=1, hosts_per_rack=2)
+    fleet.start()
+    fleet.boot("web", "r0h1")
+    job = fleet.outcome(fleet.roll(soak_s=1), 60)
+    if job["state"] != "completed":
+        assert "level" in job["reason"], job
+        return f"r0h0's file has said 'new' since before its patch command ended, and the roll is {job['state']}: {job['reason']}"
+
+
+main(check)

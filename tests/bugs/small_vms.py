@@ -1,0 +1,68 @@
+"""What the scripts beside this file share: one rack whose hosts have a libvirtd each, and tiny VMs."""
+
+import re
+import subprocess
+import sys
+import time
+
+from fleet import Fleet, until, within
+from libvirt_rig import boot_sector
+
+from tests.integration.rigs.real_vms import STORAGE
+
+
+CONTROL = "control" in sys.argv
+IDLES = boot_sector("f4 ebfd")
+UEFI = (
+    "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader>"
+    "<nvram template='/usr/share/OVMF/OVMF_VARS.fd'>{}</nvram>"
+)
+
+
+def one_line(text):
+    return " ".join(str(text).split())
+
+
+def new_disk(name, sector=IDLES, format="raw"):
+    (raw := STORAGE / f"{name}.raw").write_bytes(sector.ljust(1 << 20, b"\0"))
+    if format == "raw":
+        return raw
+    subprocess.run(["qemu-img", "convert", "-O", format, raw, STORAGE / name], check=True)
+    return STORAGE / name
+
+
+class Rack(Fleet):
+    def __init__(self, hosts=2, devices=None, **more):
+        super().__init__(racks=1, hosts_per_rack=hosts, host_memory_mib=1024, real_vms=True, **more)
+        STORAGE.mkdir(exist_ok=True)
+        self.all = list(self.hosts.values())
+        for host in self.all:
+            host.flags["vm-folders"] += f",{STORAGE}"
+            host.flags["vm-devices"] = devices
+        self.start()
+
+    def file(self, text):
+        (path := STORAGE / f"{time.time_ns()}.xml").write_text(text)
+        return path
+
+    def launch(self, xml, host):
+        name = re.search("<name>(.*?)</name>", xml)[1]
+        done = self.ferry(f"vm create {name} --host {host.name} --domain {self.file(xml)}")
+        assert done.returncode == 0, done.text
+        until(lambda: name in host.libvirt.domains("--persistent"), "its definition", 30)
+
+    def shift(self, name, to, timeout_s=25):
+        """Moves a VM. Returns "", or why it did not move."""
+        done = self.ferry(f"migrate {name} --to {to.name} --timeout {timeout_s}")
+        if done.returncode == 0:
+            within(15, lambda: name in to.libvirt.domains("--persistent"))
+        return one_line(done.text) if done.returncode else ""
+
+    def remove(self, name):
+        uid = self.get(f"vms/{name}")["uid"]
+        self.must("DELETE", f"/v1/vms/{uid}")
+        until(lambda: self.call("GET", f"/v1/vms/{uid}")[0] == 404, "its deletion", 60)
+
+    def shown(self, name):
+        vm = self.get(f"vms/{name}")
+        return vm["state"], vm.get("host"), vm.get("reason")
