@@ -31,6 +31,7 @@ from tests.lab.plan.topology import API_PORT
 until = system.wait_until
 ENDED = ("completed", "failed", "cancelled")
 MODE = os.environ.get("MODE", "postcopy")  # of every move whose job names none
+SAY_NO_REBOOT = "echo 'ferry: no reboot is pending'"
 
 
 def within(seconds, condition):
@@ -41,6 +42,15 @@ def within(seconds, condition):
     return value or None
 
 
+def with_word(command):
+    """The patch command, made to say that no reboot is pending if it succeeds in a roll with no level.
+
+    In a roll with a level, the scene's own command decides whether to say so.
+    """
+    say = f'test -n "$FERRY_PATCH_LEVEL" || {SAY_NO_REBOOT}'
+    return f'with_word() {{ {command} "$@" || return; {say}; }}; with_word'
+
+
 class Fleet(Deployment):
     """The fleet of `./dev lab up`, with no simulated operator. Call start() when the flags are set."""
 
@@ -48,8 +58,11 @@ class Fleet(Deployment):
         shape = {"racks": 2, "hosts_per_rack": 2, "host_memory_mib": 512} | shape
         keep = os.environ.get("KEEP")
         super().__init__(scenario.Fleet(**shape), hold, keep and Path(keep), real_vms=real_vms)
+        flags = {"default-mode": MODE} | (flags or {})
+        if flags.get("patch-command"):
+            flags["patch-command"] = with_word(flags["patch-command"])
         for controller in self.controllers.values():
-            controller.flags |= {"default-mode": MODE} | (flags or {})
+            controller.flags |= flags
         self.history = open(Path(keep or sandbox.ROOT, "history.jsonl"), "a", buffering=1)
         self.workloads = {}
         self._history_lock = threading.Lock()

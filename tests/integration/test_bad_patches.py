@@ -8,10 +8,9 @@ import pytest
 from tests.lab import sandbox
 from tests.lab.fleet.bmc import PATCH_LEVEL
 from tests.integration.rigs.agents import sandboxed, until
-from tests.integration.rigs.rolling import ROLL, WATCH_S, Fleet, script, wait_for
+from tests.integration.rigs.rolling import ROLL, WATCH_S, WORD, Fleet, script, wait_for
 
 END = sandbox.ROOT / "end"
-WORD = "ferry: no reboot is pending"
 
 
 def patched_by_command(text):
@@ -57,7 +56,7 @@ def check_end_of_patch(fleet, halts):
 @pytest.mark.parametrize("exit_code, leader_dies", [(0, False), (0, True), (1, False)])
 @sandboxed
 def test_a_host_gets_no_guest_between_the_reboots_of_one_patch(exit_code, leader_dies):
-    fleet, _ = patch_with_two_reboots(exit_code, leader_dies, WORD if leader_dies else "")
+    fleet, _ = patch_with_two_reboots(exit_code, leader_dies, WORD)
     check_end_of_patch(fleet, halts=bool(exit_code))
 
 

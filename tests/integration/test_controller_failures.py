@@ -12,6 +12,7 @@ import pytest
 
 from tests.integration.rigs.control_plane import ControlPlane
 from tests.integration.rigs.programs import ferry_store, wait_until
+from tests.integration.rigs.rolling import WORD
 from tests.integration.rigs.small_fleet import HOSTS, create_guests, small_fleet, verify
 
 
@@ -256,7 +257,7 @@ def test_a_job_that_could_not_be_stored_is_shown_to_nobody(plane):
 
 def test_the_power_probe_and_the_patch_command(tmp_path):
     probe = f'probe() {{ test -e "{tmp_path}/$1" && echo off || echo on; }}; probe'
-    patch = f'echo "$FERRY_RACK" >>{tmp_path}/patched'
+    patch = f'echo {WORD}; echo "$FERRY_RACK" >>{tmp_path}/patched'
     with small_fleet(["--power-probe", probe, "--patch-command", patch]) as plane:
         api = plane.client()
         survivor, victim = create_guests(api, ["a0h0", "b0h0"], each=1)
@@ -278,7 +279,7 @@ def test_the_power_probe_and_the_patch_command(tmp_path):
 def test_a_patch_command_that_outlives_its_leader_is_not_run_again_meanwhile(tmp_path, next_leader):
     log, go = tmp_path / "log", tmp_path / "go"
     wait = f"until test -e {go}; do sleep 0.1; done"
-    patch = f"patch() {{ echo began >>{log}; {wait}; echo ended >>{log}; }}; patch"
+    patch = f"patch() {{ echo began >>{log}; {wait}; echo ended >>{log}; echo {WORD}; }}; patch"
     with small_fleet(["--patch-command", patch, "--patch-time-limit-s", 120]) as plane:
         try:
             request = {"kind": "rolling", "hosts": ["a0h0"], "soak_s": 1}

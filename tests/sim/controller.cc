@@ -317,7 +317,7 @@ void Controller::run_command(const fleet::Patch& patch) {
         if (patch.step == Step::kPatch && failure.empty()) {
           world_.trials.on_patch_seen_to_succeed(host);
         }
-        cell_->handle_patched(patch, failure, process.now());
+        cell_->handle_patched(patch, failure, process.now(), /*is_settled=*/true);
       });
     };
     if (patch.step == Step::kCheckHealth) return done(command.draw_failure());

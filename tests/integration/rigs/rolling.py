@@ -10,6 +10,7 @@ from tests.lab.run.runbook import Patcher
 from tests.integration.rigs import fleet
 
 ROLL = {"kind": "rolling", "hosts": ["all"], "patch_level": PATCH_LEVEL}
+WORD = "ferry: no reboot is pending"
 # How long a test watches for something that must not happen. A wrong leader does it within 0.5 s.
 WATCH_S = 2
 LATE = 3600  # a flaw's `after_s`, if it is to wait until the test hurries the BMC

@@ -140,9 +140,22 @@ void judge_run_as_release_3(Model& model, const Job& job, const Host& host) {
   }
 }
 
+Duration time_in_patch(const Model& model, const Host& host) {
+  const Attempt::Visit& visit = host.visit();
+  return visit.earlier_runs + (model.awake() - std::max(visit.since, model.leadership.start));
+}
+
+void run_again(Model& model, const Host& host) {
+  const uint32_t repeats = host.visit().repeats + 1;
+  const Duration taken = time_in_patch(model, host);
+  transition(model, host, Turn::kRebootedUnasked);
+  Attempt::Visit& visit = model.edit(host).attempt.visit;
+  visit.repeats = repeats;
+  visit.earlier_runs = taken;
+}
+
 void note_patch_time(Model& model, const Job& job, const Host& host) {
-  const Time since = std::max(host.visit().since, model.leadership.start);
-  const double taken_s = to_seconds(model.awake() - since);
+  const double taken_s = to_seconds(time_in_patch(model, host));
   if (taken_s > job.record->view().longest_patch_s()) {
     model.edit(job).mutable_view()->set_longest_patch_s(taken_s);
   }
@@ -171,6 +184,7 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
       (has_command || report.safe_to_reboot())) {
     return patch_in_this_boot(model, host);
   }
+  if (is_to_run_again(job, host)) return run_again(model, host);
   if (has_command) judge_run_as_release_3(model, job, host);
   const std::string& wanted = job.request().patch_level();
   // With no reboot, the level at its agent's start may be older than its file.
@@ -183,7 +197,7 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
     transition(model, host, Turn::kPatchEnded);
   } else if (has_ended) {
     fail_host(model, host, fmt::format("it came back at level '{}'", level));
-  } else if (step == Run::kNotAsked && status.safe_to_reboot && may_run_patch(model, job) &&
+  } else if (step == Run::kNotAsked && status.safe_to_reboot && may_run_patch(model, job, host) &&
              (!has_command || has_room_to_patch(model, job, host))) {
     if (has_just_said_safe(model, host)) ask(model, job, host, Patch::Step::kPatch);
   }

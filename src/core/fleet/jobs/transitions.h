@@ -16,7 +16,7 @@ enum class Turn {
   kSaidSafe,
   kFoundPatched,     // it has the patch, though this job has not taken it down
   kFoundInPatch,     // likewise, but it is closed, so it must be checked
-  kRebootedUnasked,  // no run that this leader saw explains its new boot
+  kRebootedUnasked,  // no run that this leader saw has ended its patch in its new boot
   kPatchEnded,
   kOpened,
   kSoaked,

@@ -55,6 +55,8 @@ struct Attempt {
     std::optional<PendingOrder> vouched;  // an operator has said that it is patched
     Failure failure;                      // none if it was only skipped
     bool is_skipped = false;
+    uint32_t repeats = 0;     // of the patch command, after runs that left a reboot to come
+    Duration earlier_runs{};  // how long those took, with their reboots
   };
 
   // The host as it was before its patch.

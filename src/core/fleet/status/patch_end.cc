@@ -9,6 +9,8 @@ using Run = Attempt::Run;
 
 // An agent reads its level file once a second.
 constexpr Duration kTimeToReadLevel = 5s;
+// A command that reboots its host in every run must not do so for ever.
+constexpr uint32_t kMostRepeats = 3;
 
 // An earlier report may be from between two of the run's reboots.
 bool has_reported_since_run(const Host& host) { return host.status->as_of >= host.visit().ran_at; }
@@ -31,10 +33,17 @@ bool has_patch_ended(const Model& model, const Job& job, const Host& host) {
   if (step != Run::kRan && step != Run::kSettled) {
     return !model.settings.patch_command && host.status->rebooted_for_patch;
   }
-  if (job.request().patch_level().empty()) return true;  // its command must await its own reboot
+  if (step == Run::kRan && job.record->demands_word()) return false;
+  if (job.request().patch_level().empty()) return true;
   if (!has_reported_since_run(host)) return false;
   return step == Run::kSettled ? !may_yet_show_level(model, job, host)
                                : host.status->rebooted_for_patch;
+}
+
+bool is_to_run_again(const Job& job, const Host& host) {
+  return host.visit().run == Run::kRan && job.record->demands_word() &&
+         has_reported_since_run(host) && host.status->rebooted_for_patch &&
+         host.visit().repeats < kMostRepeats;
 }
 
 std::string why_patch_has_not_ended(const Model& model, const Job& job, const Host& host) {
@@ -44,7 +53,7 @@ std::string why_patch_has_not_ended(const Model& model, const Job& job, const Ho
   }
   if (host.visit().run == Run::kRan) {
     return fmt::format(
-        "its patch command may have arranged a reboot, and none has come (a run that needs none "
+        "its patch command may have arranged a reboot that has yet to come (a run that leaves none "
         "must print '{}')",
         kNoRebootIsPending);
   }

@@ -43,6 +43,12 @@ class PatchEnd : public ::testing::Test {
     return rig.host("r0h0").state() == api::in_service;
   }
 
+  bool opens_after_another_run() {
+    begin_run();
+    end_run(/*prints_word=*/true);
+    return opens();
+  }
+
   void take_over_from_release_3() {
     rig.store.at("job/job").mutable_job()->clear_demands_word();
     rig.elect();
@@ -60,7 +66,52 @@ TEST_F(PatchEnd, AnAgentsRestartDuringTheRunEndsNothing) {
   EXPECT_FALSE(opens());
   EXPECT_THAT(rig.job().reason(), HasSubstr("must print 'ferry: no reboot is pending'"));
   reboot();
-  EXPECT_TRUE(opens());
+  EXPECT_TRUE(opens_after_another_run());
+}
+
+TEST_F(PatchEnd, ACrashIsNotTakenForTheRebootThatARunArranged) {
+  end_run(/*prints_word=*/false);
+  rig.run(30s);
+  reboot();
+  EXPECT_FALSE(opens());
+  begin_run();
+  end_run(/*prints_word=*/false);
+  EXPECT_FALSE(opens());
+  EXPECT_FALSE(rig.cell->confirm_patch(patch, rig.now));
+  reboot();
+  EXPECT_TRUE(opens_after_another_run());
+  EXPECT_GT(rig.job().longest_patch_s(), 75);
+}
+
+TEST_F(PatchEnd, ACommandThatAlwaysRebootsInSilenceRunsOnlyFourTimes) {
+  for (int run = 0; run < 4; ++run) {
+    if (run > 0) begin_run();
+    reboot();
+    end_run(/*prints_word=*/false);
+    EXPECT_FALSE(opens());
+  }
+  EXPECT_FALSE(rig.cell->confirm_patch(patch, rig.now));
+  rig.run(100s);
+  EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("must print 'ferry: no reboot is pending'"));
+}
+
+TEST(PatchEndWithNoLevel, NeedsTheWordUnlessAnEarlierReleaseBeganTheRoll) {
+  for (const auto& [is_old, prints_word] :
+       {std::pair(false, false), {false, true}, {true, false}}) {
+    Rig rig{1, 1, 2048, {.patch_command = true}};
+    rig.reboots_safe_hosts = false;
+    rig.submit("kind: rolling hosts: 'all'");
+    if (is_old) {
+      rig.store.at("job/job").mutable_job()->clear_demands_word();
+      rig.elect();
+    }
+    rig.run(5s);
+    const Patch patch{.host = HostId("r0h0"), .job = JobId("job")};
+    ASSERT_TRUE(rig.cell->confirm_patch(patch, rig.now));
+    rig.cell->handle_patched(patch, "", rig.now, prints_word);
+    rig.run(20s);
+    EXPECT_EQ(rig.host("r0h0").state() == api::in_service, is_old || prints_word);
+  }
 }
 
 TEST_F(PatchEnd, ARebootBeforeARepeatedRunEndsNothing) {
