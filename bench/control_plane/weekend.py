@@ -121,6 +121,8 @@ class Weekend:
         return {
             "state": "halted" if job["halted"] else job["state"],
             "reason": job.get("reason", "")[:200],
+            "hosts_done": job["hosts"]["done"],
+            "lost": job["vms"]["lost"],
             "hours": round(hours, 2),
             "hours_held": round(hours_held, 2),
             "switch_reboots": self.events["switch_reboot"],
@@ -145,8 +147,12 @@ def find_misses(reports: dict[str, Report], hosts: int) -> list[str]:
         if scene == "bad_firmware":
             if report["state"] != "halted" or report["bad_patches"] != 1:
                 misses.append("the bad patch did not halt its roll at the canary")
-        elif report["state"] != "completed" or report["patches"] != hosts:
-            misses.append(f"the {scene} roll did not complete, with each host patched once")
+        elif report["patches"] != hosts or report["hosts_done"] != hosts:
+            misses.append(f"the {scene} roll did not patch each host once")
+        elif report["state"] != ("failed" if report["killed"] else "completed"):
+            misses.append(f"the {scene} roll is {report['state']}, with {report['killed']} deaths")
+        elif report["lost"] != report["killed"]:
+            misses.append(f"the {scene} roll did not count just the guests that were killed")
     if {"calm", "rough"} <= reports.keys():
         ratio = reports["rough"]["hours"] / reports["calm"]["hours"]
         print(f"the rough roll took {ratio:.3f} times as long as the calm one")

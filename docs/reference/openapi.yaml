@@ -721,7 +721,7 @@ components:
         state:
           type: string
           enum: [running, paused, halted, cancelling, cancelled, completed, failed]
-          description: The last three are final. A job that has lost a guest, or left one sick, ends as `failed`. A roll does not count a guest that it never tried to move, and that died on a host without the patch.
+          description: The last three are final. A job that has lost a guest, or left one sick, ends as `failed`. It does not complete while the host of a guest that it moved is silent.
         reason: {type: string}
         request: {$ref: "#/components/schemas/JobRequest"}
         first_request: {$ref: "#/components/schemas/JobRequest"}

@@ -178,5 +178,5 @@ def test_a_guest_that_was_wrongly_presumed_lost_still_counts_when_it_dies():
     fleet.a.kill_guest()
     until(lambda: state() == "lost", "its loss")
     job = fleet.await_job(bool)
-    assert job["vms"]["lost"] == 0
+    assert job["vms"]["lost"] == 1
     assert not job["halted"], "the roll had touched neither the guest nor its host"

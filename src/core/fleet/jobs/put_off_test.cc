@@ -259,9 +259,10 @@ TEST(Losses, OneStopsNothingIfTheRollHasTouchedNeitherTheGuestNorItsHost) {
   rig.elect();
   EXPECT_FALSE(rig.run_until([&] { return rig.job().halted(); }, 600s));
   EXPECT_EQ(count_patched(rig), 6U);
-  EXPECT_EQ(rig.job().state(), api::Job::completed);
-  EXPECT_EQ(rig.job().vms().lost(), 0U);
-  EXPECT_EQ(rig.job().reason(), "guests that it had not touched died meanwhile: " + name);
+  EXPECT_EQ(rig.job().state(), api::Job::failed);
+  EXPECT_EQ(rig.job().vms().lost(), 1U);
+  EXPECT_EQ(rig.job().reason(),
+            "1 guest lost; guests that it had not moved died meanwhile: " + name);
   EXPECT_EQ(rig.vm(name).state(), api::Vm::lost);
 }
 
