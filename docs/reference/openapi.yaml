@@ -502,7 +502,7 @@ components:
           type: array
           description: The active domains of its libvirt that are not its guests, as last heard
           items: {type: object, required: [name, memory_mib], properties: {name: {type: string}, memory_mib: {type: integer}}}
-        blocker: {type: string, description: "What keeps it from being empty, apart from its guests: unknown domains, a silent libvirt, an agent that can't tell, or a lost guest's image"}
+        blocker: {type: string, description: "What keeps it from being empty, apart from its guests: unknown domains, a silent libvirt, an agent that can't tell, a disk that can't be written, or a lost guest's image"}
         vms: {type: integer, description: "Its images, or the guests on record if this leader has no report of it"}
         migrations_in: {type: integer}
         migrations_out: {type: integer}

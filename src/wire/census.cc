@@ -60,6 +60,9 @@ Result<> take_outline(const Census& census, VmSpec& guest) {
 }
 
 std::string reboot_blocker(const Report& host) {
+  if (!host.mark_trouble().empty()) {
+    return "can't note on its disk that it is closed: " + host.mark_trouble();
+  }
   if (host.has_hypervisor() && !host.has_census()) {
     return "may run domains that Ferry does not know, and its agent can't tell until it is "
            "upgraded from 0.3";

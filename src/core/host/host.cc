@@ -103,6 +103,13 @@ wire::Report Host::report() {
     report.set_safe_to_reboot(false);
     report.mutable_census()->set_withholds_safe(true);
   }
+  const Machine::Backlog backlog = machine_.backlog();
+  report.set_is_writing(backlog.is_writing);
+  has_reported_writing_ |= backlog.is_writing;
+  if (report.safe_to_reboot() && backlog.lacks_mark) {
+    report.set_safe_to_reboot(false);
+    report.set_mark_trouble(backlog.trouble);
+  }
   for (const auto& [key, guest] : guests_) *report.add_guests() = guest->report();
   for (const auto& [id, migration] : migrations_) {
     wire::MigrationReport entry = migration->report();
@@ -128,6 +135,10 @@ void Host::report_soon() {
                                               : 0ns;
     machine_.publish(std::move(current));
   });
+}
+
+void Host::on_written() {
+  if (std::exchange(has_reported_writing_, false)) report_soon();
 }
 
 void Host::tick() {

@@ -43,6 +43,7 @@ class Host {
   // hypervisor.
   void set_hypervisor(const wire::Hypervisor& hypervisor);
   void on_patch_level(const std::string& level);  // as its file has it now
+  void on_written();
 
   void on_attached(const GuestPtr& guest);
   // An adopted guest's records can be read, and show that it never answered the last agent either.
@@ -112,6 +113,7 @@ class Host {
   std::set<std::string> verifications_;  // the ids of those in progress
   CensusTaker census_taker_{machine_, guests_, [this] { report_soon(); }};
   bool is_confirming_emptiness_ = false;
+  bool has_reported_writing_ = false;
   std::atomic<bool> report_due_ = false;
   std::atomic<Duration> added_delay_{};  // of the next report, for the sake of a congested link
   Time reported_at_;

@@ -27,6 +27,16 @@ TEST_F(HostOrders, OnlyTheNewestAreObeyed) {
   EXPECT_TRUE(obeys(3, 1));
 }
 
+TEST_F(HostOrders, AHostIsSafeOnlyOnceItsDiskHasTheMark) {
+  unwritten = {.is_writing = true, .lacks_mark = true, .trouble = "it is full"};
+  set_service(wire::Orders::DRAINING);
+  EXPECT_FALSE(host->report().safe_to_reboot());
+  EXPECT_EQ(host->report().mark_trouble(), "it is full");
+  unwritten = {};
+  EXPECT_TRUE(host->report().safe_to_reboot());
+  EXPECT_EQ(host->report().mark_trouble(), "");
+}
+
 TEST_F(HostOrders, ATermOutlastsTheAgent) {
   ASSERT_TRUE(obeys(2, 5));
   start_agent();

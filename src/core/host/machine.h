@@ -29,11 +29,18 @@ class Machine {
 
   // The saved state survives an agent's restart, but not a reboot. Returns false on failure.
   virtual bool save_state(const wire::Report& state) = 0;
-  // Keeps stays_closed, closed_* and the cell for the next boot. A host whose disk has died must
-  // still be able to say that it is safe, so this may fail silently: the store remembers it too.
+  // Keeps stays_closed, closed_* and the cell for the next boot.
   virtual void save_closed(const wire::Report& state) = 0;
-  // Keeps closed_at for the next boot, even of a host that was never called safe. It may fail too.
+  // Keeps closed_at for the next boot, even of a host that was never called safe.
   virtual void save_closed_at(uint64_t /*closed_at*/) {}
+  // Those two and save_past() may take long, and try again if they fail. Each step calls
+  // Host::on_written().
+  struct Backlog {
+    bool is_writing = false;
+    bool lacks_mark = false;  // the host is closed, but might boot open
+    std::string trouble;      // why, if it is more than a moment's wait
+  };
+  virtual Backlog backlog() const { return {}; }
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;

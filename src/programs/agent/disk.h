@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/mutex.h"
+#include "core/host/machine.h"
 #include "programs/agent/runtime.h"
 
 namespace ferry::agent {
@@ -12,7 +13,7 @@ namespace ferry::agent {
 // Reads and writes the files that are on a real disk: the outcomes and the mark of a closed host in
 // the data folder, and the patch level. A disk may hang, so this has a thread of its own, and the
 // host's thread waits for it only briefly. No outcome is lost that way, because the run folder has
-// each one too.
+// each one too. Any other write that fails is tried again.
 class Disk {
  public:
   struct Contents {
@@ -23,7 +24,8 @@ class Disk {
     uint64_t closed_at = 0;  // of an operator's cordon or evacuation, even if it has guests
   };
 
-  explicit Disk(Runtime& runtime);
+  // `on_written` runs on the host's thread.
+  Disk(Runtime& runtime, std::function<void()> on_written);
 
   // Gives nothing if it takes longer than `patience`. `on_late` then gets the contents when they
   // come, on the host's thread.
@@ -31,31 +33,46 @@ class Disk {
   // From now on, `on_read` gets the patch level once a second, on the host's thread.
   void watch_level(std::function<void(std::string)> on_read);
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
-  void save(const wire::Outcome& outcome) { write(folder_ / outcome.id(), &outcome); }
-  void erase(const std::string& id) { write(folder_ / id, nullptr); }
+  void save(const wire::Outcome& outcome);
+  void erase(const std::string& id);
   void save(const wire::Past& past);
   // Waits some seconds for the disk, so call it only while the host has no guest. If the host was
   // closed already, it waits as save() does.
   void save_closed(const wire::Report& state);
-  void save_closed_at(
-      uint64_t closed_at);  // it does not wait, since guests may need the host's thread
+  // It does not wait, since guests may need the host's thread.
+  void save_closed_at(uint64_t closed_at);
+  host::Machine::Backlog backlog() const;
 
  private:
-  using Changes = std::map<std::filesystem::path, std::optional<std::string>>;
+  using Text = std::optional<std::string>;  // none removes the file
+  using Changes = std::map<std::filesystem::path, Text>;
 
-  void write(const std::filesystem::path& file, const google::protobuf::MessageLite* contents);
+  Contents read_all() const;
+  // Returns false if an earlier write is unfinished.
+  bool begin_write(const std::filesystem::path& file, Text text);
+  void await_writes(Duration patience);
   void write_changes();
-  void write_mark();
+  void retry_later();
+  void note_mark() FERRY_REQUIRES(mutex_);
 
   Runtime& runtime_;
-  const std::filesystem::path folder_;
-  Mutex mutex_;  // never held while using the disk
+  const std::function<void()> on_written_;
+  const std::filesystem::path folder_ = runtime_.options.data_dir / "outcomes";
+  const std::filesystem::path closed_file_ = runtime_.options.data_dir / "closed";
+  const std::filesystem::path cordon_file_ = runtime_.options.data_dir / "cordon";
+  const std::filesystem::path past_file_ = runtime_.options.data_dir / "past";
+  mutable Mutex mutex_;  // never held while using the disk
   std::condition_variable_any done_;
   Changes unwritten_ FERRY_GUARDED_BY(mutex_);
-  bool writing_ FERRY_GUARDED_BY(mutex_) = false;
-  std::optional<std::string> mark_
-      FERRY_GUARDED_BY(mutex_);  // the latest; none if the host is open
-  bool is_marking_ FERRY_GUARDED_BY(mutex_) = false;
+  // The writes that are under way or have failed, but for those of outcomes.
+  Changes unconfirmed_ FERRY_GUARDED_BY(mutex_);
+  std::string error_ FERRY_GUARDED_BY(mutex_);  // the latest of those
+  std::optional<Time> busy_since_ FERRY_GUARDED_BY(mutex_);
+  bool is_closed_ FERRY_GUARDED_BY(mutex_) = false;
+  bool has_closed_file_ FERRY_GUARDED_BY(mutex_) = false;
+  bool is_marked_ FERRY_GUARDED_BY(mutex_) = false;  // the disk has had all of this closing
+  bool was_closed_ = false;                          // only for the host's thread
+  bool will_retry_ = false;                          // only for its own thread
   net::Reactor thread_{"disk"};
 };
 

@@ -179,6 +179,7 @@ class Rig : public testing::Test, public Machine {
     saved_closed = state.stays_closed();
     saved_closed_by = {state.closed_by_term(), state.closed_by_sequence()};
   }
+  Backlog backlog() const override { return unwritten; }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
     actions.push_back("outcome");
@@ -205,6 +206,7 @@ class Rig : public testing::Test, public Machine {
   Duration time_in_launches{};
   bool disk_is_full = false;
   bool lacks_memory = false;
+  Backlog unwritten;
   bool saved_closed = false;
   std::pair<uint64_t, uint64_t> saved_closed_by;
   std::optional<wire::Report> saved_state;
