@@ -16,7 +16,7 @@ def check():
     patch = shell_script(
         "patch",
         f"echo $1 >>{RUNS}; until test -e {GO}; do sleep 0.05; done\n"
-        f"test $1 != h0 || test -e {ENDED} || {{ touch {ENDED}; exit 3; }}",
+        f"test $1 != h0 || test -e {ENDED} || {{ touch {ENDED}; exit 3; }}; {SAY_NO_REBOOT}",
     )
     plane, leader, _ = cell_of_agents(3, "--patch-command", patch)
     runs = lambda: RUNS.read_text().split()

@@ -12,7 +12,9 @@ from fleet import *
 
 def check():
     began, gate = sandbox.ROOT / "began", sandbox.ROOT / "gate"
-    text = f"test -e {gate} && exit 0; touch {began}.$1; until test -e {gate}; do sleep 0.1; done; exit 1"
+    rebooted = sandbox.ROOT / "rebooted"
+    text = f"test ! -e {rebooted} || {SAY_NO_REBOOT}; "
+    text += f"test -e {gate} && exit 0; touch {began}.$1; until test -e {gate}; do sleep 0.1; done; exit 1"
     fleet = Fleet(racks=1, flags={"patch-command": shell_script("patch", text)})
     fleet.start()
     fleet.boot("a", "r0h0")
@@ -34,6 +36,7 @@ def check():
     is_explained = lambda: "may have arranged a reboot" in str(job())
     until(lambda: has_guests() or is_explained(), "the second run's end", 60)
     within(3, has_guests)
+    rebooted.touch()
     if killed := fleet.reboot(name):  # the one that the command arranged
         return (
             f"after a retry the roll sent guests to {name}, and the patch's reboot killed {killed}"

@@ -15,7 +15,8 @@ from admitted_rig import *
 def check():
     root = sandbox.ROOT
     wait = lambda kind: shell_script(
-        kind, f"touch {root}/{kind}-$1; until [ -e {root}/{kind}-$1-done ]; do sleep 0.1; done"
+        kind,
+        f"touch {root}/{kind}-$1; until [ -e {root}/{kind}-$1-done ]; do sleep 0.1; done; {SAY_NO_REBOOT}",
     )
     commands = {"patch-command": wait("patch"), "health-command": wait("health")}
     fleet = Fleet(racks=1, hosts_per_rack=2, flags=commands)

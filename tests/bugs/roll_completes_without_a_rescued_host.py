@@ -14,7 +14,7 @@ from admitted_rig import *
 
 def check():
     began, go = sandbox.ROOT / "began", sandbox.ROOT / "go"
-    script = f"[ $1 != r0h0 ] || exit 1; touch {began}; until [ -e {go} ]; do sleep 0.1; done"
+    script = f"[ $1 != r0h0 ] || exit 1; touch {began}; until [ -e {go} ]; do sleep 0.1; done; {SAY_NO_REBOOT}"
     fleet = Fleet(racks=1, flags={"patch-command": shell_script("patch", script)})
     fleet.start()
     roll = fleet.ferry("roll all --patch-level new --soak-s 0 --max-failed-hosts 1", wait=False)

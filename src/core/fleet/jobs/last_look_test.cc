@@ -7,14 +7,16 @@ namespace {
 
 using ::testing::HasSubstr;
 
-// An evacuation has moved "db" to r0h1, and is a moment from the end of its other move.
+// An evacuation has moved "db" to r0h1, and its other move ends before a silence is noticed.
 class LastLook : public ::testing::Test {
  protected:
   void SetUp() override {
-    rig.create("db", "r0h0", 16, "host_selector: 'name=r0h1' priority: 9");
-    rig.create("big", "r0h0", 1024, "host_selector: 'name=r0h2'");
+    rig.create("db", "r0h0", 16, "host_selector: 'name!=r0h2' priority: 9");
+    rig.create("big", "r0h0", 1024, "host_selector: 'name!=r0h1'");
+    rig.hosts["r0h2"].slowdown = 2;
     rig.submit("kind: evacuate hosts: 'r0h0'");
-    ASSERT_TRUE(rig.run_until([&] { return rig.hosts["r0h0"].images.empty(); }));
+    ASSERT_TRUE(rig.run_until([&] { return rig.job().vms().moved() == 1; }));
+    ASSERT_EQ(rig.vm("db").host(), "r0h1");
   }
 
   void expect_wait() {

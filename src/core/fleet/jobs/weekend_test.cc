@@ -246,7 +246,9 @@ api::Job roll_through_trouble(Rig& rig, const std::string& spoiled_rack = "") {
 TEST(Weekend, ARoughOneNeedsNobody) {
   Rig rig(3, 4, 5120);
   const api::Job job = roll_through_trouble(rig);
-  EXPECT_EQ(job.state(), api::Job::completed) << job.reason();
+  EXPECT_EQ(job.state(), api::Job::failed);
+  EXPECT_EQ(job.reason(), "1 guest lost; guests that it had not moved died meanwhile: r1h3-0");
+  EXPECT_EQ(job.hosts().done(), 12U);
   EXPECT_EQ(count_patched(rig), 12U);
   EXPECT_EQ(rig.cell->vms({.states = {"lost"}}).size(), 1U);
 }

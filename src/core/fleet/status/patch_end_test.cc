@@ -156,7 +156,7 @@ TEST_F(PatchEnd, AReportFromBetweenTwoRebootsFailsNoHost) {
   end_run(/*prints_word=*/false);
   rig.run(1s);
   reboot();
-  EXPECT_TRUE(opens());
+  EXPECT_TRUE(opens_after_another_run());
 }
 
 TEST_F(PatchEnd, AnAgentOfRelease3IsWaitedForUntilItRestarts) {
