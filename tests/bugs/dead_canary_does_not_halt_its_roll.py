@@ -15,7 +15,7 @@ from admitted_rig import *
 
 def check():
     root, is_declared = sandbox.ROOT, "declared" in sys.argv
-    patch = f"echo $1 >>{root}/flashed; until [ -e {root}/back-$1 ]; do sleep 0.2; done"
+    patch = f"echo $1 >>{root}/flashed; until [ -e {root}/back-$1 ]; do sleep 0.2; done; {SAY_NO_REBOOT}"
     health = "true" if CONTROL else f"touch {root}/checking-$1; sleep 600"
     commands = {
         "patch-command": shell_script("patch", patch),

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from admitted_rig import CONTROL, say
-from fleet import Fleet, main, shell_script, within
+from fleet import SAY_NO_REBOOT, Fleet, main, shell_script, within
 
 from tests.lab import sandbox
 
@@ -21,7 +21,9 @@ RUNS = sandbox.ROOT / "runs"
 
 def check():
     RUNS.touch()
-    patch = shell_script("patch", f"echo $1 >>{RUNS}; until test -e {RUNS}.$1; do sleep 0.1; done")
+    patch = shell_script(
+        "patch", f"echo $1 >>{RUNS}; until test -e {RUNS}.$1; do sleep 0.1; done; {SAY_NO_REBOOT}"
+    )
     fleet = Fleet(racks=4, hosts_per_rack=3, flags={"patch-command": patch, "stuck-after-s": 15})
     fleet.start()
     for host in fleet.hosts:

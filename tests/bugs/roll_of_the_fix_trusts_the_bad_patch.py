@@ -15,7 +15,7 @@ def check():
     flags = {
         "patch-command": shell_script(
             "patch",
-            f"touch {sandbox.ROOT}/asked.$1; until [ -e {sandbox.ROOT}/done.$1 ]; do sleep 0.1; done",
+            f"touch {sandbox.ROOT}/asked.$1; until [ -e {sandbox.ROOT}/done.$1 ]; do sleep 0.1; done; {SAY_NO_REBOOT}",
         ),
         "health-command": shell_script("health", f"mkdir {sandbox.ROOT}/first"),
     }

@@ -11,7 +11,7 @@ Promise: P70, no other host is patched until the canary has soaked.
 import sys
 import time
 
-from fleet import Fleet, in_background, main, shell_script, until
+from fleet import SAY_NO_REBOOT, Fleet, in_background, main, shell_script, until
 
 from tests.lab import sandbox
 
@@ -23,7 +23,8 @@ def check():
     (runs := sandbox.ROOT / "runs").mkdir()
     flags = {
         "patch-command": shell_script(
-            "patch", f"touch {runs}/$1; until test -s {runs}/$1; do sleep 0.05; done"
+            "patch",
+            f"touch {runs}/$1; until test -s {runs}/$1; do sleep 0.05; done; {SAY_NO_REBOOT}",
         )
     }
     fleet = Fleet(hosts_per_rack=6, power_probe=True, flags=flags)
