@@ -223,7 +223,7 @@ def test_a_host_on_which_guests_die_gets_no_more_though_the_roll_tolerates_it():
     fleet.b.kill_guest()
     until(lambda: fleet.api.get("/v1/status")["vms"].get("lost") == 3, "their loss")
     job = fleet.await_job(bool)
-    assert job["vms"]["lost"] == 0
+    assert job["vms"]["lost"] == 3
     assert not job["halted"] and not job.get("failures"), "the roll had touched none of them"
     fleet.must(f"evacuate {fleet.a.name} --urgent")
     assert {move["destination"] for move in fleet.moves()} == {fleet.c.name}
