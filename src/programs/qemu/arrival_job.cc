@@ -38,8 +38,7 @@ Result<libvirt::Handle> ArrivalJob::begin(const std::string& uuid, const std::st
   if (const Result<> prepared = migration_.prepare(connection_.get()); !prepared) {
     return fail(prepared.error());
   }
-  Result<libvirt::Handle> domain =
-      libvirt::take(::virDomainLookupByName(connection_.get(), name_.c_str()));
+  Result<libvirt::Handle> domain = libvirt::needed(libvirt::look_up(connection_.get(), name_));
   if (domain) id_ = ::virDomainGetID(domain->get());
   return domain;
 }
@@ -72,8 +71,8 @@ std::future<Result<>> ArrivalJob::finish_in_background(Leases leases) const {
                                   : migration_.finish_despite_errors(connection_.get());
     if (finished) return fail("libvirt has ended its job for the waiting copy");
     if (::virGetLastErrorCode() != VIR_ERR_OPERATION_FAILED) return finished;
-    const libvirt::Handle domain(::virDomainLookupByName(connection_.get(), name_.c_str()));
-    return domain && libvirt::is_migrating_in(domain) ? Result<>() : finished;
+    const auto domain = libvirt::needed(libvirt::look_up(connection_.get(), name_));
+    return domain && libvirt::is_migrating_in(*domain) ? Result<>() : finished;
   });
 }
 

@@ -43,6 +43,7 @@ class ArrivalJob {
   Result<> resume(Leases leases, Time give_up_at);
   // Does not wait, and tries for as long as libvirtd is down. It may be repeated.
   void end();
+  bool is_ending() const { return is_ending_; }
   // Thread-safe.
   bool has_ended() const { return has_ended_; }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <google/protobuf/wrappers.pb.h>
-#include <libvirt/virterror.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/file.h>
@@ -28,6 +27,7 @@ namespace {
 constexpr int kKeepersControlBlockFd = STDERR_FILENO + 1;
 constexpr Duration kTimeToWriteDefinition = 2s;
 constexpr Duration kTimeToLock = 3s;
+constexpr Duration kIntervalWithoutLibvirt = 50ms;
 
 bool has_event(int fd, short event, int timeout_ms) {
   pollfd wanted{fd, event};
@@ -220,28 +220,33 @@ void ChangeGuard::outlast(unsigned id) {
   while (!has_event(STDIN_FILENO, POLLHUP, -1)) {
   }
   pin_ = lock_pin(host_.pin_of(domain_), LOCK_SH);
-  const Result<libvirt::Connection> connection = libvirt::connect(host_.libvirt);
-  libvirt::Handle domain;
-  while (connection) {
-    domain.reset(::virDomainLookupByName(connection->get(), domain_.c_str()));
-    if (!domain || ::virDomainGetID(domain.get()) != id) break;
-    std::this_thread::sleep_for(5ms);
-  }
+  const std::optional<libvirt::Handle> domain = await_end_of(id);
   if (domain) {
-    finish_departure(domain, memory::ControlBlock::has_completed_its_move(kKeepersControlBlockFd));
+    finish_departure(*domain, memory::ControlBlock::has_completed_its_move(kKeepersControlBlockFd));
   }
   ::recv(STDIN_FILENO, nullptr, 0, MSG_DONTWAIT);  // which drops the lock's connection
   clear_away(domain);
 }
 
-void ChangeGuard::clear_away(const libvirt::Handle& domain) {
-  // A later copy has done this, and a pin would now be its own.
-  if (domain && ::virDomainIsActive(domain.get()) == 1) return;
-  // If the lock was lost, there was no migration to confirm.
-  if (domain && is_aside()) {
-    ::virDomainUndefineFlags(domain.get(),
-                             VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM);
+// An enrolled VM outlives its ferry-qemu, so only libvirt's own word shows that the copy has ended.
+std::optional<libvirt::Handle> ChangeGuard::await_end_of(unsigned id) const {
+  for (;; std::this_thread::sleep_for(kIntervalWithoutLibvirt)) {
+    const Result<libvirt::Connection> connection = libvirt::connect(host_.libvirt);
+    for (; connection; std::this_thread::sleep_for(5ms)) {
+      libvirt::Lookup found = libvirt::look_up(connection->get(), domain_);
+      if (!found) break;
+      if (!*found || ::virDomainGetID((*found)->get()) != id) return std::move(*found);
+    }
   }
+}
+
+// If libvirt fails meanwhile, the pin stays, and clear_abandoned() tries again.
+void ChangeGuard::clear_away(const std::optional<libvirt::Handle>& domain) {
+  const auto is_gone = [&] { return libvirt::is_absent(libvirt::look_up(host_.libvirt, domain_)); };
+  // If it is active, a later copy has done this, and a pin would now be its own.
+  if (domain && ::virDomainIsActive(domain->get()) != 0 && !is_gone()) return;
+  // If the lock was lost, there was no migration to confirm.
+  if (domain && is_aside() && !libvirt::undefine(*domain) && !is_gone()) return;
   lift();
 }
 
@@ -249,15 +254,13 @@ void ChangeGuard::clear_abandoned(const HostSettings& host) {
   for (const std::string& name : host.pinned_domains()) {
     const auto is_abandoned = [&] { return bool(lock_pin(host.pin_of(name), LOCK_EX | LOCK_NB)); };
     if (!is_abandoned()) continue;
-    const Result<libvirt::Connection> connection = libvirt::connect(host.libvirt);
-    if (!connection) return;
-    const libvirt::Handle domain(::virDomainLookupByName(connection->get(), name.c_str()));
-    if (!domain && ::virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) return;
+    const libvirt::Lookup found = libvirt::look_up(host.libvirt, name);
+    if (!found) return;
     // Again, since libvirtd may have hung for long.
     if (!is_abandoned()) continue;
     ChangeGuard guard(host, name);
-    if (domain) guard.finish_departure(domain);
-    guard.clear_away(domain);
+    if (*found) guard.finish_departure(**found);
+    guard.clear_away(*found);
   }
 }
 

@@ -40,6 +40,7 @@ class ChangeGuard {
   void lift_for_ended_process();
   // If not, the domain must be undefined before lock().
   bool can_set_definition_aside() const;
+  bool is_aside() const;  // by this process or another
   // For a domain that is off. True if its definition was set aside, and libvirt has now forgotten
   // it. One with a TPM is left alone, unless the VM is known to have arrived elsewhere.
   bool finish_departure(const libvirt::Handle& domain, bool has_arrived = false) const;
@@ -51,8 +52,8 @@ class ChangeGuard {
  private:
   Result<> start_keeper(unsigned id);
   Result<> share_with_keeper(const Fd& peer) const;
-  void clear_away(const libvirt::Handle& domain);
-  bool is_aside() const;  // by this process or another
+  std::optional<libvirt::Handle> await_end_of(unsigned id) const;
+  void clear_away(const std::optional<libvirt::Handle>& domain);
   bool has_a_worker_left(Time give_up_at) const;
 
   const HostSettings host_;

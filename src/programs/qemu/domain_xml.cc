@@ -2,8 +2,9 @@
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
-#include <algorithm>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <sstream>
 
@@ -28,6 +29,26 @@ void replace_cpu(const pugi::xml_document& document, pugi::xml_node cpu) {
   const pugi::xml_node old = child_of(domain, "cpu");
   domain.insert_copy_after(cpu, old);
   domain.remove_child(old);
+}
+
+pugi::xml_node same_disk_in(const pugi::xml_document& document, pugi::xml_node disk) {
+  const std::string target = select_one(disk, "target/@dev");
+  for (const pugi::xpath_node& each : document.select_nodes("domain/devices/disk")) {
+    if (select_one(each.node(), "target/@dev") == target) return each.node();
+  }
+  return {};
+}
+
+// Without what only a live XML has, such as a volume's path.
+std::vector<std::string> source_of(pugi::xml_node disk) {
+  std::vector<std::string> parts;
+  for (const char* part :
+       {"source[not(@volume)]/@file", "source[not(@volume)]/@dev", "source/@pool", "source/@volume",
+        "source/@protocol", "source/@name", "source[not(@name)]/host/@name",
+        "source[not(@name)]/host/@port", "source[not(@name)]/host/@socket"}) {
+    parts.push_back(select_one(disk, part));
+  }
+  return parts;
 }
 
 }  // namespace
@@ -142,35 +163,54 @@ std::string first_definition(const std::string& live, const std::string& asked) 
   return to_text(document);
 }
 
-std::string with_overlays(const std::string& definition, const std::string& live,
-                          const std::string& earlier) {
+std::string with_changed_disks(const std::string& definition, const std::string& earlier,
+                               const std::string& live) {
   const pugi::xml_document document = parse_xml(definition);
-  const pugi::xml_document running = parse_xml(live);
-  // If the definition leaves out an overlay that was already in use, somebody has rolled that back.
-  const std::vector<std::string> old_tops = select(
-      parse_xml(earlier), "domain/devices/disk/source/@file | domain/devices/disk/source/@dev");
+  const pugi::xml_document before = parse_xml(earlier);
+  const pugi::xml_document after = parse_xml(live);
   bool has_changed = false;
-  for (const pugi::xpath_node& each : document.select_nodes("domain/devices/disk")) {
+  for (const pugi::xpath_node& each :
+       document.select_nodes("domain/devices/disk[@device='disk']")) {
     pugi::xml_node disk = each.node();
-    const std::string path = select_one(disk, "source/@file | source/@dev");
-    for (const pugi::xpath_node& other : running.select_nodes("domain/devices/disk")) {
-      const pugi::xml_node top = other.node();
-      if (select_one(top, "target/@dev") != select_one(disk, "target/@dev") ||
-          std::ranges::count(old_tops, select_one(top, "source/@file | source/@dev")) > 0 ||
-          std::ranges::count(
-              select(top, ".//backingStore/source/@file | .//backingStore/source/@dev"), path) ==
-              0) {
-        continue;
-      }
-      disk.attribute("type") = top.attribute("type").value();
-      for (const char* name : {"driver", "source", "backingStore"}) {
-        disk.remove_child(name);
-        disk.append_copy(top.child(name));
-      }
-      has_changed = true;
+    const pugi::xml_node top = same_disk_in(after, disk);
+    if (!top || source_of(top) == source_of(disk) ||
+        source_of(same_disk_in(before, disk)) != source_of(disk)) {
+      continue;
     }
+    disk.attribute("type") = top.attribute("type").value();
+    disk.child("driver").attribute("type") = select_one(top, "driver/@type").c_str();
+    for (const char* name : {"auth", "source", "backingStore", "encryption"}) {
+      disk.remove_child(name);
+      disk.append_copy(top.child(name));
+    }
+    has_changed = true;
   }
-  return has_changed ? to_text(document) : "";
+  return has_changed ? to_text(document) : definition;
+}
+
+std::string uuid_of(const std::string& xml) {
+  std::string uuid;
+  for (const unsigned char each : select_one(parse_xml(xml), "domain/uuid")) {
+    if (std::isxdigit(each) == 0) continue;
+    if (std::ranges::count(std::array{8, 13, 18, 23}, std::ssize(uuid)) > 0) uuid += '-';
+    uuid += static_cast<char>(std::tolower(each));
+  }
+  return uuid;
+}
+
+std::vector<std::string> uefi_variables_of(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  std::vector<std::string> files;
+  for (const pugi::xpath_node& os :
+       document.select_nodes("domain/os[nvram or loader/@type='pflash' or @firmware='efi']"
+                             "[not(loader/@stateless='yes' or nvram/@type='network')]")) {
+    const std::filesystem::path named =
+        select_one(os.node(), "concat(nvram/source/@file, nvram/source/@dev, nvram[not(source)])");
+    files.push_back(named.empty() ? "/var/lib/libvirt/qemu/nvram/" +
+                                        select_one(os.node(), "../name") + "_VARS.fd"
+                                  : named.lexically_normal().string());
+  }
+  return files;
 }
 
 std::string tpm_folder_of(const std::string& xml) {
