@@ -9,11 +9,13 @@
 #include "io/memory/control_block.h"
 #include "io/memory/run_mark.h"
 #include "programs/guest/server.h"
+#include "programs/qemu/domain_xml.h"
 
 namespace ferry::qemu {
 namespace {
 
 constexpr Duration kPatience = 2s;
+constexpr Duration kTimeToRevert = 60s;
 
 // libvirt's reason why the domain is off. It has none for a domain that it has forgotten.
 int ask_why_off(const std::function<Result<libvirt::Handle>()>& find_domain) {
@@ -61,11 +63,38 @@ Result<std::string> judge(const Ending& ending,
       return "libvirt migrated it to another host, without Ferry";
     case VIR_DOMAIN_SHUTOFF_SAVED:
       return "libvirt saved it to a file";
+    case VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT:
+      return "libvirt ended its QEMU for a snapshot or a revert. If it runs again, `ferry enrol` "
+             "takes it back";
     default:
       if (!was_signalled_by_libvirt(ending)) return fail(ending.last_words);
       return ending.has_migrated ? "libvirt migrated it to another host, or saved it to a file"
                                  : kDestroyed;
   }
+}
+
+// libvirt answers nothing about the domain between the two QEMUs, so it is never seen to be off.
+Successor find_successor(const Ending& ending,
+                         const std::function<Result<libvirt::Handle>()>& find_domain,
+                         const std::function<bool()>& has_caller) {
+  if (ending.cause.starts_with("guest-") || !was_signalled_by_libvirt(ending)) {
+    return Successor::kNone;
+  }
+  const auto ask = [find_domain] {
+    const Result<libvirt::Handle> domain = find_domain();
+    if (!domain || ::virDomainSnapshotNum(domain->get(), 0) <= 0) return Successor::kNone;
+    const Result<std::string> live = libvirt::live_xml(*domain);
+    if (!live || ::virDomainIsActive(domain->get()) != 1) return Successor::kNone;
+    return is_under_ferry(*live) ? Successor::kCalls : Successor::kOutsideFerry;
+  };
+  const Time give_up_at = now() + kTimeToRevert;
+  while (now() < give_up_at) {
+    std::future<Successor> answer = libvirt::in_background(ask);
+    if (answer.wait_until(give_up_at) != std::future_status::ready) break;
+    const Successor likely = answer.get();
+    if (likely != Successor::kCalls || has_caller()) return likely;
+  }
+  return Successor::kNone;
 }
 
 // The second look decides. The first keeps the mark from a move that has committed, which an agent

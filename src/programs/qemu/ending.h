@@ -25,6 +25,13 @@ struct Ending {
 Result<std::string> judge(const Ending& ending,
                           const std::function<Result<libvirt::Handle>()>& find_domain);
 
+// Whether libvirt has started another QEMU in that one's place, as it does to revert to a snapshot.
+// `has_caller` waits a moment for a ferry-emulator.
+enum class Successor { kNone, kCalls, kOutsideFerry };
+Successor find_successor(const Ending& ending,
+                         const std::function<Result<libvirt::Handle>()>& find_domain,
+                         const std::function<bool()>& has_caller);
+
 // For a source that has answered a Stop, and whose QEMU is ending. True if no other host will start
 // the VM from that Stop, whatever the agent is doing. The caller must then refuse every later one.
 bool withdraw_from_move();

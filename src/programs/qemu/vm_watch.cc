@@ -67,14 +67,19 @@ void Vm::on_event(const Json& event) {
   } else if (name == "RESET") {
     ++resets_;
     apply(Event::kReset);
-    has_panicked_ = false;
-    shut_down_at_ = Time::max();
-    powers_off_by_ = {};
-    saved_state_ = Fd();
+    forget_run();
     if (time - rebooted_at_ < kResetsOfOneReboot) return;
     rebooted_at_ = time;
     change_status([](Status& status) { status.set_reboots(status.reboots() + 1); });
   }
+}
+
+// For a VM that begins anew.
+void Vm::forget_run() {
+  has_panicked_ = false;
+  shut_down_at_ = Time::max();
+  powers_off_by_ = {};
+  saved_state_ = Fd();
 }
 
 Result<Duration> Vm::tend() {
@@ -89,6 +94,8 @@ Result<Duration> Vm::tend() {
   }
   if (is_frozen(state_)) std::ignore = hold();  // in case somebody has sent QEMU a SIGCONT
   record_.on_alive(unix_time());
+  was_reverted_in_move_ =
+      was_reverted_in_move_ && memory::ControlBlock::is_offered(guest::kControlBlockFd);
   if (is_handed_over(state_) && !memory::ControlBlock::may_have_left(guest::kControlBlockFd)) {
     return kIntervalBeforeCommit;
   }
@@ -115,6 +122,9 @@ Result<Duration> Vm::conclude() {
   record_.on_stop(unix_time());
   const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
   const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw());
+  Ending known{shutdown_cause_, ending_ ? "" : qemu_.explain_end(), may_lack_disks_, libvirts_pid_};
+  if (is_at_home && follow_revert(known)) return kBusyInterval;
+  dock_.close();
   // This comes first, since the agent ends this process once it has heard.
   if (is_ours) {
     domain_.flush().begin();
@@ -125,10 +135,9 @@ Result<Duration> Vm::conclude() {
   // libvirt ends the QEMU of a VM that has powered off, and of one that it destroys or saves. One
   // that is frozen is killed in the end, and sends no event.
   if (!ending_ && (is_at_home || is_handed_over(state_))) {
-    ending_ = judge({shutdown_cause_, qemu_.explain_end(), may_lack_disks_, libvirts_pid_},
-                    domain_.finder());
+    ending_ = judge(known, domain_.finder());
   }
-  if (!ending_) return fail(qemu_.explain_end());
+  if (!ending_) return fail(known.last_words);
   if (!*ending_) return fail(ending_->error());
   if (!is_ours) {
     apply(Event::kEndedAfterCommit);

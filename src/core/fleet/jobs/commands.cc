@@ -249,8 +249,17 @@ Reply create(Model& model, const api::VmRequest& request) {
   spec.set_host_selector(request.host_selector());
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   *spec.mutable_regions() = request.regions();
+  const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
+  const Members<Vm> earlier = model.vms_called(request.id());
   const Vm* again = find(model.vms(), request.uid());
-  if (!request.uid().empty()) {
+  // A domain runs though its guest has shut down, as after `virsh snapshot-revert`.
+  for (const Vm* first : earlier) {
+    if (enrols && request.uid().empty() && first->spec->has_machine() && is_off(*first) &&
+        first->host().id == request.host()) {
+      again = first;
+    }
+  }
+  if (again != nullptr || !request.uid().empty()) {
     if (again == nullptr || again->name() != request.id()) {
       return refuse(Error::not_found, "there is no VM '{}' with that uid", request.id());
     }
@@ -267,8 +276,6 @@ Reply create(Model& model, const api::VmRequest& request) {
   }
   spec.set_request_digest(label_of(request.host() + "/" + request.workload()));
 
-  const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
-  const Members<Vm> earlier = model.vms_called(request.id());
   for (const Vm* first : earlier) {
     if (first == again && is_off(*first)) continue;
     if (first != again && first->status->recorded.life == Life::FAILED && !first->status->moving &&

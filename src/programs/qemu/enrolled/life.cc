@@ -120,6 +120,7 @@ Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>(
   Ending ending{.cause = shutdown_cause_, .last_words = "QEMU ended"};
   for (const auto& [event, reason] :
        {std::pair(VIR_DOMAIN_EVENT_STOPPED_DESTROYED, VIR_DOMAIN_SHUTOFF_DESTROYED),
+        std::pair(VIR_DOMAIN_EVENT_STOPPED_FROM_SNAPSHOT, VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_MIGRATED, VIR_DOMAIN_SHUTOFF_MIGRATED),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_SAVED, VIR_DOMAIN_SHUTOFF_SAVED)}) {
     if (libvirts_ending_ == event) ending.libvirts_reason = reason;

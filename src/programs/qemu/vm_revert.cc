@@ -1,0 +1,40 @@
+// A Vm that libvirt reverts to a snapshot. libvirt ends its QEMU for that, and starts another.
+#include "programs/qemu/vm.h"
+
+namespace ferry::qemu {
+
+// Promise 1 holds: the VM is this host's, its last QEMU has ended, and no agent has heard of that.
+bool Vm::follow_revert(Ending& ending) {
+  const Successor successor =
+      find_successor(ending, domain_.finder(), [this] { return dock_.has_caller(); });
+  if (successor == Successor::kNone) return false;
+  ending.libvirts_reason = VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT;
+  // The agent would go on to put the old VM's missing pages into the new one's memory.
+  if (successor == Successor::kOutsideFerry || was_awaiting_pages_ || halted_) return false;
+  while (dock_.has_caller()) {
+    const Result<bool> equipped = dock_.equip(qemu_, Dock::Start::kByOthers);
+    if (equipped && !*equipped) continue;
+    if (equipped && take_new_qemu()) return true;
+    qemu_.end();
+  }
+  return false;
+}
+
+Result<> Vm::take_new_qemu() {
+  // Nothing has tracked the new QEMU's writes, so a move that has copied pages must fail.
+  was_reverted_in_move_ = true;
+  qmp_ = Qmp(qemu_.take_monitor());
+  qmp_.set_on_event([this](const Json& event) { on_event(event); });
+  forget_run();
+  opened_ = {};
+  drives_.clear();
+  shutdown_cause_.clear();
+  disk_error_.clear();
+  change_status([](Status& status) { status.set_tracking(false); });
+  if (Result<> greeted = qmp_.order("qmp_capabilities"); !greeted) return greeted;
+  if (Result<> attached = attach(); !attached) return attached;
+  take_as_it_is();
+  return {};
+}
+
+}  // namespace ferry::qemu
