@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/fleet/testing/rig.h"
+#include "wire/census.h"
 
 namespace ferry::fleet::testing {
 namespace {
@@ -137,6 +138,26 @@ TEST_F(RealVms, OneThatShutsDownIsNoLossAndHoldsUpNoJob) {
   rig.elect();
   rig.run(2s);
   EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
+TEST_F(RealVms, OneThatRunsAgainAfterItsShutdownIsEnrolledAsTheSameGuest) {
+  const std::string uid = create(kMachine).vm().uid();
+  rig.run(1s);
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+  const wire::VmSpec spec = host.images.at("web").guest.spec();
+  rig.hosts.kill_guest(host, "web");
+  host.self.mutable_outcomes(0)->set_shut_down(true);
+  wire::Census::Domain& domain = *host.self.mutable_census()->add_domains();
+  domain.set_name("web");
+  domain.set_pages(spec.pages());
+  domain.set_outline(spec.SerializeAsString());
+  rig.run(2s);
+  const api::Reply reply =
+      create("machine {} host: 'r0h0' workload: '" + wire::running_domain_workload(false) + "'");
+  EXPECT_EQ(reply.vm().uid(), uid) << reply.error().message();
+  host.self.mutable_census()->Clear();
+  rig.run(2s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
 }
 
 TEST_F(RealVms, AShutdownThatTheStoreHasForgottenIsNoLoss) {
