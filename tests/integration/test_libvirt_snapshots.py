@@ -84,14 +84,13 @@ def test_a_vm_that_is_reverted_has_its_old_memory_and_is_still_a_guest():
 
 
 @with_linux
-def test_a_move_that_has_copied_pages_fails_after_a_revert():
-    bed = LinuxAgents(hold=["precopy"])
+def test_a_move_that_has_begun_fails_after_a_revert():
+    bed = LinuxAgents()
     bed.virsh_shows(vm := bed.create_tiny(devices=qcow2_disk()))
-    move = bed.move(vm, mode="HYBRID")
-    bed.reach("precopy")
+    move = bed.prepare(vm, mode="HYBRID")
     for command in "snapshot-create-as", "snapshot-revert", "snapshot-delete":
         assert vm.virsh(command, "before") == ""
-    bed.release()
+    move.repeat_order()
     move.aborts()
     bed.virsh_shows(vm)
     bed.move(vm, to=bed.c, mode="HYBRID").completes()
@@ -110,5 +109,5 @@ def test_the_end_of_a_vm_that_was_reverted_is_told_as_it_was(end):
     else:
         os.kill(vm.qemu(), signal.SIGKILL)
     (outcome,) = until(lambda: bed.a.ask()["outcomes"], "its end")
-    assert outcome["result"] == ("SHUT_DOWN" if end == "halt" else "DIED"), outcome
+    assert outcome["shut_down"] == (end == "halt"), outcome
     assert "is Ferry's domain" in vm.virsh("snapshot-revert", "before")
