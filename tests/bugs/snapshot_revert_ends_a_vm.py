@@ -9,7 +9,7 @@ import sys
 import time
 
 from enrolled_rig import CONTROL, boot_plain, create_linux, enrol, new_disk, real_fleet
-from libvirt_rig import run
+from libvirt_rig import run, until, within
 
 
 def check():
@@ -28,6 +28,15 @@ def check():
         return f"the revert left the VM {state} ({shown['reason']}), and virsh said: {said[:190]}"
     if shown["state"] == "lost":
         return f"the VM runs and answers ({vm.shell('echo alive')}), but is lost: {shown['reason']}"
+    is_shown = lambda state: within(30, lambda: fleet.vm(vm.name)["state"] == state)
+    if "enrolled" in sys.argv and not CONTROL:
+        if not is_shown("shut_down"):
+            return f"its old QEMU has ended, and Ferry shows {fleet.vm(vm.name)}"
+        assert vm.virsh("snapshot-delete", "before") == ""
+        until(lambda: fleet.host(vm.host.name).get("unknown_domains"), "its host to list it", 60)
+        assert (done := fleet.ferry(f"enrol {vm.host.name}")).returncode == 0, done
+    if not is_shown("running") or fleet.vm(vm.name)["uid"] != shown["uid"]:
+        return f"the VM runs, and Ferry shows {fleet.vm(vm.name)}"
 
 
 run(check)
