@@ -106,6 +106,12 @@ bool ControlBlock::is_offered(int fd) {
   return read_source_phase(fd) == migration::SourcePhase::kOffered;
 }
 
+std::string ControlBlock::latest_move(int fd) {
+  Header copy{};
+  if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy) return "";
+  return std::string(copy.outbound.stored_spec.view());
+}
+
 bool ControlBlock::may_have_left(int fd) {
   using enum migration::SourcePhase;
   const auto phase = read_source_phase(fd);

@@ -1,4 +1,6 @@
 // A Vm that libvirt reverts to a snapshot. libvirt ends its QEMU for that, and starts another.
+#include "io/memory/control_block.h"
+#include "programs/guest/server.h"
 #include "programs/qemu/vm.h"
 
 namespace ferry::qemu {
@@ -21,8 +23,7 @@ bool Vm::follow_revert(Ending& ending) {
 }
 
 Result<> Vm::take_new_qemu() {
-  // Nothing has tracked the new QEMU's writes, so a move that has copied pages must fail.
-  was_reverted_in_move_ = true;
+  move_before_revert_ = memory::ControlBlock::latest_move(guest::kControlBlockFd);
   qmp_ = Qmp(qemu_.take_monitor());
   qmp_.set_on_event([this](const Json& event) { on_event(event); });
   forget_run();
@@ -35,6 +36,12 @@ Result<> Vm::take_new_qemu() {
   if (Result<> attached = attach(); !attached) return attached;
   take_as_it_is();
   return {};
+}
+
+// Nothing has tracked the new QEMU's writes, so pages that this move has copied may be wrong.
+bool Vm::was_reverted_in_move() const {
+  return move_before_revert_ &&
+         *move_before_revert_ == memory::ControlBlock::latest_move(guest::kControlBlockFd);
 }
 
 }  // namespace ferry::qemu

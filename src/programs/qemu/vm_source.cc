@@ -109,7 +109,7 @@ Result<Fd> Vm::stop(const wire::GuestCommand::Stop& command) {
 }
 
 Result<> Vm::hand_over() {
-  if (was_reverted_in_move_) return fail(kChangedSinceOffer);
+  if (was_reverted_in_move()) return fail(kChangedSinceOffer);
   const Result<Description> description = domain_.give_up();
   if (!description) return fail(description.error());
   if (const Result<> same = domain_.disks().check_paths(); !same) return same;

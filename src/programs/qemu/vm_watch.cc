@@ -94,8 +94,6 @@ Result<Duration> Vm::tend() {
   }
   if (is_frozen(state_)) std::ignore = hold();  // in case somebody has sent QEMU a SIGCONT
   record_.on_alive(unix_time());
-  was_reverted_in_move_ =
-      was_reverted_in_move_ && memory::ControlBlock::is_offered(guest::kControlBlockFd);
   if (is_handed_over(state_) && !memory::ControlBlock::may_have_left(guest::kControlBlockFd)) {
     return kIntervalBeforeCommit;
   }
