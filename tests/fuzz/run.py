@@ -1,6 +1,7 @@
 """Runs the fuzzers side by side. A failure leaves its input, and prints how to repeat it."""
 
 import argparse
+import base64
 import json
 import os
 import re
@@ -14,6 +15,7 @@ HERE = Path(__file__).parent
 ENVIRONMENT = os.environ | {"ASAN_OPTIONS": "malloc_context_size=0:quarantine_size_mb=8"}
 # Each of its inputs uses up a port for a minute, so it gets a network of its own.
 APART = {"http": ["unshare", "-rn", "sh", "-c", 'PATH=$PATH:/sbin ip link set lo up && "$@"', "sh"]}
+FIRST_ERROR = re.compile(r"runtime error|ERROR|Assertion|[Cc]heck.failed|Failure|terminate called")
 # These read a sequence of steps. They are too slow for libFuzzer to grow their inputs gradually.
 SCRIPTED = {
     "control_block",
@@ -54,7 +56,12 @@ def fuzz(program, seconds):
     if done.returncode != 0:
         story = [text for text in log.splitlines() if not re.match(r"#\d+\t", text)]
         again = " ".join([str(program), *re.findall(r"Test unit written to (\S+)", log)])
-        line = "\n".join([*story[-60:], f"{line}  FAILED. Again: {again}"])
+        first = next(filter(FIRST_ERROR.search, story), "no error was printed")
+        given = ""
+        for file in re.findall(r"Test unit written to (\S+)", log):
+            given = base64.b64encode(Path(file).read_bytes()).decode()
+        verdict = f"FAILED the fuzzer {name}: {first[:300]}. Its input in base 64: {given}"
+        line = "\n".join([*story[-60:], f"{line}  Again: {again}", verdict])
     print(line, flush=True)
     return {"ok": done.returncode == 0, "inputs": inputs, "edges": edges}
 

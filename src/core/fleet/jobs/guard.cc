@@ -189,7 +189,7 @@ uint32_t width_of(const Model& model, const Job& job) {
   const double work_s = job.record->view().longest_patch_s() *
                         static_cast<double>(job.status->hosts.size() - job.status->hosts_done);
   if (request.max_hosts_down() > 0 || left_s <= 0 || work_s == 0) return ceiling;
-  return static_cast<uint32_t>(std::min<double>(ceiling, std::ceil(work_s / left_s)));
+  return std::min(ceiling, saturated<uint32_t>(std::ceil(work_s / left_s)));
 }
 
 // When a ceiling is too low to share, cells take turns. One with nothing to do may be through
@@ -236,7 +236,7 @@ void note_progress(Model& model, const Job& job) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
   };
   const api::Job& view = job.record->view();
-  const auto done = static_cast<uint64_t>(view.bytes_done()) + job.status->hosts_done;
+  const auto done = saturated<uint64_t>(view.bytes_done()) + job.status->hosts_done;
   // Neither an election, nor the wait for news that follows one, frees a job that is stuck.
   const Duration limit = model.settings.stuck_job;
   if (!job.watch.progress_at) {

@@ -37,7 +37,7 @@ void keep_forgotten_closing(Model& model, const Host& host) {
 
 void date_operators_word(Model& model, const Host& host) {
   HostIntent& intent = model.edit(host);
-  const auto now = static_cast<uint64_t>(std::max(model.unix_time(), 0.0) * 1000);
+  const auto now = saturated<uint64_t>(model.unix_time() * 1000);
   intent.closed_at = std::max(now, intent.closed_at + 1);
   intent.awaits_date = false;
 }

@@ -1,6 +1,7 @@
 #include "core/fleet/observe/door.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <utility>
@@ -24,6 +25,7 @@ constexpr int kMostProofs = 64;
 constexpr uint64_t kMostPagesOfADomain = uint64_t{1} << 34;  // so that no sum overflows
 constexpr int kMostRangeNumbers = 2 * 1024;
 constexpr size_t kLongestPageMap = 128;
+constexpr double kLargestNumber = 0x1p63;
 
 Result<> check_images(const wire::Report& report) {
   std::map<std::string_view, std::set<uint64_t>> generations;
@@ -59,6 +61,26 @@ void mend(wire::VmSpec& spec) {
   wire::make_texts_plain(spec);
 }
 
+// Every stored real number is an amount, a length of time or a date.
+void mend_numbers(google::protobuf::Message& message) {
+  using Field = google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& access = *message.GetReflection();
+  std::vector<const Field*> fields;
+  access.ListFields(message, &fields);
+  for (const Field* field : fields) {
+    if (field->type() == Field::TYPE_DOUBLE && !field->is_repeated()) {
+      const double number = access.GetDouble(message, field);
+      if (std::isnan(number) || number < 0 || number > kLargestNumber)
+        access.ClearField(&message, field);
+    } else if (field->type() == Field::TYPE_MESSAGE && !field->is_repeated()) {
+      mend_numbers(*access.MutableMessage(&message, field));
+    } else if (field->type() == Field::TYPE_MESSAGE && !field->is_map()) {
+      for (int index = 0; index < access.FieldSize(message, field); ++index)
+        mend_numbers(*access.MutableRepeatedMessage(&message, field, index));
+    }
+  }
+}
+
 }  // namespace
 
 Result<> admit_report(wire::Report& report) {
@@ -92,8 +114,8 @@ Result<> admit_report(wire::Report& report) {
 }
 
 bool mend_record(records::Record& record) {
-  if (record.has_job()) return false;
   const std::string before = record.SerializeAsString();
+  mend_numbers(record);
   if (record.has_host()) {
     records::Host& host = *record.mutable_host();
     if (!is_valid_name(host.rack())) host.clear_rack();

@@ -30,6 +30,19 @@ TEST(Door, RefusesWhatNoAgentSends) {
   EXPECT_FALSE(admit_report(report));
 }
 
+TEST(Door, DropsStoredNumbersThatNoLeaderWrites) {
+  records::Record record;
+  api::Job& view = *record.mutable_job()->mutable_view();
+  view.set_bytes_total(4096);
+  EXPECT_FALSE(mend_record(record));
+  view.set_bytes_done(-1);
+  view.set_longest_patch_s(1e300);
+  EXPECT_TRUE(mend_record(record));
+  EXPECT_EQ(view.bytes_done(), 0);
+  EXPECT_FALSE(view.has_longest_patch_s());
+  EXPECT_EQ(view.bytes_total(), 4096);
+}
+
 TEST(Door, AdmitsOddTextsAndManyOutcomes) {
   wire::Report report = plain_report();
   report.set_patch_level("one\ntwo");
