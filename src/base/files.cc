@@ -1,15 +1,20 @@
 #include "base/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 
 #include "base/fd.h"
 
 namespace ferry {
+namespace {
 
-Result<std::string> read_file(const std::filesystem::path& path) {
-  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+std::filesystem::path folder_of(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+Result<std::string> read_all(const Fd& file, const std::filesystem::path& path) {
   if (!file) return fail_with_errno("can't read " + path.string());
   std::string text;
   std::array<char, 4096> buffer;
@@ -18,6 +23,18 @@ Result<std::string> read_file(const std::filesystem::path& path) {
     text.append(buffer.data(), count);
   }
   return text;
+}
+
+}  // namespace
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  return read_all(Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)), path);
+}
+
+Result<std::optional<std::string>> read_file_if_present(const std::filesystem::path& path) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return std::nullopt;
+  return read_all(file, path);
 }
 
 Result<> write_file(const std::filesystem::path& path, std::string_view text, Readers readers) {
@@ -33,7 +50,9 @@ Result<> write_file(const std::filesystem::path& path, std::string_view text, Re
     if (text.empty()) break;
   }
   if (!file || !text.empty() || ::rename(draft.c_str(), path.c_str()) != 0) {
-    return fail_with_errno("can't write " + path.string());
+    const Failure failure = fail_with_errno("can't write " + path.string());
+    ::unlink(draft.c_str());
+    return failure;
   }
   return {};
 }
@@ -41,11 +60,31 @@ Result<> write_file(const std::filesystem::path& path, std::string_view text, Re
 Result<> write_file_durably(const std::filesystem::path& path, std::string_view text,
                             Readers readers) {
   const std::filesystem::path draft = path.string() + ".draft";
-  if (auto written = write_file(draft, text, readers); !written) return written;
-  if (auto synced = sync_to_disk({draft}); !synced) return synced;
-  if (::rename(draft.c_str(), path.c_str()) != 0)
-    return fail_with_errno("can't write " + path.string());
-  return sync_to_disk({path.parent_path()});
+  Result<> done = make_folder_durably(folder_of(path));
+  if (done) done = write_file(draft, text, readers);
+  if (done) done = sync_to_disk({draft});
+  if (done) done = rename_durably(draft, path);
+  if (!done) ::unlink(draft.c_str());
+  return done;
+}
+
+Result<> make_folder_durably(const std::filesystem::path& folder) {
+  if (::access(folder.c_str(), F_OK) == 0) return {};
+  std::filesystem::path made;
+  for (const auto& name : folder) {
+    made /= name;
+    if (::mkdir(made.c_str(), 0777) == 0) {
+      if (auto synced = sync_to_disk({folder_of(made)}); !synced) return synced;
+    } else if (errno != EEXIST) {
+      return fail_with_errno("can't make " + made.string());
+    }
+  }
+  return {};
+}
+
+Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return fail_with_errno("can't write " + to.string());
+  return sync_to_disk({folder_of(to)});
 }
 
 Result<> sync_to_disk(std::initializer_list<std::filesystem::path> paths) {

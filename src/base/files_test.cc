@@ -22,9 +22,16 @@ TEST(WriteFile, GoesOnAfterAShortWriteUntilItIsToldWhyNot) {
   const Result<> written = write_file(folder / "file", std::string(20, 'x'), Readers::kOwner);
   ::setrlimit(RLIMIT_FSIZE, &usual);
   std::signal(SIGXFSZ, handler);
+  EXPECT_TRUE(std::filesystem::is_empty(folder));
   std::filesystem::remove_all(folder);
   ASSERT_FALSE(written);
   EXPECT_THAT(written.error(), testing::HasSubstr(std::strerror(EFBIG)));
+}
+
+TEST(ReadFile, TakesOnlyAMissingFileForAbsent) {
+  EXPECT_EQ(read_file_if_present("/proc/self/none").value(), std::nullopt);
+  EXPECT_EQ(read_file_if_present("/dev/null").value(), "");
+  EXPECT_FALSE(read_file_if_present("/proc/self").has_value());
 }
 
 }  // namespace
