@@ -171,7 +171,7 @@ def test_jobs_and_concerns_stay_listed_while_no_cell_is_led():
 @sandboxed
 def test_a_revocation_that_only_one_controller_has_needs_attention():
     flags = {"revoked-keys": sandbox.ROOT / "revoked"}
-    flags["revoked-keys"].touch()
+    flags["revoked-keys"].write_text("# none\n")
     fleet = Fleet(guests=0, controllers=3, flags=flags)
     leader = fleet.api.get("/v1/status")["cells"][0]["leader"]
     other = next(name for name in fleet.controllers if name != leader)

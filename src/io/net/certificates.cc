@@ -280,7 +280,7 @@ Result<std::string> request_certificate(const std::filesystem::path& folder,
   const std::filesystem::path file = folder / "key.pem";
   if (!std::filesystem::exists(file)) {
     const Key made(EVP_EC_gen("P-256"), EVP_PKEY_free);
-    const auto saved = write_file(file, pem_of(made.get()), Readers::kOwner);
+    const auto saved = write_file_durably(file, pem_of(made.get()), Readers::kOwner);
     if (!saved) return fail(saved.error());
   }
   const auto pem = read_file(file);

@@ -11,6 +11,7 @@ namespace fs = std::filesystem;
 using net::Certificate;
 
 constexpr std::chrono::days kAuthorityLifetime(20 * 365);
+constexpr const char* kRetired = "authority-retired";
 constexpr const char* kOld = "authority-old";
 constexpr const char* kCurrent = "authority";
 constexpr const char* kNext = "authority-next";
@@ -24,8 +25,6 @@ Certificate open_authority(const fs::path& folder, const Certificate* issuer) {
       .lifetime = kAuthorityLifetime};
   const auto made = issuer != nullptr ? issuer->issue(subject) : Certificate::self_signed(subject);
   save_certificate(folder, made);
-  // Sync it to disk, because an authority, unlike the other files, can't be made again.
-  must(sync_to_disk({folder / "key.pem", folder / "cert.pem", folder}));
   return made;
 }
 
@@ -35,9 +34,16 @@ Authorities open_generation(const fs::path& folder) {
           open_authority(folder / "renewals", &root)};
 }
 
+// The second of a switch's two renames, if only the first has been made.
+void finish_switch(const fs::path& folder) {
+  if (fs::exists(folder / kCurrent) || !fs::exists(folder / kOld)) return;
+  if (fs::exists(folder / kNext)) must(rename_durably(folder / kNext, folder / kCurrent));
+}
+
 }  // namespace
 
 Authorities open_authorities(const fs::path& folder) {
+  finish_switch(folder);
   if (fs::exists(folder / "ca.pem") && !fs::exists(folder / kCurrent / "root/cert.pem")) {
     throw CommandError{Exit::kFailed,
                        folder.string() + " has a ca.pem, but not the authority/ that made it"};
@@ -56,7 +62,7 @@ Authorities open_authorities(const fs::path& folder) {
     authorities.trusted_controls += generation.control.certificate_pem();
   }
   authorities.is_rotating = fs::exists(folder / kOld) || fs::exists(folder / kNext);
-  must(write_file(folder / "ca.pem", authorities.trusted_roots, Readers::kEveryone));
+  must(write_file_durably(folder / "ca.pem", authorities.trusted_roots, Readers::kEveryone));
   return authorities;
 }
 
@@ -82,20 +88,24 @@ void rotate_authorities(const fs::path& folder, RotationStep step) {
       open_generation(folder / kNext);
       break;
     case RotationStep::kSwitch:
-      if (!fs::exists(folder / kOld)) fs::rename(folder / kCurrent, folder / kOld);
-      if (fs::exists(folder / kNext)) fs::rename(folder / kNext, folder / kCurrent);
+      if (!fs::exists(folder / kOld)) must(rename_durably(folder / kCurrent, folder / kOld));
+      finish_switch(folder);
       break;
     case RotationStep::kRetire:
-      fs::remove_all(folder / kOld);
+      // In one step, since half of an authority could not be opened.
+      fs::remove_all(folder / kRetired);
+      if (fs::exists(folder / kOld)) must(rename_durably(folder / kOld, folder / kRetired));
+      fs::remove_all(folder / kRetired);
+      must(sync_to_disk({folder}));
       break;
   }
 }
 
 void save_certificate(const fs::path& folder, const Certificate& certificate,
                       const std::string& prefix) {
-  must(write_file(folder / (prefix + "key.pem"), certificate.key_pem(), Readers::kOwner));
-  must(write_file(folder / (prefix + "cert.pem"), certificate.certificate_pem(),
-                  Readers::kEveryone));
+  must(write_file_durably(folder / (prefix + "key.pem"), certificate.key_pem(), Readers::kOwner));
+  must(write_file_durably(folder / (prefix + "cert.pem"), certificate.certificate_pem(),
+                          Readers::kEveryone));
 }
 
 }  // namespace ferry::cli

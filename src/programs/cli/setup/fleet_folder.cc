@@ -12,6 +12,7 @@
 #include "base/fd.h"
 #include "base/files.h"
 #include "base/ids.h"
+#include "io/config/text_file.h"
 
 namespace ferry::cli {
 namespace {
@@ -23,6 +24,7 @@ using net::Subject;
 
 constexpr size_t kTokenBytes = 32;
 constexpr const char* kRevoked = "revoked.txt";
+constexpr const char* kRevokedHeading = "# For the controllers: hosts' keys that are revoked.\n";
 constexpr const char* kFormerKeys = "former-keys.txt";
 const std::string kMemberNote = "member-";
 
@@ -44,8 +46,19 @@ Fd lock_existing(const fs::path& folder) {
   throw CommandError{Exit::kFailed, folder.string() + " was not made by 'ferry init'"};
 }
 
+std::string text_if_present(const fs::path& file) {
+  return must(read_file_if_present(file)).value_or("");
+}
+
+// To add to a list that a failed copy has emptied would make the controllers accept it.
+std::string revoked_keys(const fs::path& folder) {
+  if (!fs::exists(folder / kRevoked)) return kRevokedHeading;
+  std::string text = must(config::read_list(folder / kRevoked));
+  return text.ends_with('\n') ? text : text + '\n';
+}
+
 void append(const fs::path& file, const std::string& lines, Readers readers) {
-  std::string text = fs::exists(file) ? must(read_file(file)) : "";
+  std::string text = text_if_present(file);
   if (!text.empty() && !text.ends_with('\n')) text += '\n';
   must(write_file_durably(file, text + lines, readers));
 }
@@ -56,10 +69,10 @@ void make_tokens(const fs::path& folder) {
   std::string list = "# For the controllers: role, name in the audit trail, secret, last day.\n";
   for (const auto& [name, role] : kFirstTokens) {
     const std::string secret = net::random_hex(kTokenBytes) + "\n";
-    must(write_file(folder / (name + ".token"), secret, Readers::kOwner));
+    must(write_file_durably(folder / (name + ".token"), secret, Readers::kOwner));
     list += fmt::format("{:9} {:9} {}", role, name, secret);
   }
-  must(write_file(folder / "tokens", list, Readers::kOwner));
+  must(write_file_durably(folder / "tokens", list, Readers::kOwner));
 }
 
 // Lists every controller that the folder has ever been told of.
@@ -75,7 +88,7 @@ void write_client_files(const fs::path& folder) {
         "# For `ferry --config`. Paths are relative to this file.\n"
         "controllers = [{}]\nca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
         fmt::join(urls, ", "), name);
-    must(write_file(folder / (name + ".toml"), text, Readers::kEveryone));
+    must(write_file_durably(folder / (name + ".toml"), text, Readers::kEveryone));
   }
 }
 
@@ -87,8 +100,8 @@ void note_store_members(const fs::path& store) {
     for (const auto& other : fs::directory_iterator(store)) {
       if (!member.is_directory() || !other.is_directory()) continue;
       const std::string name = other.path().filename();
-      must(write_file(member.path() / (kMemberNote + name + ".pem"),
-                      name + " is a member of this fleet's store.\n", Readers::kEveryone));
+      must(write_file_durably(member.path() / (kMemberNote + name + ".pem"),
+                              name + " is a member of this fleet's store.\n", Readers::kEveryone));
     }
   }
 }
@@ -116,25 +129,26 @@ void equip(const fs::path& member, const Authorities& authorities,
            const std::optional<Certificate>& certificate) {
   const fs::path kind = member.parent_path().filename();
   const auto& trusted = kind == "store" ? authorities.trusted_controls : authorities.trusted_roots;
-  must(write_file(member / "ca.pem", trusted, Readers::kEveryone));
+  must(write_file_durably(member / "ca.pem", trusted, Readers::kEveryone));
   // With a signing key that the operator has taken away, a controller would renew a thief.
   if (kind == "controllers" && authorities.signs_hosts && !is_signing_key_taken_away(member)) {
     if (joins_without_signing_key(member, authorities)) {
-      must(write_file(member / "issuer-cert.pem", authorities.renewals.certificate_pem(),
-                      Readers::kEveryone));
+      must(write_file_durably(member / "issuer-cert.pem", authorities.renewals.certificate_pem(),
+                              Readers::kEveryone));
     } else {
       save_certificate(member, authorities.renewals, "issuer-");
     }
   }
   if (!certificate) return;
   const std::string chain = kind == "hosts" ? "" : authorities.control.certificate_pem();
-  must(write_file(member / "cert.pem", certificate->certificate_pem() + chain, Readers::kEveryone));
+  must(write_file_durably(member / "cert.pem", certificate->certificate_pem() + chain,
+                          Readers::kEveryone));
 }
 
 // Returns whether it got a new certificate.
 bool add_server(const fs::path& member, const std::string& kind, const Server& server,
                 const FleetMembers& wanted, const Authorities& authorities) {
-  must(write_file(member / "url", server.url(), Readers::kEveryone));
+  must(write_file_durably(member / "url", server.url(), Readers::kEveryone));
   const auto held = Certificate::load(member);
   const auto is_served = [&](const std::string& address) { return held->serves(address); };
   if (!wanted.renew && held && std::ranges::all_of(server.addresses, is_served)) return false;
@@ -142,7 +156,7 @@ bool add_server(const fs::path& member, const std::string& kind, const Server& s
   Subject subject{kind + ":" + server.name, server.addresses, false, wanted.lifetime};
   subject.addresses.insert(subject.addresses.end(), {"127.0.0.1", "localhost"});
   const Certificate made = authorities.control.issue(subject);
-  must(write_file(member / "key.pem", made.key_pem(), Readers::kOwner));
+  must(write_file_durably(member / "key.pem", made.key_pem(), Readers::kOwner));
   equip(member, authorities, made);
   return true;
 }
@@ -180,7 +194,7 @@ void sign_host(const fs::path& folder, const Authorities& authorities, const fs:
   // Hosts get no addresses, so no client can take one for a controller or a store member.
   const auto made = authorities.root.issue({"host:" + host, {}, false, lifetime}, pem);
   if (!made) throw refusal(made.error());
-  if (read_file(folder / kRevoked).value_or("").find(made->key_id()) != std::string::npos) {
+  if (revoked_keys(folder).find(made->key_id()) != std::string::npos) {
     throw refusal("its key is revoked, so make the request in an empty folder");
   }
   // A replaced key stays valid wherever a copy of it exists, so record it for a later revocation.
@@ -194,13 +208,12 @@ void sign_host(const fs::path& folder, const Authorities& authorities, const fs:
 }  // namespace
 
 size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
-  fs::create_directories(folder);
+  must(make_folder_durably(folder));
   const Fd lock = lock_folder(folder);
   const Authorities authorities = open_authorities(folder);
   make_tokens(folder);
   if (!fs::exists(folder / kRevoked)) {
-    append(folder / kRevoked, "# For the controllers: hosts' keys that are revoked.\n",
-           Readers::kEveryone);
+    append(folder / kRevoked, kRevokedHeading, Readers::kEveryone);
   }
   size_t issued = 0;
   for (const Server& one : members.controllers) {
@@ -252,7 +265,7 @@ void rotate_fleet_folder(const fs::path& folder, RotationStep step) {
       } else if (signs && !held.empty()) {
         // A server's key can't be revoked, so this is what ends the power of a stolen one.
         made = issuer.renew_with_new_key(held[0]);
-        must(write_file(member.path() / "key.pem", made->key_pem(), Readers::kOwner));
+        must(write_file_durably(member.path() / "key.pem", made->key_pem(), Readers::kOwner));
       }
       equip(member, authorities, made);
     }
@@ -263,26 +276,27 @@ size_t revoke_host(const fs::path& folder, const std::string& host) {
   const Fd lock = lock_existing(folder);
   refuse_if_server(folder, host);
   const std::string held = must(key_of(folder / "hosts" / host));
-  std::istringstream file(read_file(folder / kRevoked).value_or(""));
+  std::istringstream file(revoked_keys(folder));
   std::string listed;  // without the comments, which the controllers skip
   for (std::string line; std::getline(file, line);) listed += line.substr(0, line.find('#')) + "\n";
-  std::istringstream keys(read_file(folder / "hosts" / host / kFormerKeys).value_or("") + held);
+  std::istringstream keys(text_if_present(folder / "hosts" / host / kFormerKeys) + held);
   std::string lines;
   for (std::string key; keys >> key;) {
     if (listed.find(key) == std::string::npos) lines += fmt::format("{}  # {}\n", key, host);
   }
-  append(folder / kRevoked, lines, Readers::kEveryone);
+  must(write_file_durably(folder / kRevoked, file.str() + lines, Readers::kEveryone));
   return std::ranges::count(lines, '\n');
 }
 
 void restore_host(const fs::path& folder, const std::string& host) {
   const Fd lock = lock_existing(folder);
   const std::string held = must(key_of(folder / "hosts" / host));
-  std::istringstream lines(must(read_file(folder / kRevoked)));
+  std::istringstream lines(revoked_keys(folder));
   std::string kept;
   for (std::string line; std::getline(lines, line);) {
     if (line.substr(0, line.find('#')).find(held) == std::string::npos) kept += line + "\n";
   }
+  if (config::is_blank(kept)) kept = kRevokedHeading;
   must(write_file_durably(folder / kRevoked, kept, Readers::kEveryone));
 }
 
