@@ -18,18 +18,8 @@ namespace ferry::store_member {
 namespace {
 
 StoreSettings settings_from(const Json& given) {
-  StoreSettings settings =
-      read_settings(text(given, "config"), {text(given, "tls_dir"), text(given, "data_dir")},
-                    texts(given, "member"));
-  const auto [kind, name] =
-      must(net::Credentials::load(settings.tls_dir), Exit::kUsage)->identity();
-  const auto self = std::ranges::find(settings.members, name, &Server::name);
-  if (kind != "store" || self == settings.members.end()) {
-    throw CommandError{Exit::kUsage, fmt::format("{} is for {}:{}, which is no member",
-                                                 settings.tls_dir.string(), kind, name)};
-  }
-  settings.self = *self;
-  return settings;
+  return read_settings(text(given, "config"), {text(given, "tls_dir"), text(given, "data_dir")},
+                       texts(given, "member"));
 }
 
 Exit run_member(Client&, const Json& given) {

@@ -1,7 +1,11 @@
 #include "programs/store_member/settings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "io/net/tcp.h"
+#include "io/net/tls.h"
 #include "programs/cli/config_file.h"
 #include "programs/cli/exit.h"
 
@@ -20,6 +24,15 @@ StoreSettings read_settings(const std::filesystem::path& config, StoreSettings s
   settings.members = parse_servers(members, kStorePort);
   if (members.size() % 2 == 0) throw CommandError{Exit::kUsage, "a store has 1, 3 or 5 members"};
   std::ranges::sort(settings.members, {}, &Server::name);
+  const auto [kind, name] =
+      must(net::Credentials::load(settings.tls_dir), Exit::kUsage)->identity();
+  const auto self = std::ranges::find(settings.members, name, &Server::name);
+  if (kind != "store" || self == settings.members.end()) {
+    throw CommandError{Exit::kUsage, fmt::format("{} is for {}:{}, which is no member",
+                                                 settings.tls_dir.string(), kind, name)};
+  }
+  must(net::check_address(fmt::format("{}:{}", self->addresses[0], self->port)), Exit::kUsage);
+  settings.self = *self;
   return settings;
 }
 

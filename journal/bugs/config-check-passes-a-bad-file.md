@@ -1,0 +1,13 @@
+# config-check-passes-a-bad-file: `ferry-check-config` passed files that stop a program
+
+**Fixed.** Found by an independent check of upgrades and keys, by a model.
+
+**How it shows.** The package went on with an agent's label that had a space, or a store member that was named by `localhost`. The restarted service then exited.
+
+**Cause.** Those checks came after the parsers, and only the parsers were run.
+
+**Fix.** They are in the parsers. So are the store's checks of its certificate, and of its own place in the list.
+
+**Tests.** `upgrade_check_passes_a_file_that_stops_a_program`, in two forms.
+
+**Cost.** None.
