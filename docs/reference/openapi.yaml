@@ -9,6 +9,7 @@ info:
     exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled,
     and so may the part of a job that an earlier 503 had started, if its repeat is refused.
     A request that may have been overtaken by a later one also gets a 503 (controller.md, Late requests).
+    A change whose body has a key that its route does not take gets a 400.
     Times are Unix seconds. A field that does not apply is left out.
 security:
   - token: []
@@ -792,6 +793,7 @@ components:
         vm: {type: string}
         job: {type: string}
         migration: {type: string}
+        destination: {type: string, description: "For a migration, whose source is `host`. The filter `host` matches either"}
         epoch: {type: integer}
         stale_frames: {type: integer, description: Frames of an old epoch that the migration had rejected by then}
         controller: {type: string}

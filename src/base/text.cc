@@ -16,6 +16,16 @@ std::string duration_text(double seconds) {
   return fmt::format("{}h{:02}m", whole / 3600, whole / 60 % 60);
 }
 
+std::optional<time_t> parse_time(const std::string& text, const char* format) {
+  std::tm given{};
+  const char* end = ::strptime(text.c_str(), format, &given);
+  if (end == nullptr || *end != '\0') return std::nullopt;
+  std::tm real = given;
+  const time_t seconds = ::timegm(&real);
+  if (real.tm_mday != given.tm_mday) return std::nullopt;
+  return seconds - given.tm_gmtoff;
+}
+
 std::string counted(double count, const std::string& noun) {
   return fmt::format("{:.0f} {}{}", count, noun, count == 1 ? "" : "s");
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cctype>
+#include <ctime>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,5 +18,8 @@ std::string duration_text(double seconds);                   // "250 ms", "4.2 s
 std::string counted(double count, const std::string& noun);  // "1 guest", "2 guests"
 // "a, b, c, d, e and 7 more". Give `total` if there are more than `names` holds.
 std::string some_of(const std::vector<std::string>& names, size_t total = 0);
+
+// Unix seconds, from a text in strptime's format. Nothing for a day that its month lacks.
+std::optional<time_t> parse_time(const std::string& text, const char* format);
 
 }  // namespace ferry

@@ -46,9 +46,9 @@ class HttpReply {
   // or any number of this, for a 200 without end. A client that falls far behind is cut off.
   virtual void stream(std::string content_type, std::string text) = 0;
   virtual void hang_up() = 0;
-  // The request has a valid token, so no newcomer displaces it while it is being answered. Only
-  // from within the server's handler.
-  virtual void keep_place() = 0;
+  // The request has a valid token, so no newcomer displaces it while it is being answered, unless
+  // `holder` already keeps its share of the places. Only from within the server's handler.
+  virtual void keep_place(const std::string& holder) = 0;
 
   virtual bool is_open() const = 0;
 };

@@ -26,6 +26,7 @@ class HttpServer {
     Duration patience = 30s;
     // Whether clients need a certificate. Its authority may be an intermediate, as the store's is.
     bool mutual = false;
+    size_t places_of_a_holder = SIZE_MAX;
   };
 
   // Runs on the loop's thread, and never after the destructor has returned.

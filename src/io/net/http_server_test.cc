@@ -39,7 +39,7 @@ class HttpServerTest : public testing::Test {
 
   static void answer(const HttpRequest& request, const std::shared_ptr<HttpReply>& reply) {
     if (request.target.path == "/throw") throw std::runtime_error("on purpose");
-    if (request.target.path == "/token") reply->keep_place();
+    if (request.target.path == "/token") reply->keep_place("");
     request.target.query.contains("follow") ? reply->stream("text/plain", "") : reply->send({});
   }
 

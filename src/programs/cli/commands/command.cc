@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 
+#include "base/text.h"
 #include "programs/cli/text/format.h"
 
 namespace ferry::cli {
@@ -51,14 +52,18 @@ void refuse_filters_of_a_list(const CLI::App& command) {
   }
 }
 
-// The parser drops an argument such as "," as if it had not been given, and a filter beside it
-// would then choose among all hosts.
-void refuse_empty_lists(const CLI::App& command) {
+// An empty value, as from an unset variable, would lift the restriction that it was to set. And the
+// parser drops an argument such as "," as if it had not been given.
+void refuse_empty_values(const CLI::App& command) {
+  if (command.get_group().empty()) return;  // the shell's completion passes words as they are typed
   for (const CLI::Option* option : command.parse_order()) {
-    if (option->get_positional() && option->count() == 0) {
+    const auto& values = option->results();
+    const bool takes_values = option->get_expected_min() > 0;
+    if (takes_values && (values.empty() || std::ranges::count(values, "") > 0)) {
       throw CLI::ValidationError(option->get_name(), "must not be empty");
     }
   }
+  if (command.get_parent() != nullptr) refuse_empty_values(*command.get_parent());
 }
 
 }  // namespace
@@ -87,13 +92,6 @@ CLI::Validator at_least(double least) {
   return CLI::Validator(check, "");
 }
 
-CLI::Validator not_empty() {
-  const auto check = [](const std::string& given) -> std::string {
-    return given.empty() ? "must not be empty" : "";
-  };
-  return CLI::Validator(check, "");
-}
-
 Command Command::add_command(const std::string& name, const std::string& description,
                              Action action) {
   Command command(*app.add_subcommand(name, description), client_);
@@ -104,7 +102,7 @@ Command Command::add_command(const std::string& name, const std::string& descrip
 Command Command::add_command_on(const std::string& kind, const std::string& name,
                                 const std::string& description, Action action) {
   Command command = add_command(name, description, std::move(action));
-  command.add(kind, "", "id")->required()->check(not_empty());
+  command.add(kind, "", "id")->required();
   return command;
 }
 
@@ -155,13 +153,9 @@ void Command::add_flag(const std::string& name, const std::string& help, const s
 void Command::add_time(const std::string& name, const std::string& help) {
   const auto parse = [name, set = setter(name, "")](const std::string& text) {
     if (text == "0") return set(0);
-    std::tm time{};
-    const char* end = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &time);
-    if (end == nullptr || *end != '\0') {
-      throw CLI::ValidationError(name, "must be a time such as 2027-01-09T22:00:00Z");
-    }
-    const long offset_s = time.tm_gmtoff;
-    set(::timegm(&time) - offset_s);
+    const std::optional<time_t> time = parse_time(text, "%Y-%m-%dT%H:%M:%S%z");
+    if (!time) throw CLI::ValidationError(name, "must be a time such as 2027-01-09T22:00:00Z");
+    set(*time);
   };
   app.add_option_function<std::string>(name, parse, help)->type_name("TIME");
 }
@@ -177,7 +171,7 @@ Exit Command::run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
     refuse_filters_of_a_list(chosen(app));
-    refuse_empty_lists(chosen(app));
+    refuse_empty_values(chosen(app));
   } catch (const CLI::Success& help_or_version) {
     app.exit(help_or_version);
     return Exit::kOk;
@@ -201,6 +195,8 @@ Exit Command::run(int argc, char** argv) {
     return complain(error.code, error.why);
   } catch (const std::filesystem::filesystem_error& error) {
     return complain(Exit::kFailed, error.path1().string() + ": " + error.code().message());
+  } catch (const std::system_error& error) {  // as from printing to a full disk
+    return complain(Exit::kFailed, error.what());
   }
 }
 

@@ -20,9 +20,6 @@ void confirm(const std::string& warning, const std::string& name);
 // Accepts numbers from `least` up.
 CLI::Validator at_least(double least);
 
-// An empty filter, as from an unset variable, would choose everything.
-CLI::Validator not_empty();
-
 using Words = std::vector<std::string>;
 
 // A kind of thing that the API lists and shows.

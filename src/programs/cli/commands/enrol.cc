@@ -52,9 +52,8 @@ void add_enrol_commands(Command& program) {
   Command command = program.add_command(
       "enrol", "Bring hosts' running domains under Ferry, with no restart", enrol_running);
   command.add("HOSTS", "A host, a rack, or all")->required();
-  command.add("--selector SELECTOR", "Only hosts whose labels match")->check(not_empty());
-  command.add("--domains PATTERN", "Only domains whose names match, such as 'web-*'")
-      ->check(not_empty());
+  command.add("--selector SELECTOR", "Only hosts whose labels match");
+  command.add("--domains PATTERN", "Only domains whose names match, such as 'web-*'");
   command.add<Words>("--labels KEY=VALUE,...", "For the new guests")
       ->delimiter(',')
       ->allow_extra_args(false);

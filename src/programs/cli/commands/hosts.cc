@@ -163,8 +163,8 @@ void add_change_commands(Command& hosts) {
   const auto add = [&](const std::string& verb, const std::string& description) {
     Command command = hosts.add_command(verb, description, std::bind_front(change_all, verb));
     command.add<Words>("HOST", "The hosts")->delimiter(',');
-    command.add("--selector SELECTOR", "Such as rack=r1 or cell=east")->check(not_empty());
-    command.add("--state STATE", "Those in these states")->check(not_empty());
+    command.add("--selector SELECTOR", "Such as rack=r1 or cell=east");
+    command.add("--state STATE", "Those in these states");
     return command;
   };
   add("cordon", "Place no new guests on these hosts, even after a reboot")

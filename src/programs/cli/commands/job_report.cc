@@ -76,7 +76,7 @@ void add_job_report_command(Command& jobs) {
   Command command = jobs.add_command_on(
       "JOB", "report", "Show each guest's moves and stall, or each host's patch", show_job_report);
   command.add_flag("--hosts", "Of its hosts, and not its guests");
-  command.add("--selector SELECTOR", "Only those with these labels")->check(not_empty());
+  command.add("--selector SELECTOR", "Only those with these labels");
   command.add_flag("--csv", "For a spreadsheet");
 }
 

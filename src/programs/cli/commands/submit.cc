@@ -95,7 +95,7 @@ Command add_job_command(Command& program, const std::string& name, const std::st
 
 void add_hosts_and_ceilings(Command& job) {
   job.add<Words>("HOST", "Hosts, racks, or all", "hosts")->delimiter(',')->required();
-  job.add("--selector SELECTOR", "Cover only the hosts whose labels match")->check(not_empty());
+  job.add("--selector SELECTOR", "Cover only the hosts whose labels match");
   // Moves the guests that fit, where the job would be refused; no gain was measured. Off because
   // such a job can't empty every host. Give it when room will come, or a part is better than none.
   // It has no journal entry of its own; see journal/bugs/B45-jobs-that-never-end.md.

@@ -63,10 +63,26 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     for (const Answer& answer : answers) {
       for (const api::Host& host : answer.hosts()) hosts.emplace(host.id(), &host);
     }
+    // Nothing is known of these, not even whether the selector takes them.
+    for (const Answer& answer : answers) {
+      for (const std::string& id : answer.undecided_hosts()) {
+        if (id > request_.after()) hosts.emplace(id, nullptr);
+      }
+    }
     if (hosts.empty() && request_.after().empty()) return call_->refuse(422, "no host matches");
+    const bool is_on_this_page =
+        request_.hosts() > request_.after() &&
+        (hosts.size() <= kHostsOfAPage ||
+         request_.hosts() <= std::next(hosts.begin(), kHostsOfAPage - 1)->first);
+    if (names_a_host_ && is_on_this_page && !hosts.contains(request_.hosts())) {
+      return call_->refuse(422, request_.hosts() + " does not match " + request_.selector());
+    }
     size_t seen = 0;
     for (const auto& [id, host] : hosts) {
-      if (!names_a_host_ || id == request_.hosts()) enrol_on(*host);
+      if (!names_a_host_ || id == request_.hosts()) {
+        host != nullptr ? enrol_on(*host)
+                        : add_error(id, "has never been heard, so its labels are not known");
+      }
       ++seen;
       if (seen < hosts.size() && (seen == kHostsOfAPage || items_.size() >= kDomainsOfAPage)) {
         next_ = id;
@@ -76,10 +92,15 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     respond_if_done();
   }
 
+  void add_error(const std::string& host, const std::string& why) {
+    items_.push_back({{"host", host}, {"error", host + " " + why}});
+  }
+
   void enrol_on(const api::Host& host) {
-    if (host.unknown_domains().empty() && (!host.reachable() || !host.blocker().empty())) {
-      const std::string why = host.reachable() ? host.blocker() : "is unreachable";
-      items_.push_back({{"host", host.id()}, {"error", host.id() + " " + why}});
+    // What it last listed may be out of date.
+    if (!host.reachable()) return add_error(host.id(), "is unreachable");
+    if (host.unknown_domains().empty() && !host.blocker().empty()) {
+      add_error(host.id(), host.blocker());
     }
     for (const api::Host::Domain& domain : host.unknown_domains()) {
       const std::string& pattern = request_.domains();
@@ -134,6 +155,8 @@ void enrol_domains(const CallPtr& call) {
   if (!call->may_change(Role::kAdmin)) return;
   auto request = parse_enrol_request(call->request.body);
   if (!request) return call->refuse(400, request.error());
+  // A leader of 0.3 lists no domains.
+  if (refuses_new_key(*call, "enrolments")) return;
   std::make_shared<Enrolment>(call, std::move(*request))->start();
 }
 

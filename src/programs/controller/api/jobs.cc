@@ -66,8 +66,9 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
 
 void steer_job(api::Command::CommandCase kind, const CallPtr& call) {
   if (!call->may_change()) return;
-  const api::Command command = *parse_command(kind, call->id, "");
-  find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
+  const Result<api::Command> parsed = parse_command(kind, call->id, call->request.body);
+  if (!parsed) return call->refuse(400, parsed.error());
+  find_job(call, [call, command = *parsed](const std::vector<Answer>& found, const api::Job& job) {
     // Resume no cell if any cell would refuse, or the job would run on in only some of them.
     if (command.has_resume_job() && !job.resume_after().empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
@@ -144,6 +145,13 @@ void change_job(const CallPtr& call) {
         (change->has_max_hosts_down() || change->has_soak_s() || change->has_patch_deadline_s() ||
          change->has_max_failed_hosts() || change->has_max_hosts_down_per_rack())) {
       return call->refuse(400, "only a rolling job has limits on its hosts and their patches");
+    }
+    const api::JobRequest& request = job.request();
+    const Result<> window =
+        check_window(change->has_not_before() ? change->not_before() : request.not_before(),
+                     change->has_not_after() ? change->not_after() : request.not_after());
+    if (!window && (change->has_not_before() || change->has_not_after())) {
+      return call->refuse(422, window.error());
     }
     const bool bears_on_racks =
         change->has_max_hosts_down_per_rack() ||

@@ -70,6 +70,7 @@ Result<> check_limits(const json::object& object, const api::JobRequest& request
       return fail("only a rolling job takes '" + std::string(key) + "'");
     }
   }
+  if (request.max_failed_hosts() < -1) return fail("'max_failed_hosts' must be at least -1");
   if (request.urgent() && request.kind() != api::JobRequest::evacuate) {
     return fail("only an evacuation takes 'urgent'");
   }
@@ -79,9 +80,8 @@ Result<> check_limits(const json::object& object, const api::JobRequest& request
   if (request.soak_s() > 0 && request.has_canary_hosts() && request.canary_hosts() == 0) {
     return fail("'soak_s' needs a canary");
   }
-  if (request.not_after() > 0 && request.not_after() <= request.not_before()) {
-    return fail("'not_after' must be later than 'not_before'");
-  }
+  if (auto checked = check_window(request.not_before(), request.not_after()); !checked)
+    return checked;
   if (auto checked = check_selector("selector", request.selector()); !checked) return checked;
   return check_selector("destination_selector", request.destination_selector());
 }
@@ -107,6 +107,11 @@ void add_default_limits(api::JobRequest& request) {
 }
 
 }  // namespace
+
+Result<> check_window(double not_before, double not_after) {
+  if (not_after == 0 || not_after > not_before) return {};
+  return fail("'not_after' must be later than 'not_before'");
+}
 
 Result<NewVm> parse_vm_request(std::string_view body) {
   auto object = parse_object(body);
@@ -191,6 +196,7 @@ Result<api::JobChange> parse_job_change(std::string_view body) {
   if (object->empty()) return fail("there is nothing to change");
   api::JobChange change;
   if (auto read = from_json(*object, change); !read) return fail(read.error());
+  if (change.max_failed_hosts() < -1) return fail("'max_failed_hosts' must be at least -1");
   return change;
 }
 
@@ -198,13 +204,14 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
                                    std::string_view body) {
   api::Command command;
   const auto* field = command.GetDescriptor()->FindFieldByNumber(kind);
+  auto object = parse_object(body);
+  if (!object) return fail(object.error());
   if (field->message_type() == nullptr) {
+    if (!object->empty()) return fail("unknown key '" + std::string(object->begin()->key()) + "'");
     command.GetReflection()->SetString(&command, field, subject);
     return command;
   }
   // A command with details has its subject as its first field.
-  auto object = parse_object(body);
-  if (!object) return fail(object.error());
   const std::string& key = field->message_type()->FindFieldByNumber(1)->name();
   if (!object->emplace(key, subject).second) return fail("unknown key '" + key + "'");
   const auto read = from_json(*object, *command.GetReflection()->MutableMessage(&command, field));

@@ -21,4 +21,7 @@ Result<api::JobChange> parse_job_change(std::string_view body);
 Result<api::Command> parse_command(api::Command::CommandCase kind, const std::string& subject,
                                    std::string_view body);
 
+// A job's window, in Unix seconds. A time of 0 is none.
+Result<> check_window(double not_before, double not_after);
+
 }  // namespace ferry::controller

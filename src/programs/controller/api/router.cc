@@ -146,7 +146,8 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
     return reply->send(error_response(401, user.error()));
   }
-  if (user) reply->keep_place();
+  // All viewers have one share, so that no number of them can keep an operator out.
+  if (user) reply->keep_place(user->role == Role::kViewer ? "" : user->name);
   if (auto response = monitoring_.answer(request)) {
     response->headers["Ferry-Clock"] = std::to_string(unix_time() / 1us);
     return reply->send(std::move(*response));

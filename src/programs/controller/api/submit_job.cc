@@ -32,6 +32,14 @@ Answer refusal(Error::Code code, const std::string& why) {
   return answer;
 }
 
+// Without these two keys a job follows the policies and the controller's settings, so to leave one
+// out is not to give its zero.
+bool asks_the_same(const api::JobRequest& one, const api::JobRequest& other) {
+  return one.has_mode() == other.has_mode() &&
+         one.has_whole_handover_ms() == other.has_whole_handover_ms() &&
+         google::protobuf::util::MessageDifferencer::Equivalent(one, other);
+}
+
 // Submits a job in three steps: ask every cell which of the job's hosts and guests it has, have
 // each such cell do a dry run of its part, and then submit the parts. So a job that any cell would
 // refuse reaches none.
@@ -67,8 +75,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
     const api::JobRequest& request = whole_.request();
     const std::vector<api::Job> accepted = job_parts_in(answers);
     for (const api::Job& part : accepted) {
-      if (!google::protobuf::util::MessageDifferencer::Equivalent(
-              part.has_first_request() ? part.first_request() : part.request(), request)) {
+      if (!asks_the_same(part.has_first_request() ? part.first_request() : part.request(),
+                         request)) {
         return call_->refuse(409, "this Idempotency-Key belongs to another request: " + part.id());
       }
     }

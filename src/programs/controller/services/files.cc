@@ -11,6 +11,7 @@
 #include "io/config/json_file.h"
 #include "io/config/text_file.h"
 #include "programs/controller/crypto.h"
+#include "programs/controller/services/event_kinds.h"
 
 namespace ferry::controller {
 namespace {
@@ -26,7 +27,7 @@ using Words = std::vector<std::string>;
 // Has `add` put each line's words into the table. It never sees a comment or an empty line.
 template <typename Table>
 Result<Table> read_table(const std::filesystem::path& file, Result<> (*add)(Table&, Words)) {
-  const auto text = file.empty() ? Result<std::string>("") : config::read_text(file);
+  const auto text = file.empty() ? Result<std::string>("") : config::read_list(file);
   if (!text) return fail(text.error());
   Table table;
   std::istringstream lines(*text);
@@ -71,10 +72,9 @@ Result<> add_revoked(std::set<std::string>& keys, Words words) {
 
 // The end of a day, in UTC, that is written as 2027-01-31.
 std::optional<Duration> end_of_day(const std::string& day) {
-  tm date{};
-  const char* end = ::strptime(day.c_str(), "%Y-%m-%d", &date);
-  if (end == nullptr || *end != '\0') return std::nullopt;
-  return std::clamp<time_t>(::timegm(&date) + 24h / 1s, 0, Duration::max() / 1s) * 1s;
+  const std::optional<time_t> start = parse_time(day, "%Y-%m-%d");
+  if (!start) return std::nullopt;
+  return std::clamp<time_t>(*start + 24h / 1s, 0, Duration::max() / 1s) * 1s;
 }
 
 Result<> add_token(Tokens& tokens, Words words) {
@@ -104,6 +104,12 @@ Result<> add_webhook(std::vector<Webhook>& webhooks, Words words) {
       webhook.key.size() < kShortestWebhookKey) {
     return fail(fmt::format("expected a new name, a URL, and {} with {}+ bytes in base 64",
                             kWebhookKeyPrefix, kShortestWebhookKey));
+  }
+  for (const std::string& wanted : webhook.wanted) {
+    const std::string kind = wanted.substr(0, wanted.find(':'));
+    Result<> valid = check_event_kind(kind);
+    if (valid && kind != wanted) valid = check_event_state(kind, wanted.substr(kind.size() + 1));
+    if (!valid) return valid;
   }
   webhooks.push_back(std::move(webhook));
   return {};

@@ -1,0 +1,13 @@
+# cli-empty-flag: an empty flag lifted a restriction
+
+**Fixed.** Found by an independent check of the command, by a model.
+
+**How it shows.** `--to ''` sent a guest anywhere, `--patch-level ''` patched hosts again, and `--key ''` started a second job.
+
+**Cause.** Each flag had to ask for the check, and most did not.
+
+**Fix.** The parser refuses an empty value of any flag or argument, and the single checks are gone.
+
+**Tests.** `empty_flag_lifts_a_restriction`, in five forms.
+
+**Cost.** None.
