@@ -6,8 +6,8 @@
 
 **Cause.** Those checks came after the parsers, and only the parsers were run.
 
-**Fix.** They are in the parsers. So are the store's checks of its certificate, and of its own place in the list.
+**Fix.** They are in the parsers. So is a member's own place in the store's list. The check also loads each program's keys, by the code that the program uses.
 
-**Tests.** `upgrade_check_passes_a_file_that_stops_a_program`, in two forms.
+**Tests.** `upgrade_check_passes_a_file_that_stops_a_program`, in two forms, and `test_an_upgrade_replaces_nothing_that_could_not_start_again`, whose machine now has real keys.
 
 **Cost.** None.

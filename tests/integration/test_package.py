@@ -1,6 +1,7 @@
 """The Debian package, unpacked: what is in it works as the deployment guide says."""
 
 import re
+import shutil
 import subprocess
 
 import pytest
@@ -46,6 +47,17 @@ def test_the_units_run_only_programs_that_installing_the_package_brings(tree):
             assert (tree / program[1:]).exists() or debian_packages[program] in depends
 
 
+def install_keys(fleet, files):
+    ferry("init", fleet, "--controller=c1=10.0.0.1", "--store=s1=10.0.0.1")
+    (request := fleet / "h1.csr").write_text(ferry("keys", "request", files / "host", "h1").stdout)
+    ferry("keys", "sign", fleet, request)
+    places = {"hosts/h1": "host", "controllers/c1": "controller", "store/s1": "store"}
+    for made, place in places.items():
+        shutil.copytree(fleet / made, files / place, dirs_exist_ok=True)
+    for name in ("tokens", "revoked.txt"):
+        shutil.copy(fleet / name, files / "controller")
+
+
 def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
     (package,) = tree.parent.glob("*.deb")
     unpack = lambda: run(
@@ -59,9 +71,9 @@ def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
     agent.write_text("the old program")
     for part in ("agent", "controller", "store"):
         example = (tree / f"usr/share/ferry/{part}.toml").read_text()
-        (files / f"{part}.toml").write_text(example.replace("/etc/ferry/controller", str(files)))
-    for name, text in {"hosts.txt": "h1 r1\n", "tokens": "", "revoked.txt": ""}.items():
-        (files / name).write_text(text)
+        (files / f"{part}.toml").write_text(example.replace("/etc/ferry", str(files)))
+    install_keys(tmp_path / "fleet", files)
+    (files / "controller/hosts.txt").write_text("h1 r1\n")
     (tmp_path / "run/ferry/guests/db").mkdir(parents=True)
     (tmp_path / "run/ferry/format").write_text("3")
 
@@ -70,7 +82,7 @@ def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
         (files / "controller.toml", "default-mode = hybrid", "controller.toml:"),
         (files / "store.toml", "[store]", "table"),
         (files / "store.toml", "data_dir = '/srv'", "'data_dir' is not one of"),
-        (files / "hosts.txt", "host rack cell", "hosts.txt:2:"),
+        (files / "controller/hosts.txt", "host rack cell", "hosts.txt:2:"),
         (tmp_path / "run/ferry/format", "0", "Empty the host first"),
     ]:
         sound = file.read_text()
@@ -79,6 +91,13 @@ def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
         assert done.returncode != 0 and answer in done.stderr
         assert agent.read_text() == "the old program"
         file.write_text(sound)
+    for name in ("host/key.pem", "controller/key.pem", "store/key.pem", "controller/revoked.txt"):
+        sound = (files / name).read_text()
+        (files / name).write_text("")
+        done = unpack()
+        assert done.returncode != 0 and str((files / name).parent) in done.stderr
+        assert agent.read_text() == "the old program"
+        (files / name).write_text(sound)
     assert unpack().returncode == 0
     assert run(agent, "--version").returncode == 0
 

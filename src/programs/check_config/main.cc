@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "io/net/own_credentials.h"
 #include "programs/agent/options.h"
 #include "programs/cli/exit.h"
 #include "programs/controller/options.h"
@@ -28,8 +29,14 @@ bool is_sound(const auto& result) {
   return result.has_value();
 }
 
+bool check_keys(const std::filesystem::path& folder, const std::string& kind) {
+  return is_sound(net::load_own_credentials(kind, folder));
+}
+
 bool check_agent(const std::filesystem::path& file) {
-  return std::holds_alternative<agent::Options>(parse_with(agent::parse_options, file));
+  const auto parsed = parse_with(agent::parse_options, file);
+  const auto* options = std::get_if<agent::Options>(&parsed);
+  return options != nullptr && check_keys(options->tls_dir, "host");
 }
 
 bool check_store(const std::filesystem::path& file) {
@@ -45,7 +52,8 @@ bool check_store(const std::filesystem::path& file) {
 
 bool check_controller(const std::filesystem::path& file) {
   const controller::Options options = parse_with(controller::parse_options, file);
-  const std::array verdicts{is_sound(controller::read_hosts(options.hosts_file)),
+  const std::array verdicts{check_keys(options.tls_dir, "controller"),
+                            is_sound(controller::read_hosts(options.hosts_file)),
                             is_sound(controller::read_rules(options.rules_file)),
                             is_sound(controller::read_tokens(options.tokens)),
                             is_sound(controller::read_revoked(options.revoked_keys)),
