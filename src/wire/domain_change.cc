@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <sstream>
@@ -17,7 +18,7 @@ constexpr const char* kHostsAttributes =
     "devices/interface/@type | devices/graphics/@*[name()!='type']";
 constexpr const char* kHostsElements =
     "blkiotune | cputune | description | memtune | metadata | numatune | resource | title |"
-    "os/nvram | devices/graphics/* | devices/*/source | devices/*/log |"
+    "devices/graphics/* | devices/*/source | devices/*/log |"
     "devices/disk/*[self::auth or self::backingStore or self::iotune] |"
     "devices/interface/*[self::bandwidth or self::filterref or self::target or self::virtualport "
     "or self::vlan]";
@@ -59,43 +60,60 @@ std::string find_difference(pugi::xml_node one, pugi::xml_node other) {
   return "";
 }
 
-// Which data each disk leads to, by its target. A destination can prove that a file or a block
-// device is the source's, so paths may be left out. It must take all the rest on trust.
-std::map<std::string, std::string> data_of_disks(pugi::xml_node domain, bool with_paths) {
+// Which data a disk leads to, and how that is read.
+struct Data {
+  std::set<std::string> top;
+  std::set<std::string> backing;
+
+  bool operator==(const Data&) const = default;
+};
+
+// Of each disk, by its target. A destination can prove that a file or a block device of the live
+// XML is the source's, so paths may be left out. It must take all the rest on trust.
+std::map<std::string, Data> data_of_disks(pugi::xml_node domain, bool with_paths) {
   const std::string names =
-      std::string(with_paths ? ".//source/@file | .//source/@dev |" : "") +
-      ".//source[not(@file | @dev)]/@*[contains(' name pool protocol query volume ', name())] |"
+      std::string(with_paths ? ".//source[not(@volume)]/@*[name()='file' or name()='dev'] |" : "") +
+      (with_paths ? ".//source" : ".//source[not(@file | @dev)]") +
+      "/@*[contains(' name pool protocol query volume ', name())] |"
       ".//source/snapshot/@name | .//source/slices/slice/@* |"
-      ".//source[not(@name)]/host/@*";
-  std::map<std::string, std::string> data;
+      ".//source[not(@name)]/host/@* | .//backingStore/format/@type";
+  std::map<std::string, Data> disks;
   for (const pugi::xpath_node& disk : domain.select_nodes("devices/disk")) {
-    std::set<std::string> facts;
+    Data& data = disks[disk.node().child("target").attribute("dev").value()];
     for (const pugi::xpath_node& each : disk.node().select_nodes(names.c_str())) {
-      // A definition seldom lists backing files.
-      if (with_paths && each.parent().select_node("ancestor::backingStore")) continue;
       const std::string path = each.parent().path().substr(disk.node().path().size());
-      facts.insert(
-          fmt::format("{} {}={}", path, each.attribute().name(), each.attribute().value()));
+      (path.starts_with("/backingStore") ? data.backing : data.top)
+          .insert(fmt::format("{} {}={}", path, each.attribute().name(), each.attribute().value()));
     }
-    data[disk.node().child("target").attribute("dev").value()] =
-        fmt::format("{}", fmt::join(facts, "\n"));
   }
-  return data;
+  return disks;
 }
 
 // Each of the two is a live XML, which its definition follows.
 Result<> check_disks(pugi::xml_node offered, pugi::xml_node changed) {
+  const auto other_data = [](const std::string& target) {
+    return fail(fmt::format("it changed the disk {}, which may now hold other data", target));
+  };
   auto now = data_of_disks(changed, false);
   for (const auto& [target, data] : data_of_disks(offered, false)) {
-    if (now[target] == data) continue;
-    return fail(fmt::format("it changed the disk {}, which may now hold other data", target));
+    if (now[target] != data) return other_data(target);
   }
-  // Nobody opens a definition's disks until the VM next starts.
+  // Nobody opens a definition's disks until the VM next starts. So each of its sources must follow
+  // the live XML's, or else stay as it is. A definition need not list backing files.
   auto live = data_of_disks(offered, true);
   auto new_live = data_of_disks(changed, true);
   auto new_defined = data_of_disks(changed.next_sibling("domain"), true);
+  auto named = data_of_disks(offered.next_sibling("domain"), false);
+  auto new_named = data_of_disks(changed.next_sibling("domain"), false);
   for (const auto& [target, data] : data_of_disks(offered.next_sibling("domain"), true)) {
-    if (live[target] != data || new_live[target] == new_defined[target]) continue;
+    const Data& defined = new_defined[target];
+    const bool runs_on_it = live[target].top == data.top;
+    if (!runs_on_it && new_named[target].top != named[target].top) return other_data(target);
+    const bool keeps_backing =
+        runs_on_it && std::ranges::includes(live[target].backing, data.backing)
+            ? std::ranges::includes(new_live[target].backing, defined.backing)
+            : defined.backing == data.backing;
+    if (keeps_backing && (!runs_on_it || new_live[target].top == defined.top)) continue;
     return fail(fmt::format(
         "it gave the disk {} one source in the live XML and another in the definition", target));
   }

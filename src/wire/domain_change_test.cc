@@ -65,6 +65,40 @@ TEST(DomainChange, ADiskThatNoDestinationCanCheckKeepsItsData) {
                           "<source file='/a'><slices><slice offset='512'/></slices></source>"));
 }
 
+TEST(DomainChange, TheUefiVariablesStayInTheirFile) {
+  const std::string old = "<domain><os><nvram>/a</nvram></os></domain>";
+  const std::string moved = "<domain><os><nvram>/b</nvram></os></domain>";
+  EXPECT_TRUE(change_offer(old + old, {old, old}));
+  EXPECT_FALSE(change_offer(old + old, {moved, old}));
+  EXPECT_FALSE(change_offer(old + old, {old, moved}));
+}
+
+TEST(DomainChange, ABackingFileKeepsItsFormatAndIsTheSameInTheDefinition) {
+  const std::string bare = with_disk("<source file='/top'/>");
+  const auto on = [](const std::string& path, const std::string& format = "qcow2") {
+    return with_disk("<source file='/top'/><backingStore><format type='" + format +
+                     "'/><source file='" + path + "'/></backingStore>");
+  };
+  EXPECT_TRUE(change_offer(on("/a") + on("/a"), {on("/b"), on("/b")}));
+  EXPECT_TRUE(change_offer(on("/a") + bare, {on("/b"), bare}));
+  EXPECT_FALSE(change_offer(on("/a"), {on("/a", "raw"), ""}));
+  EXPECT_FALSE(change_offer(on("/a") + on("/a"), {on("/a"), on("/a", "raw")}));
+  EXPECT_FALSE(change_offer(on("/a") + on("/a"), {on("/a"), on("/b")}));
+  EXPECT_FALSE(change_offer(on("/a") + on("/a"), {on("/b"), on("/a")}));
+  EXPECT_FALSE(change_offer(on("/a") + bare, {on("/a"), on("/b")}));
+}
+
+TEST(DomainChange, ADefinitionKeepsItsVolumeAndANetworkDiskOfItsOwn) {
+  const std::string live = with_disk("<source pool='p' volume='a' file='/a'/>");
+  const auto volume = [](const std::string& name) {
+    return with_disk("<source pool='p' volume='" + name + "'/>");
+  };
+  EXPECT_TRUE(change_offer(live + volume("a"), {live, volume("a")}));
+  EXPECT_FALSE(change_offer(live + volume("a"), {live, volume("b")}));
+  EXPECT_FALSE(change_offer(domain("") + with_disk("<source protocol='rbd' name='web'/>"),
+                            {domain(""), with_disk("<source protocol='rbd' name='db'/>")}));
+}
+
 TEST(DomainChange, ATransientDomainStaysSo) {
   const DomainXml xml = xml_in_offer(domain(kCard));
   EXPECT_EQ(xml.definition, "");

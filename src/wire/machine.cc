@@ -83,9 +83,28 @@ std::string feature(std::string_view kind, std::string_view name) {
   return fmt::format("the {} '{}'", kind, name);
 }
 
+pugi::xml_parse_result load_xml(pugi::xml_document& document, const std::string& xml) {
+  constexpr const char* kMetadata = "domain/metadata";
+  constexpr unsigned kWhole =
+      pugi::parse_default | pugi::parse_comments | pugi::parse_pi | pugi::parse_ws_pcdata;
+  const pugi::xml_parse_result parsed = document.load_string(xml.c_str());
+  const pugi::xpath_node_set plain = document.select_nodes(kMetadata);
+  pugi::xml_document whole;
+  if (!parsed || plain.empty() || !whole.load_string(xml.c_str(), kWhole)) return parsed;
+  const pugi::xpath_node_set kept = whole.select_nodes(kMetadata);
+  for (size_t index = 0; index < std::min(plain.size(), kept.size()); ++index) {
+    pugi::xml_node metadata = plain[index].node();
+    metadata.remove_children();
+    for (const pugi::xml_node each : kept[index].node()) {
+      if (each.type() == pugi::node_element) metadata.append_copy(each);
+    }
+  }
+  return parsed;
+}
+
 Result<pugi::xml_document> parse_domain(const std::string& xml) {
   pugi::xml_document document;
-  if (const pugi::xml_parse_result parsed = document.load_string(xml.c_str()); !parsed) {
+  if (const pugi::xml_parse_result parsed = load_xml(document, xml); !parsed) {
     const auto line = 1 + std::ranges::count(std::string_view(xml).substr(0, parsed.offset), '\n');
     return fail(fmt::format("the domain's XML is malformed at line {}: {}", line,
                             lower_case(parsed.description())));

@@ -31,6 +31,8 @@ constexpr std::string_view kDevice = "device";  // one that only vm-devices allo
 constexpr std::string_view kFolder = "folder";  // its name ends in a slash
 std::string feature(std::string_view kind, std::string_view name);
 
+// Drops comments, and text that is only white space, except in what a domain's <metadata> holds.
+pugi::xml_parse_result load_xml(pugi::xml_document& document, const std::string& xml);
 // Fails, with the line and the cause, unless the text is XML that has a <domain>.
 Result<pugi::xml_document> parse_domain(const std::string& xml);
 

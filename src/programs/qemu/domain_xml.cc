@@ -68,8 +68,9 @@ Result<Description> Description::parse(const std::string& text) {
 }
 
 uint64_t Description::digest() const {
-  const pugi::xml_document document =
-      parse_xml((offered.empty() ? live + definition : offered) + devices);
+  // Not parse_xml(): a host of 0.4 must get the same, and it drops the comments in <metadata>.
+  pugi::xml_document document;
+  document.load_string(((offered.empty() ? live + definition : offered) + devices).c_str());
   pugi::xml_node domain = document.child("domain");
   // A restarted libvirtd adds a label to what it shows.
   while (domain.remove_child("currentMemory") || domain.remove_child("seclabel")) {
@@ -88,7 +89,7 @@ Description Description::with_real_cpu() const {
 
 pugi::xml_document parse_xml(const std::string& text) {
   pugi::xml_document document;
-  if (!document.load_string(text.c_str())) document.reset();
+  if (!wire::load_xml(document, text)) document.reset();
   return document;
 }
 
@@ -159,7 +160,21 @@ std::string as_it_runs(const std::string& live, const std::string& local) {
 
 std::string first_definition(const std::string& live, const std::string& asked) {
   const pugi::xml_document document = parse_xml(live);
-  replace_cpu(document, parse_xml(asked).select_node("domain/cpu[@mode='host-model']").node());
+  const pugi::xml_document given = parse_xml(asked);
+  replace_cpu(document, given.select_node("domain/cpu[@mode='host-model']").node());
+  for (const pugi::xpath_node& each :
+       given.select_nodes("domain/devices/disk[source/@startupPolicy='optional']")) {
+    pugi::xml_node drive = same_disk_in(document, each.node());
+    if (!drive) {
+      document.child("domain").child("devices").append_copy(each.node());
+    } else if (source_of(drive) == source_of({})) {
+      drive.attribute("type") = each.node().attribute("type").as_string("file");
+      for (const char* name : {"driver", "source"}) {
+        drive.remove_child(name);
+        drive.append_copy(each.node().child(name));
+      }
+    }
+  }
   return to_text(document);
 }
 

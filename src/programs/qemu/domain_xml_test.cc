@@ -35,6 +35,15 @@ TEST(DomainXml, ADefinitionKeepsARollbackAndItsOwnCd) {
   EXPECT_EQ(with_changed_disks(cd, cd, with_disk(kOverlay, "cdrom")), cd);
 }
 
+TEST(DomainXml, OnlyMetadataKeepsItsCommentsAndSpacesAndTheDigestIgnoresThem) {
+  const std::string notes = "<metadata><a><b> </b><!-- note --></a></metadata>";
+  const auto parsed = Description::parse("<domain> <!-- other -->" + notes + "</domain>").value();
+  EXPECT_EQ(parsed.live, "<domain>" + notes + "</domain>");
+  EXPECT_THAT(under_ferry(parsed.live), HasSubstr(notes));
+  EXPECT_EQ(parsed.digest(),
+            Description{"<domain><metadata><a><b/></a></metadata></domain>"}.digest());
+}
+
 TEST(DomainXml, AUuidIsTheSameHoweverItIsWritten) {
   EXPECT_EQ(uuid_of("<domain><uuid> ABCDEF01222233334444555555555555\n</uuid></domain>"),
             "abcdef01-2222-3333-4444-555555555555");
