@@ -1,6 +1,7 @@
-"""The programs of the release before this one. Running this module builds them."""
+"""The programs of releases 0.3 and 0.4. Running this module builds them."""
 
 import platform
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +10,8 @@ from tests.lab import system
 
 COMMIT = ferry.PREVIOUS_COMMIT
 PROGRAMS = system.REPOSITORY / "build/bench" / COMMIT / "build/release/bin"
+COMMIT_OF_0_4 = "202b616"
+PROGRAMS_OF_0_4 = system.REPOSITORY / "build/bench" / COMMIT_OF_0_4 / "build/release/bin"
 
 needed = pytest.mark.skipif(
     not (PROGRAMS / "ferry-agent").exists(),
@@ -17,6 +20,7 @@ needed = pytest.mark.skipif(
 
 if __name__ == "__main__" and COMMIT:
     if platform.freedesktop_os_release().get("VERSION_CODENAME") == "bookworm":
-        ferry.build(COMMIT)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(ferry.build, [COMMIT, COMMIT_OF_0_4]))
     else:
         print("SKIPPED the previous release, which builds only on Debian 12")
