@@ -41,3 +41,11 @@ def test_a_disk_that_fails_refuses_the_vm_and_one_that_hangs_holds_up_only_the_m
         assert [run.stop for run in vm.record(bed.b).runs] == [None]
         assert not move.lines("finished") and tpm_state(bed.a)
     move.completes()
+
+
+@with_linux
+def test_the_state_of_a_tpm_of_version_1_2_is_seen_to_arrive():
+    bed = LinuxAgents(hosts_per_rack=2)
+    old = "<tpm model='tpm-tis'><backend type='emulator' version='1.2'/></tpm>"
+    assert not isinstance(vm := bed.create_tiny(devices=old), str), vm
+    bed.move(vm).completes()

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <mntent.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <memory>
@@ -61,16 +62,47 @@ Result<> ArrivalFlush::expect(const std::string& domain_xml) {
     if (fs::path file = select_one(domain, place); file.is_absolute()) paths.push_back(file);
   }
   if (fs::path folder = tpm_folder_of(domain_xml); !folder.empty()) paths.push_back(folder);
+  tpm_file_ = tpm_file_of(domain_xml);
   if (Result<> flushed = flush_all(paths); !flushed) return flushed;
   const MutexLock lock(mutex_);
   paths_ = std::move(paths);
   return {};
 }
 
-void ArrivalFlush::begin() {
+Result<ArrivalFlush::Version> ArrivalFlush::version_of(const fs::path& file) {
+  struct stat facts{};
+  if (::stat(file.c_str(), &facts) != 0) {
+    return fail_with_errno("can't look at its TPM's state in " + file.string());
+  }
+  return Version(facts.st_ino, facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+}
+
+// Ferry's hook for libvirt lets us into that folder. libvirt may have mounts of its own.
+Result<> ArrivalFlush::note_tpm_file(pid_t qemu) {
+  if (tpm_file_.empty()) return {};
+  const fs::path as_for_qemu = "/proc/" + std::to_string(qemu) + "/root" + tpm_file_.string();
+  if (!version_of(tpm_file_) && version_of(as_for_qemu)) tpm_file_ = as_for_qemu;
+  const Result<Version> version = version_of(tpm_file_);
+  if (!version) return fail(version.error());
+  tpm_before_load_ = *version;
+  return {};
+}
+
+Result<> ArrivalFlush::check_tpm_file() const {
+  if (tpm_file_.empty()) return {};
+  const Result<Version> version = version_of(tpm_file_);
+  if (!version) return fail(version.error());
+  if (*version != tpm_before_load_) return {};
+  return fail("swtpm could not write its TPM's state here: is /var/lib/libvirt/swtpm full?");
+}
+
+void ArrivalFlush::begin(const std::function<Result<>()>& check_written) {
   const MutexLock lock(mutex_);
   if (paths_.empty() || flushed_.valid()) return;
-  flushed_ = std::async(std::launch::async, flush_all, paths_);
+  flushed_ = std::async(std::launch::async, [paths = paths_, check_written] {
+    const Result<> flushed = flush_all(paths);
+    return flushed ? check_written() : flushed;
+  });
   overdue_at_ = now() + kLongestUsualFlush;
 }
 

@@ -233,6 +233,13 @@ std::string tpm_folder_of(const std::string& xml) {
   return uuid.empty() ? "" : "/var/lib/libvirt/swtpm/" + uuid;
 }
 
+std::string tpm_file_of(const std::string& xml) {
+  const std::string folder = tpm_folder_of(xml);
+  if (folder.empty()) return "";
+  const bool is_old = select_one(parse_xml(xml), "domain/devices/tpm/backend/@version") == "1.2";
+  return folder + (is_old ? "/tpm1.2/tpm-00.permall" : "/tpm2/tpm2-00.permall");
+}
+
 bool has_erasable_tpm(const std::string& xml) {
   constexpr const char* kErasable = "//tpm/backend[@type='emulator' and not(@persistent_state)]";
   return static_cast<bool>(parse_xml(xml).select_node(kErasable));

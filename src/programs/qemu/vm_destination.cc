@@ -12,6 +12,7 @@ Result<> Vm::prepare_to_load() {
   if (Result<> fits = domain_.source_facts().check_against(SourceFacts::gather(qmp_)); !fits) {
     return fits;
   }
+  if (Result<> seen = domain_.flush().note_tpm_file(qemu_.pid()); !seen) return seen;
   disk_sizes_ = drives::sizes(qmp_);
   offered_nodes_ = drives::top_nodes(qmp_);
   if (const Result<> set = leave_ram_out(true); !set) return set;
@@ -79,9 +80,14 @@ Result<> Vm::load_state(std::string_view stream) {
   }
   if (const Result<> heard = qemu_.set_hearing(Request::kListen); !heard) return heard;
   if (const Result<> held = hold(); !held) return held;
+  if (Result<> written = domain_.flush().check_tpm_file(); !written) return written;
   if (const Result<> same = domain_.disks().check_paths(); !same) return same;
   const std::string disk = domain_.disks().find_locked(false);
   return disk.empty() ? Result<>() : fail("QEMU can't take over " + disk);
+}
+
+void Vm::begin_flush() {
+  domain_.flush().begin([this] { return qemu_.check_flash(); });
 }
 
 }  // namespace ferry::qemu

@@ -99,7 +99,7 @@ Result<Duration> Vm::tend() {
   }
   if (state_ != State::kRunning) return kIdleInterval;
   if (now() >= ping_at_) ping();
-  domain_.flush().begin();  // for a copy that has run unasked
+  begin_flush();  // for a copy that has run unasked
 
   if (was_awaiting_pages_) {
     if (ram_->is_awaiting_pages()) return kBusyInterval;
@@ -125,7 +125,7 @@ Result<Duration> Vm::conclude() {
   dock_.close();
   // This comes first, since the agent ends this process once it has heard.
   if (is_ours) {
-    domain_.flush().begin();
+    begin_flush();
     domain_.leave_defined();
     domain_.flush().await(kTimeToFlush);
   }
