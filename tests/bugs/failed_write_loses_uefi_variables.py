@@ -25,7 +25,8 @@ def check():
         resource.prlimit(vm.qemu(bed.b), resource.RLIMIT_FSIZE, (0, 0))
     move.repeat_order()
     within(15, lambda: not move.report(bed.a))
-    if move.lines("finished"):
+    results = [each["result"] for each in bed.a.ask()["outcomes"]]
+    if move.lines("finished") or "COMPLETED" in results:
         vm.virsh("destroy", on=bed.b)
         if not has_boot_order(bed.b):
             return "the move completed, and the destination's file lacks the VM's variables"

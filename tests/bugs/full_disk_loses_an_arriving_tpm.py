@@ -32,7 +32,8 @@ def check():
         room = os.statvfs(folder)
         (folder / "filler").write_bytes(bytes(room.f_bavail * room.f_frsize))
     move.repeat_order()
-    is_held_up = lambda: vm.state(bed.b) and "TPM" in vm.condition(bed.b).get("unmovable", "")
+    conditions = lambda: [guest.get("condition", {}) for guest in bed.b.ask()["guests"]]
+    is_held_up = lambda: any("TPM" in each.get("unmovable", "") for each in conditions())
     within(20, lambda: not move.report(bed.a) or is_held_up())
     if within(5, lambda: not has_secret(bed.a)):
         vm.virsh("destroy", on=bed.b)
