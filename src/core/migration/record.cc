@@ -39,6 +39,14 @@ wire::MigrationSpec Record::spec() const {
 
 static_assert(sizeof(DestinationRecord) - sizeof(Record) == 1088, "the format would change");
 
+static_assert(sizeof(SourceRecord) - sizeof(Record) == 48, "the format would change");
+
+Duration SourceRecord::earlier_stops(Duration finished_stops) {
+  const auto mark = static_cast<uint32_t>(finished_stops / 1ms + 1);
+  if (earlier_stops_mark == 0) earlier_stops_mark = mark;
+  return mark <= earlier_stops_mark ? finished_stops : (earlier_stops_mark - 1) * 1ms;
+}
+
 wire::Reason DestinationRecord::why() const {
   return wire::coded(static_cast<wire::Cause>(cause), printable(reason.view()));
 }

@@ -92,6 +92,12 @@ struct SourceRecord : Record {
   StoredBytes<wire::kLockBytes> lock;  // from the receiver's first hello
   // Whether the latest order allowed the handover. Only the Host uses this.
   uint32_t handover_allowed;
+  // One more than earlier_stops() in milliseconds, or zero before its first call. It took the
+  // padding at the end, so that the block's format did not change.
+  uint32_t earlier_stops_mark;
+
+  // For how long the guest had been stopped before this migration, given all its stops so far.
+  Duration earlier_stops(Duration finished_stops);
 };
 
 enum class DestinationPhase : uint32_t {

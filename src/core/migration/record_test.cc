@@ -20,5 +20,11 @@ TEST(Record, OnlyTheKeyThatWasVouchedForPassesWithoutAnAuthority) {
   EXPECT_FALSE(record->check_peer("first", unvouched, 15s));
 }
 
+TEST(Record, AStopThatEndsDuringAMoveIsNeverOneFromBeforeIt) {
+  const auto record = std::make_unique<SourceRecord>();
+  EXPECT_EQ(record->earlier_stops(2500us), 2500us);
+  EXPECT_EQ(record->earlier_stops(12s), 2ms);
+}
+
 }  // namespace
 }  // namespace ferry::migration

@@ -16,7 +16,14 @@ void StallLog::on_stop(Duration time) {
 }
 
 void StallLog::on_run(Duration time) {
-  if (const int64_t since = stopped_at_ns_.exchange(0)) stopped_ns_ += time.count() - since;
+  const int64_t since = stopped_at_ns_;
+  if (since == 0) return;
+  const int64_t length = time.count() - since;
+  for (std::atomic<int64_t>& wait : waits_ns_) {
+    int64_t open = wait.load(std::memory_order_relaxed);
+    if (open < 0 && open != kAbsent) wait.compare_exchange_strong(open, open - length);
+  }
+  if (stopped_at_ns_.exchange(0) != 0) stopped_ns_ += length;
 }
 
 void StallLog::inherit_stop(Duration time) {
@@ -34,11 +41,13 @@ Duration StallLog::stopped(Duration now) const {
 Duration StallLog::mean_wait(uint32_t vcpus, Duration now) const {
   Duration sum{};
   uint32_t present = 0;
+  const Duration stopped_at(stopped_at_ns_);
+  const Duration end = stopped_at > 0ns ? std::min(stopped_at, now) : now;
   for (uint32_t vcpu = 0; vcpu < vcpus; ++vcpu) {
     const Duration waited(waits_ns_.at(vcpu));
     if (waited.count() == kAbsent) continue;
     ++present;
-    sum += plausible(waited < 0ns ? waited + now : waited);
+    sum += plausible(waited < 0ns ? waited + end : waited);
   }
   return sum / std::max(present, 1U);
 }

@@ -20,7 +20,7 @@ class StallLog {
   // A destination's guest takes over the stop that began on its source. Only the first call counts.
   void inherit_stop(Duration time);
 
-  // `waited` is the sum of this vCPU's finished waits.
+  // `waited` is the sum of this vCPU's finished waits. No wait counts while the guest is stopped.
   void on_blocked(uint32_t vcpu, Duration waited, Duration since) {
     waits_ns_[vcpu].store((waited - since).count(), std::memory_order_relaxed);
   }

@@ -15,6 +15,16 @@ TEST(StallLog, AWaitCountsWhileItLastsAndOnlyOnce) {
   EXPECT_EQ(log.mean_wait(4, kNoon + 60s), 3s);
 }
 
+TEST(StallLog, AWaitDoesNotCountWhileTheGuestIsHalted) {
+  StallLog log{};
+  log.on_blocked(0, 2s, kNoon);
+  log.on_stop(kNoon + 3s);
+  EXPECT_EQ(log.mean_wait(1, kNoon + 10s), 5s);
+  log.on_run(kNoon + 20s);
+  EXPECT_EQ(log.mean_wait(1, kNoon + 21s), 6s);
+  EXPECT_EQ(log.stopped(kNoon + 21s), 17s);
+}
+
 TEST(StallLog, ABlackoutRunsFromTheSourcesStopToTheFirstRun) {
   StallLog log{};
   log.inherit_stop(kNoon);

@@ -95,8 +95,8 @@ class Vcpu {
     const uint64_t began_ns = unix_time_ns();
     slot_.access_page.store(page.value, std::memory_order_release);
     slot_.access_began_ns = began_ns;
-    if (may_wait)
-      record_.stalls().on_blocked(index_, Duration(slot_.waited_ns), Duration(began_ns));
+    const Duration earlier_stops = may_wait ? record_.stalls().finished_stops() : 0ns;
+    if (may_wait) record_.stalls().on_blocked(index_, stalled_, Duration(began_ns));
     const std::atomic_ref word(memory_.page(page).number);
     const uint64_t number = word.load();
     // Store to the page here, so that a write-tracking fault is included in the timing.
@@ -112,8 +112,10 @@ class Vcpu {
       record_.append({Event::Kind::kWait, index_, began_ns, state_.steps, took_ns, page.value});
       slot_.waits += 1;
       slot_.waited_ns += took_ns;
+      const Duration halted = record_.stalls().finished_stops() - earlier_stops;
+      stalled_ += std::max(Duration(took_ns) - halted, 0ns);
     }
-    if (may_wait) record_.stalls().on_unblocked(index_, Duration(slot_.waited_ns));
+    if (may_wait) record_.stalls().on_unblocked(index_, stalled_);
     if (slot_.first_access_ns == 0) slot_.first_access_ns = ended_ns;
     slot_.last_access_ns.store(ended_ns, std::memory_order_release);
     slot_.access_began_ns.store(0, std::memory_order_release);
@@ -158,6 +160,7 @@ class Vcpu {
   BootLayout layout_;
   Tempo tempo_;
   FaultMeter meter_;
+  Duration stalled_{};  // its waits, less the guest's halts during them
   uint64_t lost_ns_ = 0;
   const Memory& memory_;
   const PageTables& page_tables_;
