@@ -119,6 +119,7 @@ wire::Report Host::report() {
   past_.add_to(report);
   note_shared_cpus();
   add_nodes(report);
+  offered_domains_.limit(report);
   return report;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "core/host/census_taker.h"
+#include "core/host/offered_domains.h"
 #include "core/host/outcomes.h"
 #include "core/host/past.h"
 #include "core/host/state.h"
@@ -108,6 +109,7 @@ class Host {
   Outcomes outcomes_;
   Past past_{machine_};
   Switchboard switchboard_;
+  OfferedDomains offered_domains_;
   std::map<Guest::Key, GuestPtr> guests_;
   std::map<MigrationId, MigrationPtr> migrations_;
   std::set<std::string> verifications_;  // the ids of those in progress
