@@ -20,6 +20,8 @@ constexpr uint32_t kForwardedLanes = 2;
 
 std::string make_pass(std::string_view key, std::string_view destination, std::string_view source,
                       std::string_view source_address);
+Result<> check_pass(std::string_view key, std::string_view caller,
+                    const wire::LaneMessage::Forward& request);
 
 // Admits connections, and shares a rate among them. Not thread-safe.
 class Forwarding {
@@ -34,6 +36,16 @@ class Forwarding {
   Result<> admit(std::string_view key, const std::string& caller,
                  const wire::LaneMessage::Forward& request);
   void release(const std::string& caller);
+
+  struct Holder {
+    std::string_view caller;
+    const wire::LaneMessage::Forward& request;
+    Duration held_for;
+  };
+  // Whether that connection should be closed to make room for this request, which has passed
+  // check_pass().
+  bool must_give_way(const Holder& holder, const std::string& caller,
+                     const wire::LaneMessage::Forward& request) const;
   size_t connections() const { return connections_; }
 
   // While the host has moves of its own, bulk lanes get a quarter of the rate.
@@ -45,6 +57,9 @@ class Forwarding {
   Time charge(size_t bytes, bool is_urgent, Time now);
 
  private:
+  bool is_full(const wire::LaneMessage::Forward& request) const;
+  bool has_its_share(const std::string& caller, const wire::LaneMessage::Forward& request) const;
+
   const double bytes_per_s_;
   std::map<std::string, size_t> by_caller_;
   size_t connections_ = 0;

@@ -66,6 +66,22 @@ TEST(Forwarding, AHostWithNoKeyTakesNoPassThatWasMadeWithNone) {
   EXPECT_FALSE(Forwarding(100).admit("", "caller", request));
 }
 
+TEST(Forwarding, AMoveThatOnlyAsksGivesWayWhenThereIsNoOtherRoom) {
+  Forwarding forwarding(100);
+  const Request split = request_of("caller");
+  Request asks = split;
+  asks.set_only_asks(true);
+  EXPECT_FALSE(forwarding.must_give_way({"caller", asks, 60s}, "caller", split));
+  admit_all(forwarding, "caller", true);
+  EXPECT_TRUE(forwarding.must_give_way({"caller", asks, 0s}, "caller", split));
+  EXPECT_FALSE(forwarding.must_give_way({"another", asks, 60s}, "caller", split));
+  EXPECT_FALSE(forwarding.must_give_way({"caller", split, 60s}, "caller", split));
+  EXPECT_FALSE(forwarding.must_give_way({"caller", asks, 1s}, "caller", asks));
+  EXPECT_TRUE(forwarding.must_give_way({"caller", asks, 60s}, "caller", asks));
+  for (const char* other : {"a", "b", "c"}) admit_all(forwarding, other, true);
+  EXPECT_TRUE(forwarding.must_give_way({"caller", asks, 0s}, "newcomer", split));
+}
+
 TEST(Forwarding, EveryUrgentLaneThatIsAdmittedLeavesRoomForItsBulkLane) {
   Forwarding forwarding(100);
   std::map<std::string, size_t> urgent;

@@ -9,6 +9,7 @@ struct DialRequest {
   std::string address;
   bool small_segments = false;
   std::optional<wire::Forwarder> through;  // a third host, which is asked to connect to `address`
+  bool only_asks = false;                  // see wire::LaneMessage::Forward
   Identity peer;
   // Asked now and then; once false, the attempt ends without an answer.
   std::function<bool()> still_wanted;

@@ -55,11 +55,12 @@ Result<> Forwarder::check_certificate(const net::Lane& lane) const {
 void Forwarder::admit(const std::shared_ptr<net::Lane>& lane,
                       const wire::LaneMessage::Forward& request) {
   Result<> admitted = check_certificate(*lane);
+  if (admitted) make_room(lane->peer().name, request);
   if (admitted) admitted = limits_.admit(runtime_.forwarding_key(), lane->peer().name, request);
   if (!admitted) return refuse(*lane, admitted.error());
 
   const Id id = ++last_id_;
-  connections_[id] = {lane->peer().name, lane->peer_key(), request, net::now(), lane};
+  connections_[id] = {lane->peer().name, lane->peer_key(), request, net::now(), net::now(), lane};
   if (!std::exchange(will_sweep_, true)) reactor_.after(kSweepInterval, [this] { sweep(); });
   if (request.urgent()) lane->mark_urgent();
   lane->attach(reactor_, {.on_frame = [this, id](const wire::Frame&) { close(id); },
@@ -67,6 +68,19 @@ void Forwarder::admit(const std::shared_ptr<net::Lane>& lane,
   const Source source{request.source(), request.source_address()};
   const auto known = checked_.find(source);
   known == checked_.end() ? check_source(id, source) : open_tunnel(id, known->second.key);
+}
+
+// The oldest connections go first.
+void Forwarder::make_room(const std::string& caller, const wire::LaneMessage::Forward& request) {
+  if (!transport::check_pass(runtime_.forwarding_key(), caller, request)) return;
+  const Time now = net::now();
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    const auto& [id, held] = *next++;
+    if (limits_.must_give_way({held.caller, held.request, now - held.admitted_at}, caller,
+                              request)) {
+      close(id);
+    }
+  }
 }
 
 void Forwarder::check_source(Id id, const Source& source) {

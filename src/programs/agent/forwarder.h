@@ -28,6 +28,7 @@ class Forwarder {
     std::string caller;
     std::string caller_key;
     wire::LaneMessage::Forward request;
+    Time admitted_at;
     Time active_at;
     std::shared_ptr<net::Lane> lane;  // until there is a tunnel
     std::shared_ptr<net::Tunnel> tunnel;
@@ -39,6 +40,7 @@ class Forwarder {
   };
 
   void admit(const std::shared_ptr<net::Lane>& lane, const wire::LaneMessage::Forward& request);
+  void make_room(const std::string& caller, const wire::LaneMessage::Forward& request);
   Result<> check_certificate(const net::Lane& lane) const;
   void check_source(Id id, const Source& source);
   void open_tunnel(Id id, const std::string& source_key);

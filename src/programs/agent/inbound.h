@@ -49,6 +49,7 @@ class Inbound final : public Migration, private migration::StateStore {
   void read_faults();
   void inherit_stop(const wire::LaneMessage::Start& start);
   void dial(migration::LaneId id, const transport::Endpoint& to);
+  bool only_asks();
   bool wants(migration::LaneId id);
   void on_dialed(migration::LaneId id, const std::shared_ptr<net::Lane>& lane);
 
