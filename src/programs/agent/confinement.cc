@@ -73,7 +73,12 @@ fs::path real_path(const fs::path& path) {
 // folders.
 Result<Fd> make_confinement(const Options& options) {
   const long version = landlock_version();
-  if (version < 1) return Fd();
+  if (version < 1) {
+    if (options.unconfined_guests) return Fd();
+    return fail(
+        "this kernel has no Landlock to confine a model guest: turn it on, or set "
+        "unconfined-guests for the agent");
+  }
   const Ruleset rules = ruleset_for(version);
   Fd ruleset(static_cast<int>(::syscall(SYS_landlock_create_ruleset, &rules, sizeof rules, 0)));
   if (!ruleset) return fail_with_errno("can't confine the guest");

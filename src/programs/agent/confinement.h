@@ -13,7 +13,7 @@ namespace ferry::agent {
 // A Landlock ruleset for a model guest, which holds even if the guest gets round its own seccomp
 // filter. Under it a process can open none of the agent's files, and can't trace the agent. Newer
 // kernels also keep it from truncating those files, sending signals and using the agent's sockets.
-// There is no descriptor if the kernel lacks Landlock.
+// Without Landlock it fails, or gives no descriptor if the operator has allowed that.
 Result<Fd> make_confinement(const Options& options);
 
 // A seccomp filter for the same guest. It refuses the calls by which a process can harm another of

@@ -21,6 +21,7 @@ def agent_flags(fleet):
     return {
         "memory-mib": fleet.host_memory_mib,
         "overcommit": "true" if fleet.overcommit else None,
+        "unconfined-guests": None if system.has_landlock() else "true",
         "link-mbit": round(fleet.host_link_mbit) or None,
         "rack-uplink-mbit": round(fleet.rack_uplink_mbit) or None,
         "forwarding": None if fleet.forwarding else "false",
