@@ -121,6 +121,8 @@ class Guest {
 
   // Sets real memory aside for the image, which takes it from its launch on.
   virtual Result<> promise_memory() { return {}; }
+  // False while launch() would have to wait for a disk.
+  virtual bool can_launch_at_once() { return true; }
   // Starts the guest's process; its exit leads to Host::on_exit().
   virtual Result<> launch() = 0;
   // Connects to the process, which leads to Host::on_attached() or Host::on_unreachable(). Once

@@ -53,10 +53,14 @@ Ruleset ruleset_for(long version) {
 bool allow(const Fd& ruleset, const fs::path& path, uint64_t rights) {
   const Fd file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   if (!file) return errno != EMFILE && errno != ENFILE;
-  struct stat status{};
-  if (::fstat(file.get(), &status) != 0 || S_ISLNK(status.st_mode)) return true;
+  // It may be a mount whose server hangs, so that server is not asked.
+  struct statx status{};
+  if (::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+      S_ISLNK(status.stx_mode)) {
+    return true;
+  }
   const landlock_path_beneath_attr rule{
-      .allowed_access = S_ISDIR(status.st_mode) ? rights : rights & kRightsToAFile,
+      .allowed_access = S_ISDIR(status.stx_mode) ? rights : rights & kRightsToAFile,
       .parent_fd = file.get()};
   ::syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
   return true;

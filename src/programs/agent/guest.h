@@ -2,6 +2,7 @@
 
 #include "io/memory/userfault.h"
 #include "programs/agent/machine.h"
+#include "programs/agent/preflight.h"
 #include "programs/agent/process.h"
 
 namespace ferry::agent {
@@ -33,6 +34,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
 
  private:
   // guest.cc: the process and its folder.
+  bool can_launch_at_once() override;
   Result<> launch() override;
   Result<> verify(OnVerified on_verified) override;
   void kill() override;
@@ -42,7 +44,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void restore_seating(wire::Pins pins);
   void erase() override;
   wire::Report make_identity() const;
-  Result<Process> spawn(const wire::Report& who) const;
+  Result<Process> spawn(const wire::Report& who, const Fd& confinement) const;
+  Result<> run_verifier(const std::filesystem::path& program, OnVerified on_verified);
   void watch(Process process);
   // The first line of the process's output, or a general reason if there is none.
   std::string cause_of_death() const;
@@ -93,6 +96,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Runtime& runtime_;
   const std::filesystem::path folder_;
   const ImageFolder::Charge charge_;
+  std::optional<Preflight> preflight_;      // of its next launch
   std::shared_ptr<const Process> process_;  // null until it is launched, or if it was found dead
   // For a guest that an earlier agent left, both are null until it has attached. An incoming
   // guest that was refused for lack of room has only the control block.

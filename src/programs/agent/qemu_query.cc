@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "programs/agent/preflight.h"
 #include "programs/agent/process.h"
 
 namespace ferry::agent {
@@ -15,10 +16,8 @@ std::string read_answer(const Fd& output) {
   return text;
 }
 
-}  // namespace
-
-void query_qemu(Runtime& runtime, std::vector<std::string> arguments,
-                const std::function<void(const Result<std::string>&)>& on_answer) {
+void run_query(Runtime& runtime, std::vector<std::string> arguments,
+               const std::function<void(const Result<std::string>&)>& on_answer) {
   const auto output = std::make_shared<Fd>(::memfd_create("hypervisor", MFD_CLOEXEC));
   Result<Process> spawned = Process::spawn({std::move(arguments), output->get()});
   if (!spawned) return on_answer(fail(spawned.error()));
@@ -29,6 +28,18 @@ void query_qemu(Runtime& runtime, std::vector<std::string> arguments,
     process->reap();
     on_answer(read_answer(*output));
   });
+}
+
+}  // namespace
+
+void query_qemu(Runtime& runtime, std::vector<std::string> arguments,
+                const std::function<void(const Result<std::string>&)>& on_answer) {
+  const std::string program = arguments.front();
+  after_preflight(runtime, program,
+                  [&runtime, arguments = std::move(arguments), on_answer](const Result<>& ready) {
+                    ready ? run_query(runtime, arguments, on_answer)
+                          : on_answer(fail(ready.error()));
+                  });
 }
 
 }  // namespace ferry::agent
