@@ -9,6 +9,6 @@
 **Fix.** A report has at most 8 MiB of XML. An XML keeps its place until its destination has connected, and then gives way to one that waits.
 The leader likewise calls on a destination only while its unanswered orders have under 8 MiB of XML.
 
-**Tests.** `many_long_xmls_silence_a_host` in tests/bugs, and `OfferedDomains.AnXmlKeepsItsPlaceUntilItsDestinationHasConnected`.
+**Tests.** `many_long_xmls_silence_a_host` in tests/bugs, `RealVms.ADestinationIsSentOnlySoMuchXmlUntilItAnswers` and `OfferedDomains.AnXmlKeepsItsPlaceUntilItsDestinationHasConnected`.
 
 **Cost.** Such VMs begin their moves about eight at a time. VMs with XML of a usual length never wait.

@@ -80,6 +80,24 @@ TEST_F(RealVms, ModelsLeaveTheOnlyFitHostToARealVm) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST_F(RealVms, ADestinationIsSentOnlySoMuchXmlUntilItAnswers) {
+  offer("r0h1");
+  for (int vm = 0; vm < 12; ++vm) rig.create("vm" + std::to_string(vm), "r0h0", 16, kMachine);
+  rig.hosts["r0h0"].lags = true;
+  rig.submit(R"(kind: evacuate hosts: "r0h0" max_per_host: 20 fill: true)");
+  ASSERT_TRUE(rig.run_until([&] { return rig.cell->migrations().size() == 12; }));
+  for (const api::Migration& move : rig.cell->migrations()) {
+    rig.cell->handle_approval(MigrationId(move.id()), "", rig.now, std::string(kMiB, 'x'));
+  }
+  rig.hosts.lanes_are_cut = true;  // or moves would end, and so make room
+  std::swap(rig.hosts["r0h0"].lags, rig.hosts["r0h1"].lags);
+  rig.run(1s);
+  EXPECT_EQ(rig.hosts["r0h1"].images.size(), 8);
+  rig.hosts["r0h1"].lags = rig.hosts.lanes_are_cut = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.cell->migrations().size(), 12);
+}
+
 TEST_F(RealVms, HybridModeIsRefusedWhereWritesCannotBeTracked) {
   offer("r0h1");
   rig.hosts["r0h0"].self.mutable_hypervisor()->set_no_hybrid("its kernel is too old");
