@@ -131,9 +131,24 @@ TEST_F(ShortHost, ASparseImageHoldsJustItsReservationWhateverBecomesOfItsPages) 
   EXPECT_EQ(image.bytes({60, 61}).back(), std::byte{1});  // it was not claimed as zeros
 }
 
+TEST_F(ShortHost, ASparseImageThatNeedsEveryPageNeverGivesOneUp) {
+  const Image& image = add_image(5, /*dense=*/false);
+  ASSERT_TRUE(image.reserve(700, {}, always));
+  for (uint64_t page = 0; page < 10; ++page) ASSERT_TRUE(write(image, page));
+  ASSERT_TRUE(image.reserve(image.pages(), {}, always));
+  EXPECT_EQ(pages_of(image), image.pages());
+  ASSERT_TRUE(image.write({.zeros = {{1, 9}}, .touched = {{6, 8}, {2, 4}, {3, 5}}}, {}));
+  image.free_spare_pages();
+  EXPECT_EQ(pages_of(image), image.pages() - 3);
+  for (uint64_t page = 0; page < 10; ++page) {
+    EXPECT_EQ(image.bytes({page, page + 1}).back(), std::byte(page == 0 || page == 9)) << page;
+  }
+}
+
 TEST_F(ShortHost, APromiseOutlastsTheSparePagesThatOnceMadeItGood) {
   const Image& first = add_image(30, /*dense=*/false);
   ASSERT_TRUE(first.promise(first.pages()) && first.reserve(first.pages(), {}, always));
+  ASSERT_TRUE(first.write({.zeros = {{0, first.pages()}}}, {}));
   const Image& second = add_image(30);
   EXPECT_FALSE(second.promise(second.pages()));
   first.free_spare_pages();

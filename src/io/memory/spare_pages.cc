@@ -16,6 +16,13 @@ constexpr const char* kNoRoom = "no room: the host is out of memory for a page";
 
 off_t bytes_in(uint64_t pages) { return static_cast<off_t>(pages * kPageBytes); }
 
+bool allocate_at(int fd, uint64_t first_page, uint64_t pages) {
+  while (::fallocate(fd, FALLOC_FL_KEEP_SIZE, bytes_in(first_page), bytes_in(pages)) != 0) {
+    if (errno != EINTR) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<> SparePages::add(uint64_t pages) {
@@ -24,11 +31,15 @@ Result<> SparePages::add(uint64_t pages) {
   return allocate(pages);
 }
 
+Result<> SparePages::put_in_place(uint64_t first_page, uint64_t pages) {
+  if (Result<> room = account_.draw(pages); !room) return room;
+  const MutexLock lock(mutex_);
+  if (!exchange(pages, [&] { return allocate_at(fd_, first_page, pages); })) return fail(kNoRoom);
+  return {};
+}
+
 Result<> SparePages::allocate(uint64_t pages) {
-  const off_t end = bytes_in(image_pages_ + count_);
-  while (::fallocate(fd_, FALLOC_FL_KEEP_SIZE, end, bytes_in(pages)) != 0) {
-    if (errno != EINTR) return fail(kNoRoom);
-  }
+  if (!allocate_at(fd_, image_pages_ + count_, pages)) return fail(kNoRoom);
   count_ += pages;
   return {};
 }
@@ -65,7 +76,7 @@ void SparePages::free(uint64_t pages) {
 Result<> SparePages::write(uint64_t first_page, std::span<const std::byte> bytes) {
   const uint64_t pages = bytes.size() / kPageBytes;
   const MutexLock lock(mutex_);
-  if (count_ < pages) {
+  if (count_ < pages && count_allocated_pages(fd_) < image_pages_) {
     if (Result<> room = account_.draw_only(pages - count_); !room) return room;
   }
   off_t at = bytes_in(first_page);

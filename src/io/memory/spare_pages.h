@@ -16,6 +16,8 @@ class SparePages {
       : fd_(fd), image_pages_(image_pages), account_(account) {}
 
   Result<> add(uint64_t pages);
+  // Gives these pages of the image their memory now, and changes none of their bytes.
+  Result<> put_in_place(uint64_t first_page, uint64_t pages);
   // An earlier agent has left about so many.
   void recall(uint64_t pages);
   // Call it before the guest can fill its own holes, which it could not do with these.
