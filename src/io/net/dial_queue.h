@@ -18,9 +18,15 @@ class DialQueue {
   using Turn = uint64_t;  // never 0
   // Sends a SYN, or gives false if the dial no longer needs one.
   using Send = std::function<bool()>;
+  enum class Kind {
+    kUrgent,
+    kDetour,  // through a third host, for a split guest
+    kBulk,
+    kInquiry,  // through a third host, for a guest that may still be whole on its source
+  };
 
   // Runs `send` now, or when it is this dial's turn.
-  void wait(Reactor& reactor, const std::string& address, bool is_urgent, Send send);
+  void wait(Reactor& reactor, const std::string& address, Kind kind, Send send);
   Turn begin_handshake(Reactor& reactor);
   // Does nothing for a turn that has run out.
   void end_handshake(Reactor& reactor, Turn turn);
@@ -28,7 +34,7 @@ class DialQueue {
  private:
   struct Waiter {
     std::string address;
-    bool is_urgent;
+    Kind kind;
     Time since;
     Send send;
   };
