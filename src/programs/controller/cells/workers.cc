@@ -25,7 +25,7 @@ CellWorker* Workers::open(const CellId& cell) {
 void Workers::follow(const std::shared_ptr<const Leadership>& leadership) {
   const MutexLock lock(mutex_);
   for (const auto& [cell, leader] : leadership->cells) {
-    if (!leader.term_name.empty()) open(cell);
+    if (!leader.term_name.empty() && !open(cell)) services_.election.stand_aside(cell, leader.term);
   }
   for (auto& [cell, worker] : workers_) worker.follow(leadership);
 }

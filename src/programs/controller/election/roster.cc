@@ -96,6 +96,8 @@ std::map<std::string, std::vector<CellId>> Roster::cells_of_the_living() const {
 
 std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const {
   auto cells = cells_of_the_living();
+  std::erase_if(cells,
+                [&](const auto& one) { return members_.at(one.first).heartbeat.stands_aside(); });
   std::vector<CellId> ours;
   for (const auto& [cell, entry] : cells_) {
     if (holder(entry) != nullptr || cells.empty()) continue;
@@ -114,6 +116,7 @@ std::optional<CellId> Roster::cell_to_give_up(const std::string& controller) con
   const bool all_led = std::ranges::all_of(cells_, [&](auto& pair) { return holder(pair.second); });
   const bool uneven = std::ranges::any_of(cells, [&](const auto& pair) {
     return pair.second.size() + 2 <= ours.size() &&
+           !members_.at(pair.first).heartbeat.stands_aside() &&
            members_.at(pair.first).alive_for >= kSteadyAfter;
   });
   if (!all_led || !uneven) return std::nullopt;
