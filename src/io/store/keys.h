@@ -15,8 +15,9 @@ inline const std::string kAudit = "ferry/audit/";        // NUMBER: the audit en
 inline const std::string kWebhooks = "ferry/webhooks/";  // NAME: the last event that it took
 inline const std::string kNewVms = "ferry/new-vms/";     // NAME/NONCE: the cell creating it
 inline const std::string kPatches = "ferry/patches/";    // HOST: the controller patching it
-inline const std::string kFailedPatches = kPatches + "failed/";   // HOST: why its last run failed
-inline const std::string kMoveCommands = "ferry/move-commands/";  // GUEST: the one running one
+inline const std::string kFailedPatches = kPatches + "failed/";  // HOST: why its last run failed
+inline const std::string kPatchWitnesses = "ferry/patch-witnesses/";  // see patch_locks.h
+inline const std::string kMoveCommands = "ferry/move-commands/";      // GUEST: the one running one
 
 inline std::string fence(const CellId& cell) { return "ferry/cells/" + cell.value + "/fence"; }
 inline std::string records(const CellId& cell) { return "ferry/cells/" + cell.value + "/records/"; }

@@ -23,7 +23,12 @@ namespace ferry::controller {
 // free. If the owner is down, the others wait until the run's time limit has passed, and a
 // patch has then failed.
 // A run that fails leaves a file on this machine. Its text goes into the store before the key is
-// erased, so whoever gets the lock next knows of the failure. Thread-safe.
+// erased, so whoever gets the lock next knows of the failure.
+//
+// A store that goes back forgets keys, so every controller writes again those that it has seen. It
+// tells that from a release by a witness: a key of its own, which it writes after it has seen a
+// lock. If another owner's key is in the way, either may be the newer, so the host gets both.
+// Thread-safe.
 class PatchLocks {
  public:
   using Lock = std::shared_ptr<const Fd>;
@@ -32,7 +37,10 @@ class PatchLocks {
   // `owner` names this controller, and stays the same when it restarts.
   // With other `keys` than the patches', it serves another command, and another kind of subject.
   PatchLocks(store::Client& store, std::string owner, Duration time_limit,
-             std::string keys = store::keys::kPatches);
+             std::string keys = store::keys::kPatches, std::string state_folder = "");
+
+  // Finds the runs that an earlier process began here. The store may have forgotten them.
+  void look_for_runs(std::vector<HostId> hosts);
 
   // Takes the place of an earlier call for that host which is still waiting. `heading` is what the
   // text of that run's failure would begin with.
@@ -56,23 +64,34 @@ class PatchLocks {
 
  private:
   struct Sighting {
+    HostId host;
     store::Revision written_at = 0;
     Time first_seen;
     bool is_ours = false;
     std::string value;
     uint64_t store = 0;  // the id of the store that last had it
+    store::Revision witnessed_at = 0;
   };
+  using Sightings = std::map<std::string, Sighting>;  // by key
   struct Waiter {
     OnLocked on_locked;
     std::string value;  // for its key
   };
   struct Claim {
     HostId host;
+    std::string key;
     store::Revision replaces = 0;
     Lock lock;
   };
 
   Result<> take_turn();
+  bool is_for_patches() const { return prefix_ == store::keys::kPatches; }
+  Sightings sightings_of(const std::vector<store::Entry>& stored) const;
+  Result<> write_forgotten_keys(Sightings& keys);
+  void witness();
+  std::vector<Claim> find_claims();
+  size_t count_keys(const HostId& host) const;
+  std::string failure_file_in_memory(const HostId& host) const;
   Result<> share_runs(const std::vector<store::Entry>& stored, const std::vector<Claim>& claims);
   Result<> claim(const std::vector<Claim>& claims);
   Lock lock_here(const HostId& host) const;  // null while a run on this machine has it
@@ -81,14 +100,12 @@ class PatchLocks {
   const std::string owner_;
   const Duration time_limit_;
   const std::string prefix_;
+  const std::string state_folder_;
   net::EventLoop loop_;
   net::Timer timer_{loop_};
   net::Timer soon_{loop_};
   std::map<HostId, Waiter> waiting_;
-  std::map<HostId, Sighting> keys_;
-  // Locks in whose place a restored store has another owner's. Either may be the newer one, so
-  // these are written again only once that has gone.
-  std::map<HostId, Sighting> displaced_;
+  Sightings keys_;
   std::map<store::Revision, Time> failures_seen_at_;
   mutable Mutex mutex_;
   std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
