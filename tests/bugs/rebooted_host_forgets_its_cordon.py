@@ -39,6 +39,13 @@ def check():
     member.boot()
     until(lambda: fleet.get("hosts/r0h0")["reachable"], "the host", 60)
     if is_lifted:
+        # Any host that was down in a restore is closed, but a remembered cordon gives the reason.
+        if "was down when the store was restored" not in fleet.get("hosts/r0h0")["reason"]:
+            return "a cordon that had been lifted came back"
+        fleet.post("hosts/r0h0/uncordon")
+        until(lambda: not fleet.hosts["r0h0"].ask().get("cordoned"), "the host to open", 30)
+        restore(fleet, lambda: until(lambda: not all_hosts_heard(fleet), "the leader to stop", 30))
+        until(lambda: all_hosts_heard(fleet), "the hosts", 60)
         is_open = within(30, lambda: fleet.get("hosts/r0h0")["state"] == "in_service")
         return None if is_open else "a cordon that had been lifted came back"
     time.sleep(3)

@@ -38,6 +38,9 @@ def check():
     if within(5, lambda: len(asked()) > 2):
         return f"with one canary and --max-hosts-down 1, the patch command runs on {asked()[1:]} at once"
     fleet.post(f"hosts/{asked()[1]}/skip")
+    if within(3, lambda: len(asked()) > 2):
+        return f"after a skip, the patch command runs on {asked()[1:]} at once"
+    HOLD.unlink()
     until(lambda: asked()[2:] == [first], "its patch, once there is room", 60)
 
 

@@ -13,7 +13,7 @@ from stolen_key import reload_controllers
 def check():
     log = sandbox.ROOT / "flashed"
     log.touch()
-    patch = shell_script("patch", f"echo $1 >>{log}; sleep 600")
+    patch = shell_script("patch", f"echo $1 >>{log}; until test -e {log}.$1; do sleep 0.1; done")
     fleet = Fleet(racks=1, hosts_per_rack=4, flags={"patch-command": patch})
     fleet.start()
     fleet.boot("web", "r0h3")
@@ -33,6 +33,7 @@ def check():
     reload_controllers(fleet)
     until(lambda: fleet.call("POST", f"/v1/hosts/{host}/skip")[0] == 200, "the skip", 60)
     fleet.post(f"jobs/{job}/resume")
+    Path(f"{log}.{host}").touch()  # it counts as down until its run has ended
     until(lambda: flashed()[1:], "the next canary", 90)
 
 

@@ -16,7 +16,7 @@ ferry_library(ferry_fleet
   observe/door.cc observe/observer.cc observe/observer_claims.cc observe/observer_moves.cc
   status/forwarders.cc status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc
-  status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc
+  status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   status/learner.cc jobs/prospects.cc
@@ -34,7 +34,7 @@ ferry_test(fleet_test
   observe/door_test.cc observe/resync_test.cc observe/lies_test.cc status/causes_test.cc
   status/forwarders_test.cc
   status/verdicts_test.cc status/routes_test.cc status/outages_test.cc status/ended_jobs_test.cc
-  status/patch_end_test.cc jobs/last_look_test.cc
+  status/patch_end_test.cc jobs/last_look_test.cc jobs/forgotten_test.cc
   jobs/truths_test.cc
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc

@@ -116,6 +116,7 @@ wire::Report Host::report() {
     *(entry.orphaned() ? report.add_orphans() : report.add_migrations()) = std::move(entry);
   }
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
+  past_.note_guests(guests_, report.incarnation());
   past_.add_to(report);
   note_shared_cpus();
   add_nodes(report);

@@ -27,7 +27,7 @@ class Host {
   void bury(const wire::Outcome& tombstone);
   // Adds a saved outcome that was read late, because the disk was slow when the agent started.
   void recall(const wire::Outcome& outcome);
-  void recall(wire::Past saved) { past_.recall(std::move(saved)); }
+  void recall(wire::Past saved) { past_.recall(std::move(saved), state_.report().incarnation()); }
 
   // Call once at the start, and then every kTickInterval.
   void tick();

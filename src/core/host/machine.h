@@ -44,8 +44,8 @@ class Machine {
   // Saved outcomes normally survive a reboot, but the disk may come back old or empty.
   virtual void save_outcome(const wire::Outcome& outcome) = 0;
   virtual void erase_outcome(const std::string& id) = 0;
-  // Likewise. The next agent gives it to Host::recall().
-  virtual void save_past(const wire::Past&) {}
+  // Likewise. The next agent gives it to Host::recall(). Only an urgent one is waited for, briefly.
+  virtual void save_past(const wire::Past&, bool /*is_urgent*/) {}
 
   // The size of every image on the host, from reserve() or its adoption until the kernel has freed
   // it, which can be minutes after its guest is gone. Zero if freeing takes no time.

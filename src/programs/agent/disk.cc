@@ -105,8 +105,8 @@ void Disk::erase(const std::string& id) {
   if (begin_write(folder_ / id, std::nullopt)) await_writes(kLongestWrite);
 }
 
-void Disk::save(const wire::Past& past) {
-  if (begin_write(past_file_, past.SerializeAsString())) await_writes(kLongestWrite);
+void Disk::save(const wire::Past& past, bool waits) {
+  if (begin_write(past_file_, past.SerializeAsString()) && waits) await_writes(kLongestWrite);
 }
 
 void Disk::save_closed(const wire::Report& state) {

@@ -35,7 +35,7 @@ class Disk {
   // These wait up to 200 ms for the write, and not at all while an earlier one is unfinished.
   void save(const wire::Outcome& outcome);
   void erase(const std::string& id);
-  void save(const wire::Past& past);
+  void save(const wire::Past& past, bool waits);
   // Waits some seconds for the disk, so call it only while the host has no guest. If the host was
   // closed already, it waits as save() does.
   void save_closed(const wire::Report& state);

@@ -369,6 +369,7 @@ Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
       wire::change_labels(vm.spec->labels(), change.set(), change.remove());
   if (!labels) return refuse(Error::invalid, "{}", labels.error());
   Observer(model).relabel(vm, *labels);
+  model.recheck_orders(vm.host());
   date_labels(model, vm);
   return show(model, vm);
 }

@@ -54,7 +54,7 @@ void ask(Model& model, const Job& job, const Host& host, Patch::Step step) {
 bool rack_can_spare(const Model& model, const Job& job, const Host& next) {
   const uint32_t ceiling = job.request().max_hosts_down_per_rack();
   const auto is_down_there = [&](const Host* host) {
-    return host->rack() == next.rack() && is_down(*host) && !is_written_off(model, job, *host);
+    return host != &next && host->rack() == next.rack() && counts_as_down(model, job, *host);
   };
   return ceiling == 0 || std::ranges::count_if(job.status->hosts, is_down_there) < ceiling;
 }
@@ -86,13 +86,14 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
     return transition(model, host, Turn::kSaidSafe);
   }
   if (phase != Phase::EMPTYING || !report.cordoned() || !is_empty(host)) return;
-  if (!below(down, job.watch.width) || !rack_can_spare(model, job, host)) return;
+  const uint32_t others = down - counts_as_down(model, job, host);
+  if (!below(others, job.watch.width) || !rack_can_spare(model, job, host)) return;
   if (const auto kind = job.watch.allowances.find(hardware_of(host));
       kind != job.watch.allowances.end()) {
     if (kind->second.to_patch == 0) return;
     --kind->second.to_patch;
   }
-  ++down;
+  down = others + 1;
   transition(model, host, Turn::kLatch);
 }
 
@@ -103,7 +104,7 @@ bool has_room_to_patch(const Model& model, const Job& job, const Host& next) {
   const auto is_busy = [&](const Host* host) {
     const bool waits = host->phase() == Phase::PATCHING && host->visit().run == Run::kNotAsked &&
                        (host->visit().awaits_room || !next.visit().awaits_room);
-    return is_down(*host) && !waits && !is_written_off(model, job, *host);
+    return counts_as_down(model, job, *host) && !waits;
   };
   const auto is_busy_there = [&](const Host* host) {
     return host->rack() == next.rack() && is_busy(host);
@@ -235,6 +236,13 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
   const bool patched = !request.patch_level().empty() && host.shows_level(request.patch_level());
   return patched && !has_failed(host) && !is_in_forgotten_patch(host) ? Phase::DONE
                                                                       : Phase::WAITING;
+}
+
+// A run goes on though its host has failed or been skipped, or its roll has been cancelled.
+bool counts_as_down(const Model& model, const Job& job, const Host& host) {
+  if (is_down(host)) return !is_written_off(model, job, host);
+  return job.is(Request::rolling) && host.phase() != Phase::DONE &&
+         model.locked_hosts.contains(host.name());
 }
 
 void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& down) {

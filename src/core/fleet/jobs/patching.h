@@ -15,5 +15,7 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
 // How its patch ended, or else the health command, if it is at that step. Empty is success.
 void note_patch(Model& model, const Host& host, const std::string& failure,
                 bool is_settled = false);
+// Whether it takes one of its roll's places for hosts that are down.
+bool counts_as_down(const Model& model, const Job& job, const Host& host);
 
 }  // namespace ferry::fleet

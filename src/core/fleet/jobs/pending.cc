@@ -1,5 +1,6 @@
 #include "core/fleet/jobs/pending.h"
 
+#include "core/fleet/jobs/forgotten.h"
 #include "core/fleet/jobs/jobs.h"
 
 namespace ferry::fleet {
@@ -20,17 +21,6 @@ bool still_holds(const Model& model, const Host& host, const PendingOrder& pendi
   return report.closed_by_term() != 0 &&
          std::pair(report.closed_by_term(), report.closed_by_sequence()) <
              std::pair(pending.term(), pending.sequence());
-}
-
-// The host knows of a cordon or an evacuation that its record has lost. It is cordoned again, so
-// that no job opens it, whether that is an old one or a new one.
-void keep_forgotten_closing(Model& model, const Host& host) {
-  model.edit(host).closed_at = host.report->closed_at();
-  if (host.holds().has(Hold::kOperator)) return;
-  const std::string reason = "it was cordoned or evacuated by an order that the store has lost";
-  cordon_host(model, host, reason);
-  model.announce("host", "cordoned", host.name() + " stays closed: " + reason)
-      .set_host(host.name());
 }
 
 }  // namespace
@@ -72,8 +62,7 @@ void resume_pending(Model& model, const Host& host) {
       !still_holds(model, host, *vouched)) {
     model.edit(host).attempt.visit.vouched.reset();
   }
-  // A host that has rebooted since may have only the date left, and no cordon.
-  if (host.report->closed_at() > intent.closed_at) keep_forgotten_closing(model, host);
+  recall_forgotten(model, host);
   if (intent.awaits_date) date_operators_word(model, host);
   if (!intent.reopening || intent.reopen) return;
   const PendingOrder pending = *intent.reopening;

@@ -1,6 +1,7 @@
 // What a leader concludes. The Judge works it out, and the Reconciler puts it in place.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -128,6 +129,7 @@ struct MigrationStatus {
   double ended_at = 0;
   double stall_s = 0;
   uint32_t ranges_missing = 0;
+  std::array<uint64_t, 4> counts{};  // the other figures that a late report may raise
 
   bool committed = false;
   wire::Reason abort_reason;  // why both sides are asked to give up, if they are

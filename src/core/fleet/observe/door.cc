@@ -107,6 +107,7 @@ Result<> admit_report(wire::Report& report) {
   }
   for (wire::MigrationReport& side : *report.mutable_migrations()) shorten(side);
   if (report.past().ends_size() > kLongestList) report.mutable_past()->clear_ends();
+  if (report.deaths_size() > kLongestList) report.clear_deaths();
   report.clear_term_proof();
   report.clear_counters();
   wire::make_texts_plain(report);

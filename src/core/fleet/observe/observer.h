@@ -87,6 +87,7 @@ class Observer {
   void set_labels(const Vm& vm, const wire::Labels& labels);
   void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
+  void recall_death(const Host& host, const wire::Past::End& end);
   void absorb(const Host& host, const wire::Past::End& end);
 
   // observer_moves.cc

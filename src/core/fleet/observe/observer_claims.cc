@@ -375,10 +375,24 @@ void Observer::absorb(const Host& host, const Outcome& outcome) {
   seen.is_tracked |= vm->migrations->empty();
 }
 
+// The store has gone back to before the guest's creation. Or the host's disk has gone back, and the
+// guest was deleted under an earlier store. So each new store believes a host in this only once.
+void Observer::recall_death(const Host& host, const wire::Past::End& end) {
+  const bool may_be_deleted =
+      model_.deletions->contains(end.vm()) ||
+      (observed(host).predates_store && host.stored->store() == model_.leadership.store);
+  if (may_be_deleted || !is_sound(end.spec()) || end.spec().vm() != end.vm()) return;
+  const Vm* vm = introduce(host, end.spec());
+  if (vm == nullptr) return;
+  note_started(*vm, {&host, observed(host).incarnation, end.generation()});
+  observed(*vm).death = host.name() + " says: it died";
+  model_.touch(*vm);
+}
+
 // This decides only what a guest is called once no host has it, so any host is believed.
 void Observer::absorb(const Host& host, const wire::Past::End& end) {
   const Vm* vm = find(model_.vms(), end.vm());
-  if (vm == nullptr) return;
+  if (vm == nullptr) return recall_death(host, end);
   VmObserved& seen = observed(*vm);
   if (seen.is_tracked || end.generation() < seen.place.generation) return;
   if (end.shut_down() && end.generation() < seen.died_in) return;

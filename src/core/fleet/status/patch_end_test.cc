@@ -114,6 +114,25 @@ TEST(PatchEndWithNoLevel, NeedsTheWordUnlessAnEarlierReleaseBeganTheRoll) {
   }
 }
 
+TEST(PatchThatStillRuns, CountsAsDownThoughItsHostWasSkipped) {
+  for (const char* ceiling :
+       {"max_hosts_down: 1", "max_hosts_down: 2 max_hosts_down_per_rack: 1"}) {
+    Rig rig{1, 2, 2048, {.patch_command = true}};
+    rig.reboots_safe_hosts = false;
+    rig.submit(std::string("kind: rolling hosts: 'all' patch_level: 'new' ") + ceiling);
+    rig.run(5s);
+    const auto patched = [&] { return rig.cell->host_names({.states = {"patching"}}); };
+    const std::string first = patched().at(0);
+    rig.cell->set_patch_locks({first});
+    rig.command("skip_host: '" + first + "'");
+    rig.run(20s);
+    EXPECT_THAT(patched(), ::testing::IsEmpty()) << ceiling;
+    rig.cell->set_patch_locks({});
+    rig.run(5s);
+    EXPECT_EQ(patched().size(), 1U) << ceiling;
+  }
+}
+
 TEST_F(PatchEnd, ARebootBeforeARepeatedRunEndsNothing) {
   end_run(/*prints_word=*/false);
   rig.depose();

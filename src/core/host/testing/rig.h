@@ -180,6 +180,7 @@ class Rig : public testing::Test, public Machine {
     saved_closed_by = {state.closed_by_term(), state.closed_by_sequence()};
   }
   Backlog backlog() const override { return unwritten; }
+  void save_past(const wire::Past& past, bool) override { saved_past = past; }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
     actions.push_back("outcome");
@@ -207,6 +208,7 @@ class Rig : public testing::Test, public Machine {
   bool disk_is_full = false;
   bool lacks_memory = false;
   Backlog unwritten;
+  wire::Past saved_past;
   bool saved_closed = false;
   std::pair<uint64_t, uint64_t> saved_closed_by;
   std::optional<wire::Report> saved_state;

@@ -67,6 +67,9 @@ std::string host_details(const Json& host) {
 Exit change(Client& client, const std::string& id, const std::string& verb, const Json& body) {
   const Json host = client.api().post(path_of("hosts", id, "/" + verb), body);
   client.print(host, fmt::format("{}: {}\n", id, with_reason(text(host, "state"), host)));
+  if (flag(host, "only_in_store")) {
+    complain(Exit::kOk, id + " has yet to save its cordon, so for now only the store has it");
+  }
   return Exit::kOk;
 }
 

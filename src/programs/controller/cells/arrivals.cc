@@ -5,6 +5,7 @@
 #include "core/fleet/model/host_record.h"
 #include "core/fleet/observe/door.h"
 #include "io/store/keys.h"
+#include "programs/controller/cells/notes.h"
 
 namespace ferry::controller {
 namespace {
@@ -145,6 +146,22 @@ Result<> take_guests(store::Client& store, const std::string& host, const Guests
 
 }  // namespace
 
+void drop_moves_of(const std::string& guest, Records& all, Changes& changes) {
+  for (auto& [key, record] : all) {
+    const records::Migration& move = record.migration();
+    if (!record.has_migration() || move.spec().vm().vm() != guest ||
+        move.view().state() >= api::Migration::completed) {
+      continue;
+    }
+    // Its before-move command may have run.
+    Note note;
+    *note.mutable_owes_command() = move.view();
+    changes.push_back({std::string(Notes::kKeys) + key, note.SerializeAsString()});
+    changes.push_back({key});
+    record.Clear();
+  }
+}
+
 Result<> catch_up_with(store::Client& store, const CellId& other, const std::string& host,
                        Records& all, Changes& changes) {
   const auto theirs = read_from(store, other, "host/" + host);
@@ -162,12 +179,7 @@ Result<> catch_up_with(store::Client& store, const CellId& other, const std::str
       continue;
     }
     // Its moves go first, as each would bring it back.
-    for (const auto& [move_key, move] : all) {
-      if (move.migration().spec().vm().vm() == record.vm().spec().vm() &&
-          move.migration().view().state() < api::Migration::completed) {
-        changes.push_back({move_key});
-      }
-    }
+    drop_moves_of(record.vm().spec().vm(), all, changes);
     changes.push_back({key});
     record.Clear();
   }

@@ -61,4 +61,7 @@ Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId&
                                              const std::set<std::string>& hosts);
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
 
+// Erases the guest's moves in flight, and leaves a note that each is owed its after-move command.
+void drop_moves_of(const std::string& guest, Records& all, Changes& changes);
+
 }  // namespace ferry::controller

@@ -89,14 +89,6 @@ std::map<std::string, BoundAway> guests_bound_for(const std::set<std::string>& h
   return keys;
 }
 
-void drop_moves_of(const std::string& guest, Records& all, Changes& changes) {
-  for (auto& [key, record] : all) {
-    if (!is_in_flight(record) || record.migration().spec().vm().vm() != guest) continue;
-    changes.push_back({key});
-    record.Clear();
-  }
-}
-
 Result<> drop_guests_found_in(store::Client& store, const std::set<CellId>& cells,
                               const std::map<std::string, BoundAway>& bound_away, Records& all,
                               Changes& changes) {

@@ -1,0 +1,81 @@
+#include "core/fleet/jobs/forgotten.h"
+
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/pending.h"
+
+namespace ferry::fleet {
+namespace {
+
+// Old disks keep the store's id, so this stands for it in the record of a job that they bring back.
+constexpr uint64_t kStoreOfOldDisks = ~uint64_t{0};
+
+// No job opens a cordoned host, whether it is an old job or a new one.
+void keep_closed(Model& model, const Host& host, const std::string& reason) {
+  if (host.holds().has(Hold::kOperator)) return;
+  cordon_host(model, host, reason);
+  model.announce("host", "cordoned", host.name() + " stays closed: " + reason)
+      .set_host(host.name());
+}
+
+void keep_as_failed(Model& model, const Host& host, const std::string& reason) {
+  const Job* job = host.status->job;
+  const bool has_its_patch = job && job->is(api::JobRequest::rolling) && host.may_have_patch();
+  if (host.phase() != Phase::FAILED && (job == nullptr || has_its_patch)) {
+    return fail_host(model, host, reason);
+  }
+  model.edit(host).holds.place(Hold::kFailure, model.unix_time(), reason);
+  cancel_reopening(model.edit(host));
+}
+
+// A host that has rebooted since may have only the date left, and no cordon.
+void recall_closing(Model& model, const Host& host) {
+  if (host.report->closed_at() <= host.intent->closed_at) return;
+  model.edit(host).closed_at = host.report->closed_at();
+  keep_closed(model, host, "it was cordoned or evacuated by an order that the store has lost");
+}
+
+// No leader of the last store reached this boot, so nobody can tell what the host was not told.
+void doubt_unled_boot(Model& model, const Host& host) {
+  const uint64_t store = model.leadership.store;
+  const uint64_t boot = host.report->past().recorded_boot();
+  const std::optional<PendingOrder>& opening = host.intent->reopening;
+  if (host.stored->store() == 0 || host.stored->store() == store || boot == 0 ||
+      boot == host.report->incarnation() || host.report->stays_closed() ||
+      (opening && opening->by_operator() && opening->store() == store)) {
+    return;
+  }
+  keep_closed(model, host,
+              "it was down when the store was restored, and may have been cordoned by an order "
+              "that the store has lost");
+  if (host.stored->level() != host.report->patch_level() && !host.holds().has(Hold::kFailure)) {
+    keep_as_failed(model, host, "it went down by itself after a patch that the store has lost");
+  }
+}
+
+void recall_failure(Model& model, const Host& host) {
+  const wire::Standing& standing = host.report->past().standing();
+  const bool is_news = standing.failed_at() > host.holds()[Hold::kFailure].stamp;
+  if (standing.failure().empty() || !is_news) return;
+  keep_as_failed(model, host, standing.failure());
+}
+
+void recall_later_roll(Model& model, const Host& host) {
+  const wire::Standing& standing = host.report->past().standing();
+  const Job* job = host.status->job;
+  if (job && is_down(host) && standing.roll_created_at() > job->record->view().created_at() &&
+      !model.jobs().contains(standing.roll())) {
+    model.edit(*job).set_store(kStoreOfOldDisks);
+    pause_restored_job(model, *job);
+  }
+}
+
+}  // namespace
+
+void recall_forgotten(Model& model, const Host& host) {
+  recall_later_roll(model, host);
+  recall_closing(model, host);
+  recall_failure(model, host);
+  doubt_unled_boot(model, host);
+}
+
+}  // namespace ferry::fleet

@@ -1,0 +1,12 @@
+// A store that was restored, emptied or put back on old disks has forgotten things. Each host keeps
+// what concerns it, so that the leader can stay on the safe side.
+#pragma once
+
+#include "core/fleet/model/model.h"
+
+namespace ferry::fleet {
+
+// Call it when a leader first believes a host, before that is given any order.
+void recall_forgotten(Model& model, const Host& host);
+
+}  // namespace ferry::fleet

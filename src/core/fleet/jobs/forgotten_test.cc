@@ -1,0 +1,102 @@
+// What a leader whose store has gone back makes of its hosts' memories.
+#include <gmock/gmock.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+enum class Way { kBackup, kOldDisks, kEmptied };
+
+class Forgotten : public ::testing::TestWithParam<Way> {
+ protected:
+  void go_back_to(const Store& earlier) {
+    rig.depose();
+    rig.store = GetParam() == Way::kEmptied ? Store() : earlier;
+    rig.store_id += GetParam() != Way::kOldDisks;
+    rig.elect();
+    rig.run(20s);
+  }
+
+  Rig rig{1, 2, 2048};
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+};
+
+INSTANTIATE_TEST_SUITE_P(, Forgotten,
+                         ::testing::Values(Way::kBackup, Way::kOldDisks, Way::kEmptied));
+
+TEST_P(Forgotten, AFailureReturnsUntilItIsLifted) {
+  host.past.mutable_standing()->set_failure("db was lost on it");
+  host.past.mutable_standing()->set_failed_at(1e-4);
+  go_back_to(Store(rig.store));
+  EXPECT_EQ(rig.host("r0h0").state(), api::cordoned);
+  EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("db was lost on it"));
+  rig.command("uncordon_host: 'r0h0'");
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+}
+
+TEST_P(Forgotten, LabelsOfALaterDateWin) {
+  rig.create("db", "r0h0", 16, "labels: 'gpu=no'");
+  rig.depose();
+  wire::GuestReport& image = host.images.at("db").guest;
+  image.mutable_spec()->set_labels(0, "gpu=yes");
+  image.set_relabelled_at(1);
+  go_back_to(Store(rig.store));
+  EXPECT_THAT(rig.vm("db").labels(), ElementsAre("gpu=yes"));
+}
+
+TEST_P(Forgotten, ALossReturnsUntilItIsDeleted) {
+  const Store earlier = rig.store;
+  rig.create("db", "r0h0", 16);
+  wire::Past::End& end = *host.past.add_ends();
+  *end.mutable_spec() = host.images.at("db").guest.spec();
+  end.set_vm(end.spec().vm());
+  end.set_generation(1);
+  rig.hosts.power_off(host);
+  rig.step();
+  rig.hosts.power_on(host);
+  go_back_to(earlier);
+  EXPECT_EQ(rig.vm("db").state(), api::Vm::lost);
+  rig.command("delete_vm: 'db'");
+  rig.run(2s);
+  rig.elect();
+  rig.run(5s);
+  EXPECT_FALSE(rig.cell->vm(VmId("db")));
+}
+
+TEST(OldDisks, BringBackARollThatIsPausedIfALaterOneTookItsHostDown) {
+  for (const std::string roll : {"job", "later"}) {
+    Rig rig{1, 1, 2048, {.patch_command = true}};
+    rig.reboots_safe_hosts = false;
+    rig.submit("kind: rolling hosts: 'all'");
+    rig.run(5s);
+    wire::Standing& standing = *rig.hosts["r0h0"].past.mutable_standing();
+    standing.set_roll(roll);
+    standing.set_roll_created_at(rig.job().created_at() + 1);
+    rig.elect();
+    rig.run(5s);
+    EXPECT_EQ(rig.job().state(), roll == "job" ? api::Job::running : api::Job::paused);
+  }
+}
+
+TEST(Backups, LeaveClosedAHostThatNoLeaderReachedInItsBoot) {
+  Rig rig{1, 2, 2048};
+  for (auto& [name, host] : rig.hosts.hosts) host.past.set_recorded_boot(host.self.incarnation());
+  rig.run(1s);
+  rig.depose();
+  rig.hosts.power_off(rig.hosts["r0h0"]);
+  rig.hosts.power_on(rig.hosts["r0h0"]);
+  ++rig.store_id;
+  rig.elect();
+  rig.run(5s);
+  EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("was down when the store was restored"));
+  EXPECT_EQ(rig.host("r0h1").state(), api::in_service);
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing
