@@ -30,10 +30,10 @@ const CgroupFiles kVersion1{"sys/fs/cgroup/memory",
                             {"total_inactive_file", "total_active_file"}};
 
 // Empty if there is no such file, as for a cgroup that has no controller of memory.
-Result<std::string> read_if_present(const fs::path& file) {
-  Result<std::string> text = read_file(file);
-  if (std::error_code error; !text && !fs::exists(file, error) && !error) return "";
-  return text;
+Result<std::string> read_or_empty(const fs::path& file) {
+  const Result<std::optional<std::string>> text = read_file_if_present(file);
+  if (!text) return fail(text.error());
+  return text->value_or("");
 }
 
 std::optional<uint64_t> first_number(std::string_view text) {
@@ -55,14 +55,14 @@ Result<> add_cgroup(const fs::path& root, const CgroupFiles& files, const fs::pa
   const fs::path folder = root / files.mount / group.relative_path();
   uint64_t total = machine_bytes;
   for (const char* name : files.limits) {
-    const Result<std::string> limit = read_if_present(folder / name);
+    const Result<std::string> limit = read_or_empty(folder / name);
     if (!limit) return fail(limit.error());
     total = std::min(total, first_number(*limit).value_or(total));
   }
   if (total == machine_bytes) return {};
   const Result<std::string> usage = read_file(folder / files.usage);
   if (!usage) return fail(usage.error());
-  const Result<std::string> stat = read_if_present(folder / "memory.stat");
+  const Result<std::string> stat = read_or_empty(folder / "memory.stat");
   if (!stat) return fail(stat.error());
   uint64_t used = first_number(*usage).value_or(total);
   for (const char* key : files.reclaimable)
@@ -81,7 +81,7 @@ Result<std::vector<Limit>> read_limits(const fs::path& root) {
   if (!total_kib || !free_kib) return fail("/proc/meminfo lacks MemTotal or MemAvailable");
   std::vector<Limit> limits{{"the machine", *total_kib * kKiB, *free_kib * kKiB}};
 
-  const Result<std::string> groups = read_if_present(root / "proc/self/cgroup");
+  const Result<std::string> groups = read_or_empty(root / "proc/self/cgroup");
   if (!groups) return fail(groups.error());
   // Each line is "NUMBER:CONTROLLERS:GROUP", and version 2 names no controller.
   std::istringstream lines(*groups);

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "programs/agent/preflight.h"
 #include "wire/packet.h"
 
 namespace ferry::agent {
@@ -18,9 +19,15 @@ bool DomainLister::has_libvirt() const {
 
 void DomainLister::list(OnAnswer on_answer) {
   on_answer_ = std::move(on_answer);
-  if (const Result<> started = process_ ? Result<>() : start(); !started) {
-    return runtime_.host.post([this, reason = started.error()] { give_up(reason); });
-  }
+  if (process_) return ask();
+  const std::string program = runtime_.options.qemu_command("list-domains").front();
+  after_preflight(runtime_, program, [this](const Result<>& ready) {
+    const Result<> started = ready ? start() : ready;
+    started ? ask() : runtime_.host.post([this, reason = started.error()] { give_up(reason); });
+  });
+}
+
+void DomainLister::ask() {
   ::send(socket_.get(), "?", 1, MSG_NOSIGNAL);  // it fails only if read_answer() will find the end
 }
 

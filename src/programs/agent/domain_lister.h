@@ -23,6 +23,7 @@ class DomainLister {
   void list(OnAnswer on_answer);
 
  private:
+  void ask();
   Result<> start();
   void read_answer();
   void give_up(const std::string& reason);
